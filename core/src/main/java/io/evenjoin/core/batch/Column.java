@@ -1,0 +1,17 @@
+package io.evenjoin.core.batch;
+
+/**
+ * One column of a {@link Batch}. The join only moves and compares values, so two shapes cover every SQL type, and each
+ * hot loop is written, and warmed up, twice rather than once a type.
+ *
+ * <p>Arrays may be longer than the batch. The value stored for a null is zero or empty.
+ */
+public sealed interface Column permits LongColumn, BytesColumn {
+    /** Which rows are null, or {@code null} when none is. */
+    boolean[] nulls();
+
+    default boolean isNull(int row) {
+        boolean[] nulls = nulls();
+        return nulls != null && nulls[row];
+    }
+}

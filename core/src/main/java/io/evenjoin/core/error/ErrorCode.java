@@ -1,0 +1,46 @@
+package io.evenjoin.core.error;
+
+import static io.evenjoin.core.error.ErrorKind.REFUSED;
+import static io.evenjoin.core.error.ErrorKind.RETRYABLE;
+import static io.evenjoin.core.error.ErrorKind.UNKNOWN_OUTCOME;
+import static io.evenjoin.core.error.ErrorKind.USER;
+
+/** Every error that a user can meet. The names are stable. */
+public enum ErrorCode {
+    BAD_OPTION(USER, "An option or setting has a value that cannot be used."),
+    MISSING_INPUT(USER, "An input path does not exist or holds no Parquet file."),
+    CORRUPT_INPUT(USER, "An input file is truncated or corrupt."),
+    UNKNOWN_COLUMN(USER, "A column is in neither table."),
+    INCOMPARABLE_KEYS(USER, "The two sides' keys have types that cannot be compared."),
+    BAD_CONDITION(USER, "The extra condition cannot be parsed, resolved or evaluated."),
+
+    OUTPUT_EXISTS(USER, "The output folder holds something else."),
+    NO_ATOMIC_RENAME(USER, "The output's file system cannot commit atomically."),
+
+    RESULT_TOO_LARGE(REFUSED, "The result would exceed the row limit or the free space."),
+
+    DISK_FULL(RETRYABLE, "A disk filled up."),
+    TOO_FEW_MACHINES(RETRYABLE, "Too few workers, or no copy of some input, could be reached for too long."),
+    INPUT_CHANGED(RETRYABLE, "A task that ran again read other rows than the first time."),
+    COUNTS_DISAGREE(RETRYABLE, "The rows routed, received, paired and padded do not reconcile."),
+    INTERRUPTED(RETRYABLE, "The job was stopped by a signal."),
+    JOB_FAILED(RETRYABLE, "The job failed for another reason."),
+
+    COMMIT_UNKNOWN(UNKNOWN_OUTCOME, "Contact was lost during the commit.");
+
+    private final ErrorKind kind;
+    private final String meaning;
+
+    ErrorCode(ErrorKind kind, String meaning) {
+        this.kind = kind;
+        this.meaning = meaning;
+    }
+
+    public ErrorKind kind() {
+        return kind;
+    }
+
+    public String meaning() {
+        return meaning;
+    }
+}

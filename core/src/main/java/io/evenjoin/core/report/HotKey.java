@@ -1,0 +1,26 @@
+package io.evenjoin.core.report;
+
+import java.math.BigInteger;
+
+/**
+ * A key that is too heavy for the hash shuffle, with its exact counts.
+ *
+ * @param value the key as text, shortened if long; the parts of a composite key are joined by ", "
+ * @param hash the hash that the shuffle would have placed it by
+ * @param broadcast whether its hot side stays where it was read
+ * @param round the round that joins it: over 1 if the profile missed it or its chunks had to be cut again
+ */
+public record HotKey(
+        String value,
+        long hash,
+        long leftRows,
+        long rightRows,
+        KeyPath path,
+        boolean broadcast,
+        int leftChunks,
+        int rightChunks,
+        int round) {
+    public BigInteger pairs() {
+        return BigInteger.valueOf(leftRows).multiply(BigInteger.valueOf(rightRows));
+    }
+}

@@ -1,0 +1,27 @@
+package io.evenjoin.core.result;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Side;
+
+/**
+ * Result rows listed one by one: row {@code i} is {@code left[leftRows[i]]} beside {@code right[rightRows[i]]}. The rows
+ * of a key are adjacent, so a position often repeats. A side that is all padding may have a batch of no rows.
+ */
+public record Pairs(Batch left, int[] leftRows, Batch right, int[] rightRows, int count) implements Piece {
+    /** The position that stands for a row of nulls. */
+    public static final int PADDING = -1;
+
+    @Override
+    public Batch batch(Side side) {
+        return side.of(left, right);
+    }
+
+    public int[] positions(Side side) {
+        return side.of(leftRows, rightRows);
+    }
+
+    @Override
+    public long rows() {
+        return count;
+    }
+}

@@ -1,0 +1,31 @@
+package io.evenjoin.core.result;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Side;
+
+/**
+ * Every row of a left chunk beside every row of a right chunk, unexpanded. Either chunk may have from two to millions
+ * of rows; a consumer cuts the tile as it likes and emits its rows in any order.
+ */
+public record Tile(Chunk left, Chunk right) implements Piece {
+    /** Some of one side's rows of a key: those at {@code positions[from .. to)} of the batch. */
+    public record Chunk(Batch batch, int[] positions, int from, int to) {
+        public int rows() {
+            return to - from;
+        }
+    }
+
+    public Chunk chunk(Side side) {
+        return side.of(left, right);
+    }
+
+    @Override
+    public Batch batch(Side side) {
+        return chunk(side).batch();
+    }
+
+    @Override
+    public long rows() {
+        return (long) left.rows() * right.rows();
+    }
+}
