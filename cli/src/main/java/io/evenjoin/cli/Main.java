@@ -1,0 +1,53 @@
+package io.evenjoin.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.console.Failures;
+import io.evenjoin.cli.generate.GenerateCommand;
+import java.io.PrintWriter;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The command line. Every command talks to people on stderr, and ends stdout with one line of JSON, also on failure. */
+@Command(
+        name = "evenjoin",
+        description = "Joins two huge Parquet tables, however skewed, and commits the exact result.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Version.class,
+        sortOptions = false,
+        usageHelpAutoWidth = true,
+        subcommands = {GenerateCommand.class})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(run(new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), args));
+    }
+
+    /** Runs one command and returns its exit code. */
+    public static int run(PrintWriter out, PrintWriter err, String... args) {
+        Console console = new Console(out, err);
+        try {
+            return new CommandLine(new Main())
+                    .setOut(out)
+                    .setErr(err)
+                    .setCaseInsensitiveEnumValuesAllowed(true)
+                    .setExpandAtFiles(false)
+                    .setParameterExceptionHandler((failure, ignored) -> console.fail(Failures.ofUsage(failure)))
+                    .setExecutionExceptionHandler((failure, command, parsed) -> console.fail(Failures.of(failure)))
+                    .execute(args);
+        } catch (VirtualMachineError | LinkageError failure) {
+            return console.fail(Failures.of(failure));
+        }
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"evenjoin " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

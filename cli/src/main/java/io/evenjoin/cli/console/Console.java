@@ -1,0 +1,33 @@
+package io.evenjoin.cli.console;
+
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.PrintWriter;
+import picocli.CommandLine.Model.CommandSpec;
+
+/** A command's two voices: stderr for the person, and stdout, whose last line is JSON, for the scheduler. */
+public record Console(PrintWriter out, PrintWriter err) {
+    private static final boolean SHOWS_STACK_TRACES = System.getenv("EVENJOIN_DEBUG") != null;
+
+    public static Console of(CommandSpec command) {
+        return new Console(command.commandLine().getOut(), command.commandLine().getErr());
+    }
+
+    public void tell(String message) {
+        err.println(message);
+    }
+
+    public void conclude(Summary summary) {
+        out.println(summary.toJson());
+    }
+
+    /** Reports the error in both voices, and returns its exit code. */
+    public int fail(EvenJoinException error) {
+        if (SHOWS_STACK_TRACES) {
+            error.printStackTrace(err);
+        }
+        tell("error: " + error.problem());
+        tell(error.remedy().indent("error: ".length()).stripTrailing());
+        conclude(Summary.of(error));
+        return error.code().kind().exitCode();
+    }
+}
