@@ -1,0 +1,18 @@
+package io.evenjoin.spark.write;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Where a join's result goes, and how its manifest describes the job.
+ *
+ * @param out a local or HDFS folder; a bare path is on Hadoop's default file system
+ * @param left the left table's path, as {@code verify} should find it later
+ * @param options all that decides the result besides the inputs: a repeat with equal options does no work
+ */
+public record WriteRequest(String out, boolean overwrite, String left, String right, Map<String, String> options) {
+    public WriteRequest {
+        options = Collections.unmodifiableMap(new LinkedHashMap<>(options));
+    }
+}

@@ -1,0 +1,198 @@
+package io.evenjoin.storage.commit;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.storage.parquet.DataFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.System.Logger.Level;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One job's way from staged files to a result. {@link JobFolder} draws the folders.
+ *
+ * <pre>
+ *   attempts/ --gather winners--> result/ --add manifest, force, check--> [OUT -> previous/] --> result/ -> OUT
+ *                         STAGED                                  CHECKED           SET_ASIDE         PUBLISHED
+ * </pre>
+ *
+ * The last rename is the commit. It fails if OUT exists, so of two racing jobs one wins; and a job sets aside only what
+ * it found when it began, so the same holds for two that overwrite. If the rename's answer is lost, the job fences its
+ * own folder and looks whether the result has left. If even that fails, the outcome is unknown and all stays as it is.
+ */
+public final class Commit implements Admission, AutoCloseable {
+    private static final String SUCCESS_MARKER = "_SUCCESS";
+
+    private enum State {
+        OPEN,
+        UNKNOWN,
+        CLOSED
+    }
+
+    private final Destination destination;
+    private final Store store;
+    private final JobFolder folder;
+    private final Closeable lease;
+    private final Job job;
+    private final Optional<Occupant> replaced;
+    private State state = State.OPEN;
+
+    private Commit(Destination destination, Job job, Optional<Occupant> replaced) throws IOException {
+        this.destination = destination;
+        this.store = destination.store();
+        this.folder = JobFolder.forNewJob(store, destination.name());
+        this.job = job;
+        this.replaced = replaced;
+        this.lease = store.lease(folder.lease());
+    }
+
+    static Commit begin(Destination destination, Job job, Optional<Occupant> replaced) throws IOException {
+        destination.store().makeRoot();
+        Commit commit = new Commit(destination, job, replaced);
+        try {
+            commit.store.makeFolder(commit.folder.staging());
+            commit.store.makeFolder(commit.folder.attempts());
+            return commit;
+        } catch (IOException e) {
+            commit.close();
+            throw e;
+        }
+    }
+
+    public Staging staging() {
+        return new Staging(store.root(), folder.attempts(), folder.jobId());
+    }
+
+    /**
+     * Commits exactly these files. Any error but {@link ErrorCode#COMMIT_UNKNOWN} means that they never will be.
+     * Returns a rival's result if that won the race with the same job.
+     */
+    public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
+        Manifest manifest = describe(files, report);
+        try {
+            store.gather(folder.attempts(), files.stream().map(DataFile::name).collect(toSet()), folder.result());
+            steps.accept(CommitStep.STAGED);
+            complete(manifest);
+            steps.accept(CommitStep.CHECKED);
+            if (makeRoom(steps) && moveIntoPlace()) {
+                steps.accept(CommitStep.PUBLISHED);
+                return new Committed(manifest, false);
+            }
+            return rivalsResult().orElseThrow(() -> new IOException("the staging folder was taken for a dead job's"));
+        } catch (IOException e) {
+            throw StorageFailure.committing(destination, e);
+        }
+    }
+
+    /** Cleans up, unless the outcome is unknown. May be called from any thread, to stop a commit not yet made. */
+    @Override
+    public synchronized void close() {
+        State before = state;
+        state = State.CLOSED;
+        try {
+            try (lease) {
+                if (before == State.OPEN) {
+                    folder.remove();
+                }
+            }
+            if (before == State.OPEN) {
+                new Sweeper(store).sweep();
+            }
+        } catch (IOException e) {
+            System.getLogger(Commit.class.getName()).log(Level.WARNING, "The next job removes " + folder.staging(), e);
+        }
+    }
+
+    private Manifest describe(List<DataFile> files, JoinReport report) {
+        long rows = files.stream().mapToLong(DataFile::rows).reduce(0, Math::addExact);
+        if (rows != report.counts().result()) {
+            throw countsDisagree("The join made " + report.counts().result() + " rows, but its files hold " + rows);
+        }
+        String now = Instant.now().toString();
+        return new Manifest(folder.jobId(), now, job.left(), job.right(), job.options(), rows, files, report);
+    }
+
+    private void complete(Manifest manifest) throws IOException {
+        try (OutputStream json = store.create(folder.result() + "/" + Manifest.FILE_NAME)) {
+            json.write(manifest.toJson());
+        }
+        store.create(folder.result() + "/" + SUCCESS_MARKER).close();
+        Occupant staged = Occupant.of(store.listDurable(folder.result()));
+        if (staged.entries().size() != manifest.files().size() || !staged.isExactly(manifest.files())) {
+            throw countsDisagree("The staged files' names or sizes are not those that the tasks reported");
+        }
+    }
+
+    /** False if another job has committed here since this one began. */
+    private boolean makeRoom(Consumer<CommitStep> steps) throws IOException {
+        if (replaced.isEmpty()) {
+            return true;
+        }
+        // The old result must not move into a folder that a power loss could undo.
+        store.force(folder.staging());
+        store.force("");
+        Optional<Occupant> occupant = destination.occupant();
+        if (occupant.isPresent() && !occupant.equals(replaced)) {
+            return false;
+        }
+        if (!store.rename(destination.name(), folder.previous())) {
+            return true;
+        }
+        steps.accept(CommitStep.SET_ASIDE);
+        // A rival may have published between the look and the rename. Its result then goes straight back.
+        return Occupant.of(store, folder.previous()).equals(replaced);
+    }
+
+    private synchronized boolean moveIntoPlace() throws IOException {
+        if (state != State.OPEN) {
+            throw new IOException("the job was stopped");
+        }
+        state = State.UNKNOWN;
+        try {
+            boolean published = renameResult() || wasPublishedAfterAll();
+            if (published) {
+                store.force("");
+            }
+            state = State.OPEN;
+            return published;
+        } catch (IOException e) {
+            throw StorageFailure.unknown(destination, e);
+        }
+    }
+
+    private boolean renameResult() {
+        try {
+            return store.rename(folder.result(), destination.name());
+        } catch (IOException answerLost) {
+            return false;
+        }
+    }
+
+    private boolean wasPublishedAfterAll() throws IOException {
+        folder.fence();
+        return folder.resultHasLeft()
+                || (destination.occupant().isPresent()
+                        && destination.readManifest().map(Manifest::jobId).equals(Optional.of(folder.jobId())));
+    }
+
+    private Optional<Committed> rivalsResult() throws IOException {
+        close();
+        new Sweeper(store).settle(destination.name());
+        Optional<Occupant> rival = destination.occupant();
+        return rival.isEmpty() || rival.equals(replaced)
+                ? Optional.empty()
+                : Optional.of(destination.earlierResult(job, rival.get(), "was taken during this job by"));
+    }
+
+    private static EvenJoinException countsDisagree(String problem) {
+        return new EvenJoinException(
+                ErrorCode.COUNTS_DISAGREE, problem + ".", "Nothing was committed. Run the same command again.");
+    }
+}

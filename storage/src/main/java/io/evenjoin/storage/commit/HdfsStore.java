@@ -1,0 +1,144 @@
+package io.evenjoin.storage.commit;
+
+import java.io.Closeable;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+
+/** HDFS. A commit makes the same dozen calls to the name node for any number of files, and two more per thousand. */
+final class HdfsStore implements Store {
+    private final DistributedFileSystem hdfs;
+    private final Path root;
+    private final Copies copies;
+
+    private HdfsStore(DistributedFileSystem hdfs, Path root, Copies copies) {
+        this.hdfs = hdfs;
+        this.root = root;
+        this.copies = copies;
+    }
+
+    static Store at(URI root, Configuration hadoop) throws IOException {
+        Path path = new Path(root);
+        DistributedFileSystem hdfs = (DistributedFileSystem) path.getFileSystem(hadoop);
+        return new HdfsStore(hdfs, path, new Copies(hdfs, hadoop));
+    }
+
+    @Override
+    public URI root() {
+        return root.toUri();
+    }
+
+    @Override
+    public void makeRoot() throws IOException {
+        hdfs.mkdirs(root);
+    }
+
+    @Override
+    public List<String> names() throws IOException {
+        return list(".").orElse(List.of()).stream().map(Entry::name).toList();
+    }
+
+    @Override
+    public boolean exists(String path) throws IOException {
+        return hdfs.exists(resolve(path));
+    }
+
+    @Override
+    public Optional<List<Entry>> list(String folder) throws IOException {
+        Path path = resolve(folder);
+        try {
+            FileStatus[] children = hdfs.listStatus(path);
+            boolean isFile = children.length == 1 && children[0].getPath().depth() == path.depth();
+            return isFile
+                    ? Optional.empty()
+                    : Optional.of(Arrays.stream(children).map(HdfsStore::entry).toList());
+        } catch (FileNotFoundException e) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public Optional<byte[]> read(String file) throws IOException {
+        try (InputStream in = hdfs.open(resolve(file))) {
+            return Optional.of(in.readAllBytes());
+        } catch (FileNotFoundException e) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public void makeFolder(String folder) throws IOException {
+        hdfs.mkdir(resolve(folder), null);
+    }
+
+    @Override
+    public OutputStream create(String file) throws IOException {
+        return ForcedBlockStream.create(hdfs, resolve(file), copies.required());
+    }
+
+    /** The two-argument rename would move the source into an existing target, and call that a success. */
+    @Override
+    public boolean rename(String from, String to) throws IOException {
+        try {
+            hdfs.rename(resolve(from), resolve(to), Options.Rename.NONE);
+            return true;
+        } catch (FileNotFoundException | FileAlreadyExistsException e) {
+            return false;
+        }
+    }
+
+    /** The name node resolves a path and creates the file under one lock, so one rename shuts every task out. */
+    @Override
+    public void gather(String from, Set<String> names, String to) throws IOException {
+        hdfs.rename(resolve(from), resolve(to), Options.Rename.NONE);
+        for (FileStatus file : hdfs.listStatus(resolve(to))) {
+            if (!names.contains(file.getPath().getName())) {
+                hdfs.delete(file.getPath(), true);
+            }
+        }
+    }
+
+    @Override
+    public List<Entry> listDurable(String folder) throws IOException {
+        return copies.await(resolve(folder)).stream().map(HdfsStore::entry).toList();
+    }
+
+    /** The name node forces its edit log before it answers any call. */
+    @Override
+    public void force(String folder) {}
+
+    @Override
+    public void delete(String path) throws IOException {
+        hdfs.delete(resolve(path), true);
+    }
+
+    @Override
+    public Closeable lease(String file) throws IOException {
+        return HdfsLease.take(hdfs, resolve(file));
+    }
+
+    @Override
+    public boolean reap(String lease) throws IOException {
+        return HdfsLease.reap(hdfs, resolve(lease));
+    }
+
+    private Path resolve(String path) {
+        return new Path(root, path);
+    }
+
+    private static Entry entry(FileStatus status) {
+        return new Entry(status.getPath().getName(), status.isDirectory(), status.getLen());
+    }
+}

@@ -1,0 +1,106 @@
+package io.evenjoin.storage.commit;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The one folder that a job owns. It lies beside the output folder, so that a rename reaches it, under a name that
+ * Parquet readers skip. Its suffix is its state, and each change of state is one rename.
+ *
+ * <pre>
+ *   .OUT.evenjoin-JOB.lease      held while the job lives
+ *   .OUT.evenjoin-JOB.staging/   attempts/   what tasks write
+ *              |                 result/     the winners' files and the manifest; becomes OUT
+ *              |                 previous/   the OUT that is being overwritten
+ *              v
+ *            .fenced/            nothing can enter or be published; previous/ goes back to OUT if result/ never left
+ *              v
+ *            .trash/             holds nothing of value, however far its deletion got
+ * </pre>
+ *
+ * The job itself and whoever finds it dead take the same steps, and may take them at once or start over after a crash.
+ */
+record JobFolder(Store store, String out, String jobId) {
+    private static final Pattern NAME =
+            Pattern.compile("\\.(.+)\\.evenjoin-([0-9a-f]{16})\\.(lease|staging|fenced|trash)");
+    private static final String RESULT = "/result";
+    private static final String PREVIOUS = "/previous";
+
+    static JobFolder forNewJob(Store store, String out) {
+        return new JobFolder(
+                store, out, HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()));
+    }
+
+    static Optional<JobFolder> owning(Store store, String name) {
+        Matcher parts = NAME.matcher(name);
+        return parts.matches() ? Optional.of(new JobFolder(store, parts.group(1), parts.group(2))) : Optional.empty();
+    }
+
+    static boolean isReserved(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    String lease() {
+        return named("lease");
+    }
+
+    String staging() {
+        return named("staging");
+    }
+
+    String attempts() {
+        return staging() + "/attempts";
+    }
+
+    String result() {
+        return staging() + RESULT;
+    }
+
+    String previous() {
+        return staging() + PREVIOUS;
+    }
+
+    boolean holdsPrevious() throws IOException {
+        return store.exists(previous()) || store.exists(fenced() + PREVIOUS);
+    }
+
+    /** After this, no rename that the job has sent or will send can succeed. */
+    void fence() throws IOException {
+        store.rename(staging(), fenced());
+    }
+
+    /** Asked of a fenced folder whose result had been gathered. False also if the folder is gone. */
+    boolean resultHasLeft() throws IOException {
+        return !store.exists(fenced() + RESULT) && store.exists(fenced());
+    }
+
+    /** Removes the folder, unless it holds an old result that can neither go back nor has been succeeded. */
+    void remove() throws IOException {
+        fence();
+        if (store.exists(fenced() + PREVIOUS)) {
+            if (store.exists(fenced() + RESULT) && !restorePrevious()) {
+                return;
+            }
+            // Whatever now stands at OUT must be durable before the old result is given up.
+            store.force("");
+        }
+        store.rename(fenced(), named("trash"));
+        store.delete(named("trash"));
+    }
+
+    private boolean restorePrevious() throws IOException {
+        return store.rename(fenced() + PREVIOUS, out) || store.exists(out + "/" + Manifest.FILE_NAME);
+    }
+
+    private String fenced() {
+        return named("fenced");
+    }
+
+    private String named(String state) {
+        return "." + out + ".evenjoin-" + jobId + "." + state;
+    }
+}

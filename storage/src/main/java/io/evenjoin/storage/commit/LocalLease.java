@@ -1,0 +1,73 @@
+package io.evenjoin.storage.commit;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+
+/** A locked file. The kernel keeps the lock through any pause, and drops it the moment that the process dies. */
+final class LocalLease implements Closeable {
+    /** A process loses its lock when it closes any channel to the file, so it must never probe a lease of its own. */
+    private static final Set<Path> HELD = new HashSet<>();
+
+    private final Path file;
+    private final FileChannel locked;
+
+    private LocalLease(Path file, FileChannel locked) {
+        this.file = file;
+        this.locked = locked;
+    }
+
+    static synchronized LocalLease take(Path file) throws IOException {
+        while (true) {
+            FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+            try {
+                channel.lock();
+                // Another job may have reaped the file in the instant before the lock.
+                if (Files.exists(file)) {
+                    HELD.add(file);
+                    return new LocalLease(file, channel);
+                }
+            } finally {
+                if (!HELD.contains(file)) {
+                    channel.close();
+                }
+            }
+        }
+    }
+
+    static synchronized boolean reap(Path file) throws IOException {
+        if (HELD.contains(file)) {
+            return false;
+        }
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            if (channel.tryLock() == null) {
+                return false;
+            }
+            Files.deleteIfExists(file);
+            return true;
+        } catch (NoSuchFileException e) {
+            return true;
+        }
+    }
+
+    /** True in a driver, and never in an executor that is a process of its own. */
+    static synchronized boolean anyHeld() {
+        return !HELD.isEmpty();
+    }
+
+    @Override
+    public void close() throws IOException {
+        synchronized (LocalLease.class) {
+            HELD.remove(file);
+            locked.close();
+        }
+    }
+}

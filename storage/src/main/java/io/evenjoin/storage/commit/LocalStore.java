@@ -1,0 +1,190 @@
+package io.evenjoin.storage.commit;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A local or mounted disk. It bypasses Hadoop's local file system, whose {@code hsync} does not reach the disk and
+ * whose rename falls back to copying.
+ */
+final class LocalStore implements Store {
+    private final Path root;
+
+    LocalStore(Path root) {
+        this.root = root;
+    }
+
+    /** Resolves symbolic links as far as the path exists. */
+    static Path realPath(Path path) throws IOException {
+        Path absolute = path.toAbsolutePath();
+        return Files.exists(absolute)
+                ? absolute.toRealPath()
+                : realPath(absolute.getParent()).resolve(absolute.getFileName()).normalize();
+    }
+
+    @Override
+    public URI root() {
+        return root.toUri();
+    }
+
+    @Override
+    public void makeRoot() throws IOException {
+        makeDurably(root);
+    }
+
+    @Override
+    public List<String> names() throws IOException {
+        return namesIn(root).orElse(List.of());
+    }
+
+    @Override
+    public boolean exists(String path) throws IOException {
+        return attributes(root.resolve(path)).isPresent();
+    }
+
+    @Override
+    public Optional<List<Entry>> list(String folder) throws IOException {
+        Path path = root.resolve(folder);
+        Optional<List<String>> names = namesIn(path);
+        List<Entry> entries = new ArrayList<>();
+        for (String name : names.orElse(List.of())) {
+            attributes(path.resolve(name))
+                    .ifPresent(found -> entries.add(new Entry(name, found.isDirectory(), found.size())));
+        }
+        return names.map(found -> entries);
+    }
+
+    @Override
+    public Optional<byte[]> read(String file) throws IOException {
+        try {
+            return Optional.of(Files.readAllBytes(root.resolve(file)));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public void makeFolder(String folder) throws IOException {
+        Files.createDirectory(root.resolve(folder));
+    }
+
+    @Override
+    public OutputStream create(String file) throws IOException {
+        return WriteBehindStream.create(root.resolve(file));
+    }
+
+    @Override
+    public boolean rename(String from, String to) throws IOException {
+        try {
+            Files.move(root.resolve(from), root.resolve(to), ATOMIC_MOVE);
+            return true;
+        } catch (FileSystemException e) {
+            if (e instanceof NoSuchFileException || exists(to)) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** File by file: a task that has already looked the folder up could still create in it under any new name. */
+    @Override
+    public void gather(String from, Set<String> names, String to) throws IOException {
+        makeFolder(to);
+        for (String name : names) {
+            Path file = root.resolve(from).resolve(name);
+            WriteBehindStream.awaitForced(file);
+            Files.move(file, root.resolve(to).resolve(name), ATOMIC_MOVE);
+        }
+    }
+
+    @Override
+    public List<Entry> listDurable(String folder) throws IOException {
+        List<Entry> entries = list(folder).orElseThrow(() -> new NoSuchFileException(folder));
+        for (Entry entry : entries) {
+            WriteBehindStream.awaitForced(root.resolve(folder).resolve(entry.name()));
+        }
+        force(folder);
+        return entries;
+    }
+
+    @Override
+    public void force(String folder) throws IOException {
+        force(root.resolve(folder));
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+        delete(root.resolve(path));
+    }
+
+    @Override
+    public Closeable lease(String file) throws IOException {
+        return LocalLease.take(root.resolve(file));
+    }
+
+    @Override
+    public boolean reap(String lease) throws IOException {
+        return LocalLease.reap(root.resolve(lease));
+    }
+
+    private static void makeDurably(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            makeDurably(folder.getParent());
+            Files.createDirectories(folder);
+            force(folder.getParent());
+        }
+    }
+
+    private static void force(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Follows no link, and does not mind another job that deletes the same tree. */
+    private static void delete(Path path) throws IOException {
+        if (Files.isDirectory(path, NOFOLLOW_LINKS)) {
+            for (String name : namesIn(path).orElse(List.of())) {
+                delete(path.resolve(name));
+            }
+        }
+        Files.deleteIfExists(path);
+    }
+
+    private static Optional<List<String>> namesIn(Path folder) throws IOException {
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(folder)) {
+            List<String> names = new ArrayList<>();
+            children.forEach(child -> names.add(child.getFileName().toString()));
+            return Optional.of(names);
+        } catch (NoSuchFileException | NotDirectoryException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Unlike {@link Files#exists}, never takes an I/O error for absence. */
+    private static Optional<BasicFileAttributes> attributes(Path path) throws IOException {
+        try {
+            return Optional.of(Files.readAttributes(path, BasicFileAttributes.class, NOFOLLOW_LINKS));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        }
+    }
+}

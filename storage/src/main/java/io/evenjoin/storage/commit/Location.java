@@ -1,0 +1,75 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+
+/** A path in a form in which two names for one place compare equal: absolute, and with local links resolved. */
+record Location(Path path) {
+    static final String LOCAL = "file";
+
+    private static final Pattern MOUNTED_BUCKET =
+            Pattern.compile("fuse\\.(s3fs|gcsfuse|goofys|rclone|mountpoint-s3|blobfuse2?)");
+
+    static Location of(Path given, Configuration hadoop) throws IOException {
+        String scheme = Objects.requireNonNullElseGet(
+                given.toUri().getScheme(),
+                () -> FileSystem.getDefaultUri(hadoop).getScheme());
+        return new Location(
+                switch (scheme) {
+                    case LOCAL -> new Path(LocalStore.realPath(local(given)).toUri());
+                    case "hdfs" -> given.getFileSystem(hadoop).makeQualified(given);
+                    default -> given.toUri().getScheme() == null ? new Path(scheme, null, "/" + given) : given;
+                });
+    }
+
+    /**
+     * Whether the other is this or lies below it. HDFS authorities are not compared, since one name node goes by many
+     * names: a needless refusal is cheaper than an overwritten input.
+     */
+    boolean contains(Location other) {
+        return scheme().equals(other.scheme()) && local(other.path).startsWith(local(path));
+    }
+
+    void requireAtomicRename() {
+        String kind = scheme().equals(LOCAL) ? mountType(local(path)) : scheme();
+        if (scheme().equals(LOCAL) ? MOUNTED_BUCKET.matcher(kind).matches() : !kind.equals("hdfs")) {
+            throw new EvenJoinException(
+                    ErrorCode.NO_ATOMIC_RENAME,
+                    "Cannot commit to " + this + ": " + kind + " is not known to rename a folder atomically.",
+                    "Write to a local disk or to hdfs://, and copy the result from there.");
+        }
+    }
+
+    URI parent() {
+        return path.getParent().toUri();
+    }
+
+    @Override
+    public String toString() {
+        return scheme().equals(LOCAL) ? local(path).toString() : path.toString();
+    }
+
+    private String scheme() {
+        return path.toUri().getScheme();
+    }
+
+    private static java.nio.file.Path local(Path path) {
+        return java.nio.file.Path.of(path.toUri().getPath());
+    }
+
+    private static String mountType(java.nio.file.Path path) {
+        try {
+            return Files.exists(path) ? Files.getFileStore(path).type() : mountType(path.getParent());
+        } catch (IOException noMountTable) {
+            return LOCAL;
+        }
+    }
+}

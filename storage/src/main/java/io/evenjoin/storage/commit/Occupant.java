@@ -1,0 +1,43 @@
+package io.evenjoin.storage.commit;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.evenjoin.storage.parquet.DataFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What an existing output folder holds, apart from markers such as {@code _SUCCESS}. A result's file names carry its
+ * job's id, so equal occupants are the same result.
+ */
+record Occupant(Set<Store.Entry> entries) {
+    static Optional<Occupant> of(Store store, String folder) throws IOException {
+        return store.list(folder).map(Occupant::of);
+    }
+
+    static Occupant of(List<Store.Entry> listing) {
+        return new Occupant(listing.stream().filter(entry -> !isMarker(entry)).collect(toSet()));
+    }
+
+    boolean isExactly(List<DataFile> files) {
+        return entries.equals(files.stream()
+                .map(file -> new Store.Entry(file.name(), false, file.bytes()))
+                .collect(toSet()));
+    }
+
+    /** Something that is no part of a flat Parquet table, and that overwriting must therefore not destroy. */
+    Optional<String> stranger() {
+        return entries.stream()
+                .filter(entry -> entry.folder() || !entry.name().endsWith(".parquet"))
+                .map(Store.Entry::name)
+                .sorted()
+                .findFirst();
+    }
+
+    private static boolean isMarker(Store.Entry entry) {
+        String name = entry.name();
+        return !entry.folder() && (name.startsWith("_") || (name.startsWith(".") && name.endsWith(".crc")));
+    }
+}

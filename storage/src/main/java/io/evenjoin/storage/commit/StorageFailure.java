@@ -1,0 +1,77 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Puts a file system's failure in the user's terms. The JVM and HDFS tell most of them apart by their text alone. */
+public final class StorageFailure {
+    private static final int MAX_CAUSES = 32;
+    private static final Pattern FULL = Pattern.compile(
+            "No space left on device|Disk quota exceeded|File too large|QuotaExceededException|DiskOutOfSpace");
+    private static final Pattern UNUSABLE = Pattern.compile("Permission denied|Read-only file system|[Nn]ot a directory"
+            + "|File name too long|FileAlreadyExistsException|UnknownHostException|"
+            + AccessDeniedException.class.getName());
+
+    private StorageFailure() {}
+
+    /** The failure and its causes, outermost first. */
+    public static Stream<Throwable> chain(Throwable failure) {
+        return Stream.iterate(failure, cause -> cause != null, Throwable::getCause)
+                .limit(MAX_CAUSES);
+    }
+
+    public static Optional<EvenJoinException> diskFull(Throwable failure, Object out) {
+        return find(failure, FULL)
+                .map(reason -> new EvenJoinException(
+                        ErrorCode.DISK_FULL,
+                        "A disk filled up while joining into " + out + " (" + reason + ").",
+                        "Free some space there and under spark.local.dir, then run the same command again.",
+                        failure));
+    }
+
+    /** For a failure before any work, when the path itself may be to blame. */
+    static EvenJoinException opening(Object out, Exception failure) {
+        return find(failure, UNUSABLE)
+                .map(reason -> new EvenJoinException(
+                        ErrorCode.BAD_OPTION,
+                        "Cannot use " + out + " (" + reason + ").",
+                        "Choose a path under a folder that you may read and write.",
+                        failure))
+                .orElseGet(() -> committing(out, failure));
+    }
+
+    static EvenJoinException committing(Object out, Exception failure) {
+        return diskFull(failure, out)
+                .orElseGet(() -> new EvenJoinException(
+                        ErrorCode.JOB_FAILED,
+                        "Nothing was committed to " + out + " (" + firstLine(failure) + ").",
+                        "Check that its file system is up, then run the same command again.",
+                        failure));
+    }
+
+    static EvenJoinException unknown(Object out, IOException failure) {
+        return new EvenJoinException(
+                ErrorCode.COMMIT_UNKNOWN,
+                "The result may or may not be committed to " + out + " (" + firstLine(failure) + ").",
+                "Run the same command again, which settles it.",
+                failure);
+    }
+
+    public static String firstLine(Throwable failure) {
+        String message =
+                String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+        return failure.getClass().getSimpleName() + ": " + message;
+    }
+
+    private static Optional<String> find(Throwable failure, Pattern reason) {
+        return chain(failure)
+                .filter(cause -> reason.matcher(cause.toString()).find())
+                .reduce((outer, inner) -> inner)
+                .map(StorageFailure::firstLine);
+    }
+}
