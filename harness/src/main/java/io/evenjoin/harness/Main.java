@@ -1,5 +1,7 @@
 package io.evenjoin.harness;
 
+import io.evenjoin.harness.bench.BenchCommand;
+import io.evenjoin.harness.bench.SweepCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -12,7 +14,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,
-        subcommands = {HelpCommand.class})
+        subcommands = {BenchCommand.class, SweepCommand.class, HelpCommand.class})
 public final class Main {
     private Main() {}
 

@@ -1,0 +1,20 @@
+package io.evenjoin.peers;
+
+import org.apache.spark.sql.SparkSession;
+
+/** Runs each argument as a Spark SQL statement. Settings arrive as {@code -Dspark.*} system properties. */
+public final class SparkStatements {
+    private SparkStatements() {}
+
+    public static void main(String[] statements) {
+        SparkSession spark = SparkSession.builder().appName("peer").getOrCreate();
+        spark.sparkContext().setLogLevel("WARN");
+        try {
+            for (String statement : statements) {
+                spark.sql(statement).collectAsList().forEach(System.out::println);
+            }
+        } finally {
+            spark.stop();
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.evenjoin.harness.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** One comparison: new data, then the engines in turn as whole processes, with every answer checked. */
+final class Benchmark {
+    private static final int FAILURE_LINES_SHOWN = 25;
+
+    private final BenchOptions options;
+    private final Scratch scratch;
+    private final Shell shell;
+    private final DuckDb duckDb;
+    private final Store store;
+    private final Commands commands;
+    private long latestResultBytes;
+
+    private Benchmark(BenchOptions options, Scratch scratch) {
+        this.options = options;
+        this.scratch = scratch;
+        shell = new Shell(scratch.root().resolve("log"));
+        duckDb = new DuckDb(scratch.spill());
+        Peers peers = new Peers(shell);
+        store = options.store
+                .<Store>map(url -> new Store.Remote(url + "/" + scratch.root().getFileName(), peers, shell))
+                .orElseGet(Store.Local::new);
+        commands = new Commands(options, scratch, store, peers);
+    }
+
+    static Results run(String name, String script, BenchOptions options)
+            throws IOException, InterruptedException, SQLException {
+        try (Scratch scratch = Scratch.in(options.dir)) {
+            return new Benchmark(options, scratch).compare(name, script);
+        }
+    }
+
+    private Results compare(String name, String script) throws IOException, InterruptedException, SQLException {
+        Job job = generate(script);
+        Answer answer = Answer.of(job, duckDb, options.maxFingerprintRows);
+        prepare(job);
+        Results results = new Results(
+                "%s %s, %s join, seed %d, %d cores"
+                        .formatted(name, options.scale, job.how(), options.seed, options.cores),
+                "%,d rows; checked: %s".formatted(answer.rows(), answer.whatIsChecked()));
+        for (int repeat = 0; repeat < options.repeats; repeat++) {
+            for (Engine engine : options.engines) {
+                if (results.mishap(engine).isEmpty()) {
+                    results.add(engine, run(engine, answer, scratch.root().resolve("result-" + engine)));
+                }
+            }
+        }
+        store.clear();
+        return results;
+    }
+
+    private Job generate(String script) throws IOException, InterruptedException, SQLException {
+        Path file = Files.writeString(scratch.root().resolve("workload.sql"), script);
+        shell.require(List.of(
+                Shell.HOME + "/evenjoin",
+                "generate",
+                file.toString(),
+                "--scale=" + options.scale.toPlainString(),
+                "--seed=" + options.seed,
+                "--out=" + scratch.root()));
+        List<String> output = shell.output();
+        JsonNode join = new ObjectMapper().readTree(output.get(output.size() - 1));
+        return new Job(
+                duckDb.describe(scratch.left()),
+                duckDb.describe(scratch.right()),
+                List.of(join.get("on").asText().split(", *", -1)),
+                options.how.orElseGet(
+                        () -> Job.How.valueOf(join.get("how").asText().toUpperCase(Locale.ROOT))),
+                Optional.ofNullable(join.get("where")).map(JsonNode::asText));
+    }
+
+    private void prepare(Job job) throws IOException, InterruptedException, SQLException {
+        store.upload(scratch.left());
+        store.upload(scratch.right());
+        if (options.engines.contains(Engine.SPARK_SALTED)) {
+            Path file = Files.createDirectory(scratch.heavyKeys()).resolve("keys.parquet");
+            duckDb.rows("COPY (" + Salts.heavyKeys(job, options.cores) + ") TO '" + file + "'");
+            store.upload(scratch.heavyKeys());
+        }
+        if (options.engines.contains(Engine.BASELINE)) {
+            // Its launcher builds it on first use, which is not to be timed.
+            shell.require(List.of(options.baseline + "/evenjoin", "--help"));
+        }
+    }
+
+    private Run run(Engine engine, Answer answer, Path result) throws IOException, InterruptedException, SQLException {
+        // No engine should pay for writing back what the step before it left in the page cache.
+        shell.require(List.of("sync", "-f", scratch.root().toString()));
+        Run run = engine == Engine.FLOOR ? floor(result) : join(engine, answer, result);
+        System.err.println(engine + ": " + run);
+        Scratch.delete(result);
+        Scratch.delete(scratch.spill());
+        return run;
+    }
+
+    private Run floor(Path result) throws IOException, InterruptedException {
+        List<Path> input = new ArrayList<>(Scratch.dataFiles(scratch.left()));
+        input.addAll(Scratch.dataFiles(scratch.right()));
+        return new Run.Finished(Floor.seconds(input, latestResultBytes, result), latestResultBytes, Optional.empty());
+    }
+
+    private Run join(Engine engine, Answer answer, Path result) throws IOException, InterruptedException, SQLException {
+        Shell.Exit exit =
+                shell.time(commands.join(engine, answer.job(), result), Duration.ofSeconds(options.timeoutSeconds));
+        if (exit.code().isEmpty()) {
+            return new Run.TimedOut(options.timeoutSeconds);
+        }
+        if (exit.code().getAsInt() != 0) {
+            showFailure();
+            return new Run.Failed(exit.seconds(), exit.code().getAsInt());
+        }
+        store.collect(result);
+        if (!answer.matches(result, duckDb)) {
+            return new Run.Wrong();
+        }
+        latestResultBytes = Scratch.dataBytes(result);
+        return new Run.Finished(exit.seconds(), latestResultBytes, readBack(result));
+    }
+
+    private Optional<Run.ReadBack> readBack(Path result) throws IOException, InterruptedException {
+        if (!options.readBack) {
+            return Optional.empty();
+        }
+        return Optional.of(new Run.ReadBack(
+                shell.require(commands.readInSpark(result)), shell.require(commands.readInDuckDb(result))));
+    }
+
+    private void showFailure() throws IOException {
+        List<String> lines =
+                shell.output().stream().filter(line -> !line.startsWith("\t")).toList();
+        lines.subList(Math.max(0, lines.size() - FAILURE_LINES_SHOWN), lines.size())
+                .forEach(System.err::println);
+    }
+}

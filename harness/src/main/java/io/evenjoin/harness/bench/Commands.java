@@ -1,0 +1,95 @@
+package io.evenjoin.harness.bench;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Each engine's command line. */
+record Commands(BenchOptions options, Scratch scratch, Store store, Peers peers) {
+    List<String> join(Engine engine, Job job, Path result) throws IOException, InterruptedException {
+        String left = sparkScan(scratch.left());
+        String right = sparkScan(scratch.right());
+        return switch (engine) {
+            case EVENJOIN -> evenJoin(Shell.HOME, job, result);
+            case BASELINE -> evenJoin(options.baseline, job, result);
+            case SPARK -> sparkJoin(engine, job.query(left, right), result);
+            case SPARK_TUNED, COMET -> sparkJoin(engine, hashJoin(job.query(left, right)), result);
+            case SPARK_SALTED ->
+                sparkJoin(engine, hashJoin(Salts.query(job, left, right, sparkScan(scratch.heavyKeys()))), result);
+            case DUCKDB ->
+                duckDb("COPY (%s) TO '%s' (FORMAT parquet, COMPRESSION zstd, PER_THREAD_OUTPUT)"
+                        .formatted(job.duckDbQuery(), result));
+            case FLOOR -> throw new IllegalArgumentException("The floor is not a process");
+        };
+    }
+
+    List<String> readInSpark(Path result) throws IOException, InterruptedException {
+        return spark(Engine.SPARK, "local[*]", "SELECT bit_xor(xxhash64(*)) FROM parquet.`" + result + "`");
+    }
+
+    List<String> readInDuckDb(Path result) {
+        return duckDb("SELECT bit_xor(hash(*COLUMNS(*))) FROM " + DuckDb.scan(result));
+    }
+
+    private List<String> evenJoin(Path checkout, Job job, Path result) {
+        List<String> command = new ArrayList<>(List.of("env"));
+        options.heap.ifPresent(heap -> command.add("EVENJOIN_HEAP=" + heap));
+        command.addAll(
+                List.of(checkout + "/evenjoin", "join", store.locate(scratch.left()), store.locate(scratch.right())));
+        command.addAll(List.of("--on", String.join(",", job.keys()), "--out", store.locate(result)));
+        command.addAll(List.of("--how", job.how().name().toLowerCase(Locale.ROOT)));
+        job.where().ifPresent(where -> command.addAll(List.of("--where", where)));
+        options.master.ifPresent(master -> command.addAll(List.of("--master", master)));
+        options.settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
+        return command;
+    }
+
+    private List<String> sparkJoin(Engine engine, String query, Path result) throws IOException, InterruptedException {
+        String write = "INSERT OVERWRITE DIRECTORY '" + store.locate(result) + "' USING parquet " + query;
+        return spark(engine, options.master.orElse("local[*]"), write);
+    }
+
+    private List<String> spark(Engine engine, String master, String sql) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(Shell.JAVA, "@" + Shell.HOME + "/config/spark-jvm.options"));
+        command.add(options.heap.map(heap -> "-Xmx" + heap).orElse("-XX:MaxRAMPercentage=50"));
+        if (engine != Engine.SPARK) {
+            command.add("-XX:+UseParallelGC");
+        }
+        Map<String, String> settings = SparkSettings.of(engine, options.cores, memoryBytes() / 2);
+        settings.put("spark.master", master);
+        settings.put("spark.local.dir", scratch.spill().toString());
+        settings.put("spark.sql.warehouse.dir", scratch.spill().toString());
+        settings.putAll(options.settings);
+        settings.forEach((key, value) -> command.add("-D" + key + "=" + value));
+        command.addAll(List.of("-cp", peers.classPath(engine), "io.evenjoin.peers.SparkStatements", sql));
+        return command;
+    }
+
+    private List<String> duckDb(String sql) {
+        String classPath = System.getProperty("java.class.path");
+        return List.of(
+                Shell.JAVA,
+                "-cp",
+                classPath,
+                DuckDb.class.getName(),
+                scratch.spill().toString(),
+                sql);
+    }
+
+    private String sparkScan(Path folder) {
+        return "parquet.`" + store.locate(folder) + "`";
+    }
+
+    private static String hashJoin(String query) {
+        return query.replaceFirst("SELECT", "SELECT /*+ SHUFFLE_HASH(r) */");
+    }
+
+    private static long memoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+}

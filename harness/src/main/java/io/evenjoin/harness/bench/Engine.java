@@ -1,0 +1,33 @@
+package io.evenjoin.harness.bench;
+
+import java.util.Locale;
+
+/** Who takes part. Every engine reads the same files and writes zstd Parquet. */
+enum Engine {
+    EVENJOIN,
+    /** evenjoin as it is in another checkout. */
+    BASELINE,
+    /** Spark with its default settings. */
+    SPARK,
+    SPARK_TUNED,
+    /** Tuned Spark, with the hot keys known beforehand and salted by hand. */
+    SPARK_SALTED,
+    COMET,
+    DUCKDB,
+    /** No join: reads the input's bytes, then writes and forces as many bytes as the engine before it wrote. */
+    FLOOR;
+
+    /** Whether its time includes forcing the result to disk. The others may leave it in the page cache. */
+    boolean forcesResult() {
+        return this == EVENJOIN || this == BASELINE || this == FLOOR;
+    }
+
+    static Engine named(String label) {
+        return valueOf(label.toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

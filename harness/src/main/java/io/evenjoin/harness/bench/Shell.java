@@ -1,0 +1,48 @@
+package io.evenjoin.harness.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+
+/** Runs whole processes, one at a time, and keeps what the latest one printed. */
+record Shell(Path log) {
+    static final Path HOME = Path.of(System.getProperty("evenjoin.home", ".."));
+    static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+    /** How a process ended. It has no exit code if it was stopped at its time limit. */
+    record Exit(OptionalInt code, double seconds) {}
+
+    Exit time(List<String> command, Duration limit) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        try {
+            boolean ended = process.waitFor(limit.toMillis(), TimeUnit.MILLISECONDS);
+            double seconds = (System.nanoTime() - startNanos) / 1e9;
+            return new Exit(ended ? OptionalInt.of(process.exitValue()) : OptionalInt.empty(), seconds);
+        } finally {
+            process.descendants().forEach(ProcessHandle::destroyForcibly);
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    /** Runs a step that the benchmark cannot do without, and returns its seconds. */
+    double require(List<String> command) throws IOException, InterruptedException {
+        Exit exit = time(command, Duration.ofDays(1));
+        if (!exit.code().equals(OptionalInt.of(0))) {
+            throw new IOException(command.get(0) + " failed:\n" + Files.readString(log));
+        }
+        return exit.seconds();
+    }
+
+    List<String> output() throws IOException {
+        return Files.readAllLines(log);
+    }
+}
