@@ -2,6 +2,7 @@ package io.evenjoin.harness;
 
 import io.evenjoin.harness.bench.BenchCommand;
 import io.evenjoin.harness.bench.SweepCommand;
+import io.evenjoin.harness.faults.FaultsCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -14,7 +15,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,
-        subcommands = {BenchCommand.class, SweepCommand.class, HelpCommand.class})
+        subcommands = {BenchCommand.class, SweepCommand.class, FaultsCommand.class, HelpCommand.class})
 public final class Main {
     private Main() {}
 

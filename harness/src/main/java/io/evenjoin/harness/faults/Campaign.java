@@ -1,0 +1,101 @@
+package io.evenjoin.harness.faults;
+
+import io.evenjoin.harness.faults.client.Reference;
+import io.evenjoin.harness.faults.client.ResultReader;
+import io.evenjoin.harness.faults.client.Store;
+import io.evenjoin.harness.faults.history.Recorder;
+import io.evenjoin.harness.faults.history.Setup;
+import io.evenjoin.harness.faults.history.Span;
+import io.evenjoin.harness.faults.schedule.Episode;
+import io.evenjoin.harness.faults.schedule.Scenario;
+import io.evenjoin.harness.faults.schedule.Schedule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** Plays a schedule's episodes until the time or the episodes run out. */
+final class Campaign {
+    @Option(names = "--out", required = true, description = "A new folder for the history and the logs.")
+    private Path folder;
+
+    @Option(names = "--seed", description = "Replays a schedule and its tables. Default: a new one.")
+    private long seed = new Random().nextInt(1_000_000);
+
+    @Option(names = "--episodes", description = "Stop after this many episodes.")
+    private int episodes = 22;
+
+    @Option(names = "--minutes", description = "Begin no episode after this long.")
+    private double minutes = 600;
+
+    @Option(names = "--clients", description = "How many clients submit a job in each episode.")
+    private int clients = 2;
+
+    @Option(names = "--scale", description = "1 is 400,000 clicks and 150,000 impressions.")
+    private int scale = 1;
+
+    @Option(names = "--launcher", description = "The evenjoin to test.")
+    private Path launcher = Path.of(System.getProperty("evenjoin.home", "."), "cli/target/evenjoin/bin/evenjoin");
+
+    @Option(names = "--commit", description = "The commit that it was built from, for the record.")
+    private String commit = "unrecorded";
+
+    Setup begin(List<String> coordinators, List<String> workers) throws IOException {
+        Files.createDirectories(folder().resolve("jobs"));
+        Files.createFile(recorder().file());
+        System.err.println("seed " + seed);
+        return recorder().record(new Setup(commit, seed, coordinators, workers));
+    }
+
+    void play(Cluster cluster, List<Scenario> deck) throws IOException, InterruptedException, SQLException {
+        long startMillis = System.currentTimeMillis();
+        Reference reference = new Reference(folder().resolve("tables"), seed, scale);
+        cluster.load(folder().resolve("tables"));
+        Schedule schedule = new Schedule(cluster.setup(), clientNames(), deck);
+        List<String> earlierOuts = List.of();
+        boolean whole = recorder().record(cluster.awaitWhole()).found().isEmpty();
+        for (int i = 0; whole && i < episodes && Span.since(startMillis).seconds() < 60 * minutes; i++) {
+            Episode episode = schedule.next();
+            System.err.println(episode);
+            whole = new EpisodePlayer(cluster, reference, recorder(), folder().resolve("jobs"), episode).play();
+            audit(cluster.store(), earlierOuts, episode.outs());
+            earlierOuts = episode.outs();
+        }
+    }
+
+    List<String> clientNames() {
+        return numbered("client", clients);
+    }
+
+    Path folder() {
+        return folder.toAbsolutePath();
+    }
+
+    Path launcher() {
+        return launcher.toAbsolutePath();
+    }
+
+    Recorder recorder() {
+        return new Recorder(folder().resolve("history.jsonl"));
+    }
+
+    static List<String> numbered(String role, int count) {
+        return IntStream.range(0, count).mapToObj(number -> role + "-" + number).toList();
+    }
+
+    /** A result is kept through the next episode's faults too, and then makes room. */
+    private void audit(Store store, List<String> earlierOuts, List<String> outs) throws InterruptedException {
+        for (String out :
+                Stream.concat(earlierOuts.stream(), outs.stream()).distinct().toList()) {
+            new ResultReader(store, out, recorder()).audit();
+            if (!outs.contains(out)) {
+                store.discard(out);
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.evenjoin.harness.faults;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.evenjoin.harness.faults.client.Client;
+import io.evenjoin.harness.faults.client.ClusterStatus;
+import io.evenjoin.harness.faults.client.Store;
+import io.evenjoin.harness.faults.history.Inspection;
+import io.evenjoin.harness.faults.history.Setup;
+import io.evenjoin.harness.faults.history.Span;
+import io.evenjoin.harness.faults.schedule.Strike;
+import io.evenjoin.harness.faults.testbed.Machines;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** The cluster under test, and every way in which the harness reaches it. */
+record Cluster(Setup setup, Machines machines, List<Client> clients, Store store, String secret) {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    Client client(String name) {
+        return clients.stream()
+                .filter(client -> client.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The promises hold for input that is still readable, so it gets more copies than a minority can take down. */
+    void load(Path tables) throws IOException, InterruptedException {
+        Inspection started = awaitWhole(0);
+        if (!started.found().isEmpty()) {
+            throw new IOException("The cluster did not start: " + started.found());
+        }
+        clients.get(0).put(tables.resolve("clicks"), Store.CLICKS);
+        clients.get(0).put(tables.resolve("impressions"), Store.IMPRESSIONS);
+        store.setInputCopies(Math.min(majority() + 1, setup.workers().size()));
+    }
+
+    Inspection awaitWhole() throws InterruptedException {
+        return awaitWhole(majority());
+    }
+
+    Inspection inspectProcessList() {
+        long startMillis = System.currentTimeMillis();
+        List<String> exposed = ProcessHandle.allProcesses()
+                .filter(process -> commandLine(process).contains(secret))
+                .map(process -> "the command line of process " + process.pid())
+                .toList();
+        return new Inspection(Inspection.Subject.EXPOSED_SECRETS, Span.since(startMillis), exposed);
+    }
+
+    /** Turns a target such as "active master" into the machine that now plays that part. */
+    List<String> resolve(List<String> targets) throws IOException {
+        if (!targets.get(0).startsWith(Strike.ACTIVE)) {
+            return targets;
+        }
+        String daemon = targets.get(0).substring(Strike.ACTIVE.length());
+        return List.of(clients.get(0).status().activeHost(daemon).orElseThrow());
+    }
+
+    private Inspection awaitWhole(int inputCopies) throws InterruptedException {
+        long startMillis = System.currentTimeMillis();
+        Optional<String> lack = lack(inputCopies);
+        while (lack.isPresent() && Span.since(startMillis).seconds() < PATIENCE.toSeconds()) {
+            Thread.sleep(2000);
+            lack = lack(inputCopies);
+        }
+        return new Inspection(
+                Inspection.Subject.MACHINES_STILL_DOWN,
+                Span.since(startMillis),
+                lack.stream().toList());
+    }
+
+    private Optional<String> lack(int inputCopies) {
+        try {
+            ClusterStatus status = clients.get(0).status();
+            if (!status.whole(setup.workers().size())) {
+                return Optional.of(status.json().toString());
+            }
+            return inputCopies > 0 && store.fewestInputCopies() < inputCopies
+                    ? Optional.of("the input's lost copies were not made again")
+                    : Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(e.toString());
+        }
+    }
+
+    /** {@link ProcessHandle#info} would cut a long command line short. */
+    private static String commandLine(ProcessHandle process) {
+        try {
+            return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"), ISO_8859_1);
+        } catch (IOException ended) {
+            return "";
+        }
+    }
+
+    private int majority() {
+        return setup.workers().size() / 2 + 1;
+    }
+}

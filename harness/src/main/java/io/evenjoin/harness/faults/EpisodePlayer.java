@@ -1,0 +1,122 @@
+package io.evenjoin.harness.faults;
+
+import io.evenjoin.harness.faults.client.Background;
+import io.evenjoin.harness.faults.client.Reference;
+import io.evenjoin.harness.faults.client.ResultReader;
+import io.evenjoin.harness.faults.client.RunningJob;
+import io.evenjoin.harness.faults.history.Fault;
+import io.evenjoin.harness.faults.history.Job;
+import io.evenjoin.harness.faults.history.Read;
+import io.evenjoin.harness.faults.history.Recorder;
+import io.evenjoin.harness.faults.history.Reply;
+import io.evenjoin.harness.faults.history.Request;
+import io.evenjoin.harness.faults.history.Span;
+import io.evenjoin.harness.faults.schedule.Episode;
+import io.evenjoin.harness.faults.schedule.Moment;
+import io.evenjoin.harness.faults.schedule.Query;
+import io.evenjoin.harness.faults.schedule.Strike;
+import io.evenjoin.harness.faults.schedule.Submission;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+
+/**
+ * Plays an episode and records it. It judges nothing: that is left to the checker.
+ *
+ * <pre>
+ *   first job     |-- profile -- route -- join -- pad -- commit --|                 |- again, if it failed -|
+ *   other jobs       |-- wait their turn ---------------------------|-- ... --|
+ *   a fault                           X======== lasting ======================X
+ *   readers       ................................................................................ audit
+ * </pre>
+ */
+record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Path logFolder, Episode episode) {
+    /** Returns whether the cluster became whole again. */
+    boolean play() throws IOException, InterruptedException {
+        CountDownLatch over = new CountDownLatch(1);
+        List<CompletableFuture<Read>> readers = episode.outs().stream()
+                .map(out -> new ResultReader(cluster.store(), out, recorder))
+                .map(reader -> Background.start(() -> reader.pollUntil(() -> over.getCount() == 0)))
+                .toList();
+        try {
+            List<Job> jobs = runUnderFaults();
+            boolean whole = episode.strikes().isEmpty()
+                    || recorder.record(cluster.awaitWhole()).found().isEmpty();
+            if (whole) {
+                settle(jobs);
+            }
+            return whole;
+        } finally {
+            over.countDown();
+            readers.forEach(CompletableFuture::join);
+        }
+    }
+
+    private List<Job> runUnderFaults() throws IOException {
+        List<List<String>> targets = new ArrayList<>();
+        for (Strike strike : episode.strikes()) {
+            targets.add(cluster.resolve(strike.machines()));
+        }
+        List<RunningJob> jobs = new ArrayList<>();
+        for (Submission submission : episode.submissions()) {
+            jobs.add(submit(submission, ""));
+            // Jobs take turns. The first must have the first turn, or the others would be over before its faults.
+            jobs.get(0).await(Moment.PROFILE);
+        }
+        List<CompletableFuture<Fault>> faults = IntStream.range(0, targets.size())
+                .mapToObj(i -> Background.start(() -> inflict(episode.strikes().get(i), targets.get(i), jobs)))
+                .toList();
+        recorder.record(cluster.inspectProcessList());
+        List<Job> ended = jobs.stream().map(this::finish).toList();
+        faults.forEach(CompletableFuture::join);
+        return ended;
+    }
+
+    private Fault inflict(Strike strike, List<String> targets, List<RunningJob> jobs) throws InterruptedException {
+        jobs.get(0).await(strike.moment());
+        Thread.sleep(strike.delay().toMillis());
+        long startMillis = System.currentTimeMillis();
+        Runnable undo = cluster.machines().inflict(strike.kind(), targets);
+        if (strike.hold().equals(Strike.LASTING)) {
+            jobs.stream().filter(job -> !targets.contains(job.client())).forEach(job -> job.await(Moment.DONE));
+        } else {
+            Thread.sleep(strike.hold().toMillis());
+        }
+        undo.run();
+        return recorder.record(new Fault(strike.kind(), targets, Span.since(startMillis)));
+    }
+
+    /** Does what the docs tell a user to do after a failure or an unknown outcome, and at times after a success. */
+    private void settle(List<Job> jobs) throws IOException, InterruptedException {
+        for (int i = 0; i < jobs.size(); i++) {
+            Job job = jobs.get(i);
+            new ResultReader(cluster.store(), job.out(), recorder).audit();
+            boolean settled = job.reply().committed() || job.reply().exitCode() == Reply.BAD_USAGE;
+            if (!settled || (i == 0 && episode.repeated())) {
+                finish(submit(episode.submissions().get(i), "-again"));
+            }
+        }
+    }
+
+    private RunningJob submit(Submission submission, String suffix) throws IOException {
+        Query query = submission.query();
+        return new RunningJob(
+                "job-%d-%s%s".formatted(episode.number(), submission.client(), suffix),
+                episode.number(),
+                cluster.client(submission.client()),
+                new Request(submission.out(), submission.overwrite(), query.options(), reference.answer(query)),
+                logFolder);
+    }
+
+    private Job finish(RunningJob running) {
+        Job job = recorder.record(running.job().join());
+        System.err.printf(
+                "  %s: exit code %d after %.0f s%n",
+                job.name(), job.reply().exitCode(), job.span().seconds());
+        return job;
+    }
+}

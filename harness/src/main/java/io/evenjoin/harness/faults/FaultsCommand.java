@@ -1,0 +1,23 @@
+package io.evenjoin.harness.faults;
+
+import io.evenjoin.harness.faults.check.Verdict;
+import io.evenjoin.harness.faults.history.History;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The fault harness. It knows the product by its docs and its command line alone; docs/promises.md tells the rest. */
+@Command(
+        name = "faults",
+        description = "Records clients and readers while machines fail, and checks the record against each promise.",
+        subcommands = {RunCommand.class, WatchCommand.class})
+public final class FaultsCommand {
+    @Command(description = "Merges histories and lists of faults, and holds them against each promise.")
+    static int check(@Parameters(arity = "1..*", paramLabel = "FILE") List<Path> files) throws IOException {
+        Verdict verdict = new Verdict(History.read(files));
+        verdict.print(System.out);
+        return verdict.broken().isEmpty() ? 0 : 1;
+    }
+}

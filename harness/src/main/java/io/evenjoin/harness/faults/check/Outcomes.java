@@ -1,0 +1,107 @@
+package io.evenjoin.harness.faults.check;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.evenjoin.harness.faults.history.Fault;
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Job;
+import io.evenjoin.harness.faults.history.Reply;
+import io.evenjoin.harness.faults.history.Span;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Holds each job's exit code and time against the faults that it lived through. */
+final class Outcomes {
+    private static final int ALLOWED_DELAY_SECONDS = 60;
+    private static final int TOO_FEW_MACHINES_SECONDS = 120;
+    private static final Set<Integer> DOCUMENTED_EXITS =
+            Set.of(Reply.COMMITTED, Reply.BAD_USAGE, Reply.FAILED, Reply.UNKNOWN);
+    private static final Pattern STACK_FRAME = Pattern.compile("^\\s+at \\S+\\(", Pattern.MULTILINE);
+
+    private Outcomes() {}
+
+    static Stream<String> failedWithoutCause(History history) {
+        return Ordeal.ofEachJob(history)
+                .filter(ordeal ->
+                        ordeal.survivable() && !ordeal.job().reply().committed() && !lostRace(history, ordeal.job()))
+                .map(ordeal ->
+                        ordeal + " did not commit: " + ordeal.job().reply().message());
+    }
+
+    static Stream<String> late(History history) {
+        return Ordeal.ofEachJob(history).filter(Ordeal::survivable).flatMap(ordeal -> {
+            double limitSeconds = 2 * calmSeconds(history, ordeal.job().client()) + ALLOWED_DELAY_SECONDS;
+            return ordeal.job().span().seconds() > limitSeconds
+                    ? Stream.of("%s was allowed %.0f s".formatted(ordeal, limitSeconds))
+                    : Stream.empty();
+        });
+    }
+
+    static Stream<String> unclear(History history) {
+        return Ordeal.ofEachJob(history)
+                .flatMap(ordeal -> flaw(history, ordeal).map(flaw -> ordeal + " " + flaw).stream());
+    }
+
+    /** The median over the calm episodes. Each client has its own, since that includes waiting for its turn. */
+    static double calmSeconds(History history, String client) {
+        Set<Integer> faultedEpisodes = Ordeal.ofEachJob(history)
+                .filter(ordeal -> !ordeal.calm())
+                .map(ordeal -> ordeal.job().episode())
+                .collect(Collectors.toSet());
+        List<Double> seconds = history
+                .jobs()
+                .filter(job -> job.client().equals(client) && !faultedEpisodes.contains(job.episode()))
+                .collect(toMap(Job::episode, job -> job.span().seconds(), Math::max))
+                .values()
+                .stream()
+                .sorted()
+                .toList();
+        return seconds.isEmpty() ? 0 : seconds.get((seconds.size() - 1) / 2);
+    }
+
+    private static Optional<String> flaw(History history, Ordeal ordeal) {
+        Reply reply = ordeal.job().reply();
+        if (reply.exitCode() == Reply.HUNG) {
+            return Optional.of("hung");
+        }
+        if (ordeal.majorityLosses().anyMatch(fault -> secondsUnder(fault, ordeal.job()) > TOO_FEW_MACHINES_SECONDS)) {
+            return Optional.of("ran for over two minutes without a majority");
+        }
+        if (reply.committed() || ordeal.clientKilled()) {
+            return Optional.empty();
+        }
+        if (!DOCUMENTED_EXITS.contains(reply.exitCode())
+                || (reply.exitCode() == Reply.BAD_USAGE && !lostRace(history, ordeal.job()))) {
+            return Optional.of("has the wrong exit code: " + reply.message());
+        }
+        if (reply.message().isBlank() || STACK_FRAME.matcher(reply.message()).find()) {
+            return Optional.of("gave no plain error: " + reply.message());
+        }
+        return Optional.empty();
+    }
+
+    private static boolean lostRace(History history, Job job) {
+        return job.reply().exitCode() == Reply.BAD_USAGE
+                && !job.request().overwrite()
+                && history.jobsFor(job.out())
+                        .filter(rival ->
+                                rival.reply().mayHaveCommitted() && !job.span().endsBefore(rival.span()))
+                        .anyMatch(rival ->
+                                !rival.request().options().equals(job.request().options()));
+    }
+
+    /** Counted from the job's turn, if it ever had one. */
+    private static double secondsUnder(Fault fault, Job job) {
+        long turnMillis = job.stages().isEmpty()
+                ? job.span().startMillis()
+                : job.stages().get(0).atMillis();
+        return new Span(
+                        Math.max(fault.span().startMillis(), turnMillis),
+                        Math.min(fault.span().endMillis(), job.span().endMillis()))
+                .seconds();
+    }
+}

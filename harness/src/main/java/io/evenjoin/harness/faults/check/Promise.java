@@ -1,0 +1,50 @@
+package io.evenjoin.harness.faults.check;
+
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Inspection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Each promise that a history is held against. docs/promises.md has their sources and the figures. */
+public enum Promise {
+    EXACT("a committed job holds exactly the true result", Results::wrongAfterCommit),
+    ALL_OR_NOTHING("readers see nothing or a whole result", Results::partlyVisible),
+    ONE_WINNER("a result never changes unless it is overwritten", Results::changed),
+    DURABLE("a committed result survives", Results::lost),
+    SURVIVES_MINORITY("a minority never fails a job, and running it again settles it", Outcomes::failedWithoutCause),
+    BOUNDED_DELAY("such a job takes at most twice its calm time plus 60 s", Outcomes::late),
+    EXPLICIT_FAILURE("too few machines is exit code 4 within two minutes, never a hang", Outcomes::unclear),
+    EVEN_LOAD("no worker has more than twice the average load", Loads::uneven),
+    REJOINS("a machine that comes back serves again", found(Inspection.Subject.MACHINES_STILL_DOWN)),
+    TIDY("abandoned staging files are removed", found(Inspection.Subject.ABANDONED_FILES)),
+    DISCREET("the secret shows in no process list, log or manifest", found(Inspection.Subject.EXPOSED_SECRETS));
+
+    private interface Check {
+        Stream<String> violations(History history);
+    }
+
+    private final String statement;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Every check is a pure function.
+    private final Check check;
+
+    Promise(String statement, Check check) {
+        this.statement = statement;
+        this.check = check;
+    }
+
+    public String statement() {
+        return statement;
+    }
+
+    /** The evidence for each violation in the history. */
+    public List<String> violations(History history) {
+        return check.violations(history).distinct().toList();
+    }
+
+    private static Check found(Inspection.Subject subject) {
+        return history -> history.all(Inspection.class)
+                .filter(inspection -> inspection.subject() == subject)
+                .flatMap(inspection -> inspection.found().stream());
+    }
+}

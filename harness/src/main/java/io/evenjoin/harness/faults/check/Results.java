@@ -1,0 +1,114 @@
+package io.evenjoin.harness.faults.check;
+
+import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Job;
+import io.evenjoin.harness.faults.history.Read;
+import io.evenjoin.harness.faults.history.Read.Purpose;
+import io.evenjoin.harness.faults.history.Read.Sight;
+import io.evenjoin.harness.faults.history.Span;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Holds what readers saw against what jobs were told. A folder is a register that a job sets at one unknown instant of
+ * its span, so a read is judged only by what is certain:
+ *
+ * <pre>
+ *   job A        |---------| exit 0
+ *   job B                              |---------| --overwrite, exit 0
+ *   may see   nothing : nothing or A :    A    : A or B :   B
+ * </pre>
+ */
+final class Results {
+    private Results() {}
+
+    static Stream<String> wrongAfterCommit(History history) {
+        return history.jobs().filter(job -> job.reply().committed()).flatMap(job -> {
+            Fingerprint expected = job.request().expected();
+            long reportedRows = job.reply().summary().path("rows").asLong(-1);
+            Stream<String> miscounted = reportedRows == expected.rows()
+                    ? Stream.empty()
+                    : Stream.of("%s reported %d rows, not %d".formatted(job.name(), reportedRows, expected.rows()));
+            return Stream.concat(
+                    miscounted,
+                    readsAfter(history, job)
+                            .filter(read ->
+                                    read.sight() == Sight.ROWS && !read.rows().equals(expected))
+                            .map(read -> "%s committed %s, not %s".formatted(job.name(), read.rows(), expected)));
+        });
+    }
+
+    static Stream<String> partlyVisible(History history) {
+        return history.all(Read.class)
+                .filter(read -> read.sight() == Sight.DAMAGED
+                        || (read.sight() == Sight.ROWS && !isSomeJobsResult(history, read)))
+                .map(read -> "%s showed %s, the result of no job that may have committed"
+                        .formatted(read.out(), Objects.requireNonNullElse(read.rows(), read.error())));
+    }
+
+    /** Catches a second winner, a zombie's late file, and a repeated command that did the work again. */
+    static Stream<String> changed(History history) {
+        return sightings(history)
+                .flatMap(first -> readsAfter(history, first)
+                        .filter(later ->
+                                !later.files().isEmpty() && !later.files().equals(first.files()))
+                        .limit(1)
+                        .map(later -> "%s changed from %s to %s".formatted(first.out(), first.files(), later.files())));
+    }
+
+    static Stream<String> lost(History history) {
+        List<Job> committed =
+                history.jobs().filter(job -> job.reply().committed()).toList();
+        Stream<String> gone = Stream.concat(
+                        committed.stream().flatMap(job -> readsAfter(history, job)),
+                        sightings(history).flatMap(read -> readsAfter(history, read)))
+                .filter(Results::showsLoss)
+                .map(read -> "%s was committed, then showed %s %s".formatted(read.out(), read.sight(), read.error()));
+        Stream<String> unaudited = committed.stream()
+                .filter(job -> readsAfter(history, job).noneMatch(read -> read.purpose() == Purpose.AUDIT))
+                .map(job -> job.name() + " was never read back");
+        return Stream.concat(gone, unaudited);
+    }
+
+    private static boolean showsLoss(Read read) {
+        return read.sight() == Sight.NOTHING || (read.purpose() == Purpose.AUDIT && read.sight() != Sight.ROWS);
+    }
+
+    private static boolean isSomeJobsResult(History history, Read read) {
+        return history.jobsFor(read.out())
+                .filter(job -> job.reply().mayHaveCommitted() && !read.span().endsBefore(job.span()))
+                .anyMatch(job -> job.request().expected().equals(read.rows()));
+    }
+
+    private static Stream<Read> sightings(History history) {
+        return history.all(Read.class).filter(read -> read.sight() == Sight.ROWS);
+    }
+
+    private static Stream<Read> readsAfter(History history, Job job) {
+        return readsAfter(history, job.out(), job.span(), other -> !other.equals(job));
+    }
+
+    private static Stream<Read> readsAfter(History history, Read read) {
+        return readsAfter(history, read.out(), read.span(), other -> true);
+    }
+
+    /** The reads that began after {@code known}, and that no overwriting job can have reached. */
+    private static Stream<Read> readsAfter(History history, String out, Span known, Predicate<Job> isRival) {
+        List<Job> overwriters = history.jobsFor(out)
+                .filter(job -> job.request().overwrite()
+                        && isRival.test(job)
+                        && !job.span().endsBefore(known))
+                .toList();
+        return history.readsOf(out)
+                .filter(read -> known.endsBefore(read.span()))
+                .filter(read -> overwriters.stream().noneMatch(job -> mayHaveReached(job, read)));
+    }
+
+    private static boolean mayHaveReached(Job job, Read read) {
+        return job.span().overlaps(read.span())
+                || (job.reply().mayHaveCommitted() && job.span().endsBefore(read.span()));
+    }
+}

@@ -1,0 +1,78 @@
+package io.evenjoin.harness.faults.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.schedule.Query;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** Makes the two tables, and knows from DuckDB what each query over them must give. */
+public final class Reference {
+    private static final int FILES_PER_SCALE = 10;
+
+    private final Map<Query, Fingerprint> answers = new EnumMap<>(Query.class);
+
+    /** Writes the tables to {@code folder/clicks} and {@code folder/impressions}. */
+    public Reference(Path folder, long seed, int scale) throws IOException, SQLException {
+        try (Connection duckDb = connect();
+                Statement statement = duckDb.createStatement()) {
+            statement.execute(script().replace("${SEED}", "" + seed).replace("${SCALE}", "" + scale));
+            export(statement, folder.resolve("clicks"), FILES_PER_SCALE * scale);
+            export(statement, folder.resolve("impressions"), FILES_PER_SCALE * scale);
+            for (Query query : Query.values()) {
+                answers.put(query, fingerprint(statement, query.referenceSql()));
+            }
+        }
+    }
+
+    public Fingerprint answer(Query query) {
+        return answers.get(query);
+    }
+
+    static Fingerprint fingerprint(Path parquetFolder) throws SQLException {
+        try (Connection duckDb = connect();
+                Statement statement = duckDb.createStatement()) {
+            return fingerprint(statement, "FROM read_parquet('%s/*.parquet')".formatted(parquetFolder));
+        }
+    }
+
+    private static Fingerprint fingerprint(Statement statement, String query) throws SQLException {
+        String sql = """
+                SELECT count(*),
+                       (SELECT string_agg(column_name || ' ' || column_type, ', ') FROM (DESCRIBE %s)),
+                       coalesce(sum(hash(hash(*COLUMNS(*)))), 0)
+                FROM (%s)""".formatted(query, query);
+        try (ResultSet row = statement.executeQuery(sql)) {
+            row.next();
+            return new Fingerprint(row.getLong(1), row.getString(2), row.getString(3));
+        }
+    }
+
+    private static void export(Statement statement, Path table, int files) throws IOException, SQLException {
+        Files.createDirectories(table);
+        for (int file = 0; file < files; file++) {
+            statement.execute("COPY (FROM %s WHERE rowid // 1000 %% %d = %d) TO '%s/%d.parquet' (COMPRESSION zstd)"
+                    .formatted(table.getFileName(), files, file, table, file));
+        }
+    }
+
+    private static Connection connect() throws SQLException {
+        return DriverManager.getConnection("jdbc:duckdb:;threads=2");
+    }
+
+    private static String script() throws IOException {
+        try (InputStream script = Reference.class.getResourceAsStream("tables.sql")) {
+            return new String(script.readAllBytes(), UTF_8);
+        }
+    }
+}

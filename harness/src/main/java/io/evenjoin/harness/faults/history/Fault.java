@@ -1,0 +1,6 @@
+package io.evenjoin.harness.faults.history;
+
+import java.util.List;
+
+/** A fault, from when it struck until it was undone. */
+public record Fault(FaultKind kind, List<String> machines, Span span) implements Event {}

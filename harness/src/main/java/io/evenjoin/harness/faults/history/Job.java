@@ -1,0 +1,21 @@
+package io.evenjoin.harness.faults.history;
+
+import java.util.List;
+
+/** One run of {@code evenjoin join}, from submit to exit. */
+public record Job(String name, int episode, String client, Request request, Span span, List<Stage> stages, Reply reply)
+        implements Event {
+    /** A stage that the job announced on stderr. */
+    public record Stage(String name, long atMillis) {}
+
+    public String out() {
+        return request.out();
+    }
+
+    public String stageAt(long millis) {
+        return stages.stream()
+                .filter(stage -> stage.atMillis() <= millis)
+                .map(Stage::name)
+                .reduce("start", (earlier, later) -> later);
+    }
+}

@@ -1,0 +1,39 @@
+package io.evenjoin.harness.faults.history;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+
+/**
+ * What a client got back.
+ *
+ * @param lastLine the last line of stdout
+ * @param message the lines of stderr that are not progress
+ */
+public record Reply(int exitCode, String lastLine, String message) {
+    public static final int COMMITTED = 0;
+    public static final int BAD_USAGE = 2;
+    public static final int FAILED = 4;
+    public static final int UNKNOWN = 5;
+    public static final int KILLED = 128 + 9;
+    public static final int TERMINATED = 128 + 15;
+    /** Not an exit code: the harness gave up waiting. */
+    public static final int HUNG = -1;
+
+    public boolean committed() {
+        return exitCode == COMMITTED;
+    }
+
+    /** False only where the product has said that it left no result. */
+    public boolean mayHaveCommitted() {
+        return exitCode < BAD_USAGE || exitCode > FAILED;
+    }
+
+    public JsonNode summary() {
+        try {
+            return History.JSON.readTree(lastLine);
+        } catch (JsonProcessingException notJson) {
+            return MissingNode.getInstance();
+        }
+    }
+}

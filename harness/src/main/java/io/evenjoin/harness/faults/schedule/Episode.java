@@ -1,0 +1,16 @@
+package io.evenjoin.harness.faults.schedule;
+
+import java.util.List;
+
+/** Jobs that run side by side, and the faults aimed at the first of them. The cluster is whole before and after. */
+public record Episode(
+        int number, Scenario scenario, List<Submission> submissions, List<Strike> strikes, boolean repeated) {
+    public List<String> outs() {
+        return submissions.stream().map(Submission::out).distinct().toList();
+    }
+
+    @Override
+    public String toString() {
+        return "episode %d, %s: %s %s".formatted(number, scenario, submissions, strikes);
+    }
+}

@@ -1,0 +1,32 @@
+package io.evenjoin.harness.faults.schedule;
+
+import java.util.List;
+
+/** A bad moment for a fault, known by the job's progress lines. A job that skips one reaches it at its commit. */
+public enum Moment {
+    PROFILE("profile", 1),
+    ROUTE("route", 1),
+    /** The hot keys have been split, and their chunks lie on the workers' disks. */
+    JOIN("join", 1),
+    NEXT_ROUND("route", 2),
+    PAD("pad", 1),
+    COMMIT("commit", 1),
+    SECOND_COMMIT_STEP("commit", 2),
+    THIRD_COMMIT_STEP("commit", 3),
+    FOURTH_COMMIT_STEP("commit", 4),
+    /** The command has exited. */
+    DONE("", Integer.MAX_VALUE);
+
+    private final String stage;
+    private final int occurrence;
+
+    Moment(String stage, int occurrence) {
+        this.stage = stage;
+        this.occurrence = occurrence;
+    }
+
+    public boolean reachedIn(List<String> stages) {
+        return stages.stream().filter(name -> name.startsWith(stage)).count() >= occurrence
+                || (compareTo(COMMIT) < 0 && COMMIT.reachedIn(stages));
+    }
+}

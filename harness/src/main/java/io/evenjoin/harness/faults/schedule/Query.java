@@ -1,0 +1,44 @@
+package io.evenjoin.harness.faults.schedule;
+
+import java.util.List;
+
+/** The joins that clients submit: each as the command line takes it, and as the reference does. */
+public enum Query {
+    INNER("inner", ""),
+    LEFT("left", ""),
+    RIGHT("right", ""),
+    FULL("full", ""),
+    SEMI("semi", ""),
+    ANTI("anti", ""),
+    LEFT_IN_WINDOW("left", Query.WINDOW),
+    FULL_IN_WINDOW("full", Query.WINDOW),
+    ANTI_IN_WINDOW("anti", Query.WINDOW),
+    /** No range bounds this condition, so a hot row's padding depends on all of its tiles. */
+    FULL_RARELY_MATCHING("full", "(left.click_id + right.impression_id) % 1000 = 0");
+
+    private static final String WINDOW =
+            "left.clicked_at BETWEEN right.shown_at AND right.shown_at + INTERVAL 3 SECOND";
+
+    private final String how;
+    private final String where;
+
+    Query(String how, String where) {
+        this.how = how;
+        this.where = where;
+    }
+
+    public List<String> options() {
+        return where.isEmpty()
+                ? List.of("--on", "device_id", "--how", how)
+                : List.of("--on", "device_id", "--how", how, "--where", where);
+    }
+
+    public String referenceSql() {
+        boolean leftOnly = how.equals("semi") || how.equals("anti");
+        return "SELECT l.* %s FROM clicks l %s JOIN impressions r ON l.device_id = r.device_id AND %s"
+                .formatted(
+                        leftOnly ? "" : ", r.* RENAME (device_id AS device_id_right)",
+                        how,
+                        where.isEmpty() ? "true" : where.replace("left.", "l.").replace("right.", "r."));
+    }
+}

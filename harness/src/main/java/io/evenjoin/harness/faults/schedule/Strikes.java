@@ -1,0 +1,102 @@
+package io.evenjoin.harness.faults.schedule;
+
+import static io.evenjoin.harness.faults.history.FaultKind.DEAFEN;
+import static io.evenjoin.harness.faults.history.FaultKind.FILL_DISK;
+import static io.evenjoin.harness.faults.history.FaultKind.FREEZE;
+import static io.evenjoin.harness.faults.history.FaultKind.KILL;
+import static io.evenjoin.harness.faults.history.FaultKind.MUTE;
+import static io.evenjoin.harness.faults.history.FaultKind.PARTITION;
+import static io.evenjoin.harness.faults.history.FaultKind.PARTITION_PEERS;
+import static io.evenjoin.harness.faults.history.FaultKind.POWER_LOSS;
+import static io.evenjoin.harness.faults.history.FaultKind.TERMINATE;
+import static io.evenjoin.harness.faults.history.FaultKind.WIPE;
+import static io.evenjoin.harness.faults.schedule.Strike.LASTING;
+
+import io.evenjoin.harness.faults.history.FaultKind;
+import io.evenjoin.harness.faults.history.Setup;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Draws the faults of a scenario. */
+record Strikes(Dice dice, Setup setup, String client) {
+    private static final List<FaultKind> OUTAGES =
+            List.of(KILL, FREEZE, POWER_LOSS, PARTITION, DEAFEN, MUTE, PARTITION_PEERS);
+    private static final List<Moment> WHILE_JOINING = List.copyOf(EnumSet.range(Moment.PROFILE, Moment.COMMIT));
+    private static final List<Moment> WHILE_COMMITTING =
+            List.copyOf(EnumSet.range(Moment.COMMIT, Moment.FOURTH_COMMIT_STEP));
+
+    List<Strike> draw(Scenario scenario) {
+        int minority = (setup.workers().size() - 1) / 2;
+        return switch (scenario) {
+            case CALM, OUTSIDE -> List.of();
+            case MINORITY -> List.of(onWorkers(dice.oneOf(OUTAGES), workers(dice.between(1, minority))));
+            case STAGGERED ->
+                workers(minority).stream()
+                        .map(worker -> onWorkers(dice.oneOf(OUTAGES), List.of(worker)))
+                        .toList();
+            case EMPTY_DISK -> List.of(onWorkers(WIPE, workers(1)));
+            case FULL_DISK -> List.of(onWorkers(FILL_DISK, workers(dice.between(1, minority))));
+            case DRIVER ->
+                List.of(nearCommit(
+                        dice.oneOf(List.of(KILL, KILL, TERMINATE, FREEZE, PARTITION, DEAFEN)), client, anyHold()));
+            case COORDINATOR -> List.of(onCoordinator());
+            case MAJORITY ->
+                List.of(new Strike(
+                        dice.oneOf(List.of(KILL, FREEZE, PARTITION)),
+                        workers(dice.between(minority + 1, setup.workers().size())),
+                        dice.oneOf(List.of(Moment.PROFILE, Moment.ROUTE, Moment.JOIN)),
+                        Duration.ZERO,
+                        LASTING));
+            case BLACKOUT -> blackout();
+        };
+    }
+
+    private Strike onWorkers(FaultKind kind, List<String> workers) {
+        return new Strike(kind, workers, dice.oneOf(WHILE_JOINING), delay(600), anyHold());
+    }
+
+    /** A lone coordinator has to come back, and with its disk. One of three need not. */
+    private Strike onCoordinator() {
+        String coordinator = dice.oneOf(List.of(
+                Strike.ACTIVE + "name-node",
+                Strike.ACTIVE + "name-node",
+                Strike.ACTIVE + "master",
+                dice.oneOf(setup.coordinators())));
+        return setup.coordinators().size() == 1
+                ? nearCommit(dice.oneOf(List.of(KILL, POWER_LOSS, FREEZE, PARTITION)), coordinator, briefHold())
+                : nearCommit(dice.oneOf(List.of(KILL, POWER_LOSS, FREEZE, PARTITION, WIPE)), coordinator, anyHold());
+    }
+
+    private Strike nearCommit(FaultKind kind, String machine, Duration hold) {
+        Moment moment = dice.oneOf(dice.oneIn(4) ? WHILE_JOINING : WHILE_COMMITTING);
+        return new Strike(kind, List.of(machine), moment, delay(60), hold);
+    }
+
+    private List<Strike> blackout() {
+        List<String> wiped = workers(1);
+        List<String> others = Stream.concat(setup.coordinators().stream(), setup.workers().stream())
+                .filter(machine -> !wiped.contains(machine))
+                .toList();
+        return List.of(
+                new Strike(POWER_LOSS, others, Moment.DONE, Duration.ZERO, Duration.ofSeconds(1)),
+                new Strike(WIPE, wiped, Moment.DONE, Duration.ZERO, Duration.ofSeconds(1)));
+    }
+
+    private List<String> workers(int count) {
+        return dice.some(count, setup.workers());
+    }
+
+    private Duration delay(int mostMillis) {
+        return Duration.ofMillis(dice.oneIn(3) ? 0 : dice.between(0, mostMillis));
+    }
+
+    private Duration anyHold() {
+        return dice.oneIn(3) ? briefHold() : LASTING;
+    }
+
+    private Duration briefHold() {
+        return Duration.ofSeconds(dice.between(1, 30));
+    }
+}

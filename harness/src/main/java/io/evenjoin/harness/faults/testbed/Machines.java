@@ -1,0 +1,15 @@
+package io.evenjoin.harness.faults.testbed;
+
+import io.evenjoin.harness.faults.history.FaultKind;
+import java.util.List;
+
+/** Where faults strike. */
+public interface Machines {
+    /** Separate machines, whose faults are injected by other means. */
+    Machines OUT_OF_REACH = (kind, machines) -> {
+        throw new IllegalArgumentException("The harness cannot reach " + machines + " to inflict " + kind);
+    };
+
+    /** Returns what undoes the fault. */
+    Runnable inflict(FaultKind kind, List<String> machines);
+}

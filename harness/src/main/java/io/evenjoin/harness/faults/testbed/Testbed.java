@@ -1,0 +1,168 @@
+package io.evenjoin.harness.faults.testbed;
+
+import static java.util.stream.Collectors.joining;
+
+import io.evenjoin.harness.faults.history.FaultKind;
+import io.evenjoin.harness.faults.history.Setup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of {@code evenjoin node}s on one Linux machine, each with a network stack and a disk of its own.
+ * {@code harness/run} starts the harness in fresh namespaces, so every process, mount and rule ends with it.
+ */
+public final class Testbed implements Machines, AutoCloseable {
+    private final Setup setup;
+    private final Path launcher;
+    private final Path folder;
+    private final List<String> machines;
+    private final Network network;
+    private final Map<String, Node> nodes = new LinkedHashMap<>();
+
+    public Testbed(Setup setup, List<String> clients, Path launcher, Path folder) throws IOException {
+        if (!Boolean.getBoolean("evenjoin.isolated")) {
+            throw new IllegalStateException("The testbed changes mounts and networks; start it with harness/run");
+        }
+        this.setup = setup;
+        this.launcher = launcher;
+        this.folder = folder;
+        this.machines = Stream.of(setup.coordinators(), setup.workers(), clients)
+                .flatMap(List::stream)
+                .toList();
+        this.network = new Network(machines, folder);
+        // The second mount keeps our JVMs' files, which are named by process id, apart from those of other namespaces.
+        Shell.run(
+                "for place in %s /tmp/hsperfdata_root; do mkdir -p $place; mount -t tmpfs -o mode=755 none $place; done"
+                        .formatted(folder.resolve("disks")));
+        Shell.run("umask 077; head -c 24 /dev/urandom | base64 > " + secretFile());
+        setup.coordinators().forEach(name -> addNode(name, "coordinator"));
+        setup.workers().forEach(name -> addNode(name, "worker", "--cores", "1", "--memory", "700m"));
+        Shell.run("%s node init --dir %s"
+                .formatted(launcher, nodeFolder(setup.coordinators().get(0))));
+        nodes.values().forEach(Node::start);
+    }
+
+    /** Sets a machine up to submit jobs, and returns its {@code --cluster} folder. */
+    public Path client(String machine) {
+        Path clientFolder = folder.resolve("logs").resolve(machine);
+        Shell.run(String.join(" ", nodeCommand("client", machine, clientFolder)));
+        return clientFolder;
+    }
+
+    public Path secretFile() {
+        return folder.resolve("secret");
+    }
+
+    /** The logs and stored files, manifests among them, that hold the secret. */
+    public List<String> filesWithSecret() {
+        return Shell.run("cd %s; grep -rlsFf secret logs jobs disks/*/ || true".formatted(folder))
+                .lines()
+                .toList();
+    }
+
+    /** What to put before a command to run it on a machine. */
+    public static List<String> enter(String machine) {
+        return Network.enter(machine);
+    }
+
+    @Override
+    public Runnable inflict(FaultKind kind, List<String> targets) {
+        List<Node> struck =
+                targets.stream().filter(nodes::containsKey).map(nodes::get).toList();
+        List<String> others =
+                machines.stream().filter(machine -> !targets.contains(machine)).toList();
+        return switch (kind) {
+            case KILL -> {
+                kill(targets);
+                yield () -> struck.forEach(Node::start);
+            }
+            case TERMINATE -> {
+                signal("TERM", targets);
+                yield () -> {};
+            }
+            case FREEZE -> {
+                signal("STOP", targets);
+                yield () -> signal("CONT", targets);
+            }
+            case POWER_LOSS -> {
+                signal("STOP", targets);
+                struck.forEach(node -> node.disk().cutPower());
+                kill(targets);
+                yield () -> restart(struck, node -> node.disk().restorePower());
+            }
+            case WIPE -> {
+                kill(targets);
+                struck.forEach(Node::saveLogs);
+                yield () -> restart(struck, node -> node.disk().wipe());
+            }
+            case FILL_DISK -> {
+                struck.forEach(node -> node.disk().fill());
+                yield () -> struck.forEach(node -> node.disk().free());
+            }
+            case PARTITION -> cutBothWays(targets, others);
+            case DEAFEN -> network.cut(others, targets);
+            case MUTE -> network.cut(targets, others);
+            case PARTITION_PEERS ->
+                cutBothWays(
+                        targets,
+                        others.stream().filter(setup.workers()::contains).toList());
+        };
+    }
+
+    @Override
+    public void close() {
+        kill(machines);
+        nodes.values().forEach(Node::saveLogs);
+    }
+
+    private void addNode(String name, String role, String... options) {
+        Disk disk = new Disk(
+                folder.resolve("disks/" + name + ".img"), nodeFolder(name).getParent());
+        disk.format();
+        List<String> command = Stream.concat(nodeCommand(role, name, nodeFolder(name)).stream(), Stream.of(options))
+                .toList();
+        nodes.put(name, new Node(name, command, disk, folder.resolve("logs").resolve(name)));
+    }
+
+    private List<String> nodeCommand(String role, String host, Path nodeFolder) {
+        return List.of(
+                launcher.toString(),
+                "node",
+                role,
+                "--dir=" + nodeFolder,
+                "--host=" + host,
+                "--coordinators=" + String.join(",", setup.coordinators()),
+                "--secret-file=" + secretFile());
+    }
+
+    private Path nodeFolder(String name) {
+        return folder.resolve("disks").resolve(name).resolve("node");
+    }
+
+    private Runnable cutBothWays(List<String> side, List<String> otherSide) {
+        List<Runnable> mends = List.of(network.cut(otherSide, side), network.cut(side, otherSide));
+        return () -> mends.forEach(Runnable::run);
+    }
+
+    private static void restart(List<Node> struck, Consumer<Node> beforeStart) {
+        struck.forEach(beforeStart.andThen(Node::start));
+    }
+
+    /** Signals twice, to catch a process that was born between the listing and the signal. */
+    private static void signal(String name, List<String> machines) {
+        Shell.run("for pass in 1 2; do kill -%s $(%s) || true; done".formatted(name, listProcesses(machines)));
+    }
+
+    private static void kill(List<String> machines) {
+        Shell.run("while kill -KILL $(%s); do sleep 0.05; done".formatted(listProcesses(machines)));
+    }
+
+    private static String listProcesses(List<String> machines) {
+        return machines.stream().map(machine -> "ip netns pids " + machine).collect(joining("; "));
+    }
+}

@@ -1,0 +1,97 @@
+package io.evenjoin.harness.faults.check;
+
+import io.evenjoin.harness.faults.history.Event;
+import io.evenjoin.harness.faults.history.Fault;
+import io.evenjoin.harness.faults.history.FaultKind;
+import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Inspection;
+import io.evenjoin.harness.faults.history.Job;
+import io.evenjoin.harness.faults.history.Read;
+import io.evenjoin.harness.faults.history.Read.Purpose;
+import io.evenjoin.harness.faults.history.Read.Sight;
+import io.evenjoin.harness.faults.history.Reply;
+import io.evenjoin.harness.faults.history.Request;
+import io.evenjoin.harness.faults.history.Setup;
+import io.evenjoin.harness.faults.history.Span;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes a history by hand, in seconds. It opens with a calm job of 10 s on five workers. */
+final class Story {
+    static final Fingerprint INNER = new Fingerprint(1_000_000, "id BIGINT", "11");
+    static final Fingerprint FULL = new Fingerprint(1_000_000, "id BIGINT", "22");
+    static final Reply COMMITTED = committed(1.0, 200_000, 200_000, 200_000, 200_000, 200_000);
+    static final Reply FAILED = new Reply(Reply.FAILED, "", "error: only 2 of 5 workers are up");
+    static final Reply OCCUPIED = new Reply(Reply.BAD_USAGE, "", "error: out holds another result");
+    static final Reply KILLED = new Reply(Reply.KILLED, "", "");
+
+    private final List<Event> events = new ArrayList<>();
+
+    Story() {
+        add(new Setup("abc", 1, List.of("coordinator"), List.of("w1", "w2", "w3", "w4", "w5")));
+        add(new Job(
+                "calm",
+                0,
+                "client",
+                new Request("calm", false, List.of(), INNER),
+                span(-20, -10),
+                List.of(),
+                COMMITTED));
+        add(new Read(Purpose.AUDIT, "calm", span(-9, -9), Sight.ROWS, List.of("a"), INNER, ""));
+    }
+
+    static Reply committed(double reportedRatio, long... rowsOut) {
+        List<String> workers = Arrays.stream(rowsOut)
+                .mapToObj("{\"rows_in\": 0, \"rows_out\": %d}"::formatted)
+                .toList();
+        return new Reply(
+                0, "{\"rows\": 1000000, \"load_ratio\": %s, \"workers\": %s}".formatted(reportedRatio, workers), "");
+    }
+
+    Story job(int from, int until, Fingerprint expected, Reply reply) {
+        return job(from, until, new Request("out", false, List.of(expected.hashSum()), expected), reply);
+    }
+
+    Story overwrite(int from, int until, Fingerprint expected, Reply reply) {
+        return job(from, until, new Request("out", true, List.of(expected.hashSum()), expected), reply);
+    }
+
+    Story fault(int from, int until, FaultKind kind, String... machines) {
+        return add(new Fault(kind, List.of(machines), span(from, until)));
+    }
+
+    Story poll(int at, Fingerprint rows, String... files) {
+        return add(new Read(Purpose.POLL, "out", span(at, at), Sight.ROWS, List.of(files), rows, ""));
+    }
+
+    Story audit(int at, Fingerprint rows, String... files) {
+        return add(new Read(Purpose.AUDIT, "out", span(at, at), Sight.ROWS, List.of(files), rows, ""));
+    }
+
+    Story read(int at, Purpose purpose, Sight sight) {
+        return add(new Read(purpose, "out", span(at, at), sight, List.of(), null, ""));
+    }
+
+    Story inspection(Inspection.Subject subject, String... found) {
+        return add(new Inspection(subject, span(0, 0), List.of(found)));
+    }
+
+    History history() {
+        return new History(events);
+    }
+
+    private Story job(int from, int until, Request request, Reply reply) {
+        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), List.of(), reply));
+    }
+
+    private Story add(Event event) {
+        events.add(event);
+        return this;
+    }
+
+    private static Span span(int fromSeconds, int untilSeconds) {
+        return new Span(1000L * fromSeconds, 1000L * untilSeconds);
+    }
+}

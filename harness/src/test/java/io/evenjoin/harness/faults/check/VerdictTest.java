@@ -1,0 +1,217 @@
+package io.evenjoin.harness.faults.check;
+
+import static io.evenjoin.harness.faults.check.Story.COMMITTED;
+import static io.evenjoin.harness.faults.check.Story.FAILED;
+import static io.evenjoin.harness.faults.check.Story.FULL;
+import static io.evenjoin.harness.faults.check.Story.INNER;
+import static io.evenjoin.harness.faults.check.Story.KILLED;
+import static io.evenjoin.harness.faults.check.Story.OCCUPIED;
+import static io.evenjoin.harness.faults.check.Story.committed;
+import static io.evenjoin.harness.faults.history.FaultKind.FREEZE;
+import static io.evenjoin.harness.faults.history.FaultKind.KILL;
+import static io.evenjoin.harness.faults.history.FaultKind.PARTITION;
+import static io.evenjoin.harness.faults.history.FaultKind.POWER_LOSS;
+import static io.evenjoin.harness.faults.history.Read.Purpose.AUDIT;
+import static io.evenjoin.harness.faults.history.Read.Purpose.POLL;
+import static io.evenjoin.harness.faults.history.Read.Sight.DAMAGED;
+import static io.evenjoin.harness.faults.history.Read.Sight.NOTHING;
+import static io.evenjoin.harness.faults.history.Read.Sight.UNREACHABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Inspection;
+import io.evenjoin.harness.faults.history.Recorder;
+import io.evenjoin.harness.faults.history.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Plants a violation of each promise, and expects that promise to be named, and no other. */
+class VerdictTest {
+    private static final Fingerprint ONE_ROW_SWAPPED = new Fingerprint(INNER.rows(), INNER.columns(), "12");
+    private static final Fingerprint HALF = new Fingerprint(INNER.rows() / 2, INNER.columns(), "5");
+
+    private final Story story = new Story();
+
+    @Test
+    void acceptsARoughHistoryThatKeepsEveryPromise(@TempDir Path folder) throws IOException {
+        story.job(0, 100, INNER, FAILED).fault(5, 101, KILL, "w1", "w2", "w3").read(102, AUDIT, NOTHING);
+        story.job(110, 120, INNER, KILLED).fault(119, 121, KILL, "client").poll(119, INNER, "a");
+        story.job(130, 135, INNER, COMMITTED).job(130, 135, FULL, OCCUPIED);
+        story.fault(136, 140, POWER_LOSS, "coordinator")
+                .read(137, POLL, UNREACHABLE)
+                .audit(141, INNER, "a");
+        story.overwrite(150, 230, FULL, COMMITTED).fault(155, 231, FREEZE, "w1", "w2");
+        story.poll(200, INNER, "a").poll(229, FULL, "b").audit(240, FULL, "b");
+        Recorder recorder = new Recorder(folder.resolve("history.jsonl"));
+        story.history().events().forEach(recorder::record);
+
+        History reread = History.read(List.of(recorder.file()));
+
+        assertThat(reread).isEqualTo(story.history());
+        assertThat(new Verdict(reread).broken()).isEmpty();
+    }
+
+    @Test
+    void catchesAWrongRowBehindTheRightCount() {
+        story.job(0, 10, INNER, COMMITTED).audit(11, ONE_ROW_SWAPPED, "a");
+        assertBroken(Promise.EXACT, Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void catchesAWrongReportedCount() {
+        story.job(0, 10, HALF, COMMITTED).audit(11, HALF, "a");
+        assertBroken(Promise.EXACT);
+    }
+
+    @Test
+    void catchesAnOverwriteThatKeptTheOldResult() {
+        story.job(0, 10, INNER, COMMITTED)
+                .audit(11, INNER, "a")
+                .overwrite(20, 30, FULL, COMMITTED)
+                .audit(31, INNER, "a");
+        assertBroken(Promise.EXACT);
+    }
+
+    @Test
+    void catchesAGlimpseOfHalfTheResult() {
+        story.job(0, 10, INNER, COMMITTED).poll(9, HALF, "a").audit(11, INNER, "a", "b");
+        assertBroken(Promise.ALL_OR_NOTHING, Promise.ONE_WINNER);
+    }
+
+    @Test
+    void catchesAGlimpseOfAnUnfinishedFile() {
+        story.job(0, 10, INNER, COMMITTED).read(9, POLL, DAMAGED).audit(11, INNER, "a");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void catchesAResultLeftByAFailedJob() {
+        story.job(0, 10, INNER, FAILED).fault(5, 11, KILL, "coordinator").audit(12, INNER, "a");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void catchesTwoWinnersOfOneFolder() {
+        story.job(0, 10, INNER, COMMITTED).job(0, 10, FULL, COMMITTED).audit(11, FULL, "b");
+        assertBroken(Promise.EXACT);
+    }
+
+    @Test
+    void catchesAZombiesLateEmptyFile() {
+        story.job(0, 10, INNER, COMMITTED).poll(11, INNER, "a").audit(20, INNER, "a", "zombie");
+        assertBroken(Promise.ONE_WINNER);
+    }
+
+    @Test
+    void catchesACommitUndoneByAPowerLoss() {
+        story.job(0, 10, INNER, COMMITTED)
+                .fault(11, 12, POWER_LOSS, "coordinator")
+                .read(20, AUDIT, NOTHING);
+        assertBroken(Promise.DURABLE);
+    }
+
+    @Test
+    void catchesBlocksLostWithOneMachine() {
+        story.job(0, 10, INNER, COMMITTED).fault(11, 12, POWER_LOSS, "w1").read(20, AUDIT, UNREACHABLE);
+        assertBroken(Promise.DURABLE);
+    }
+
+    @Test
+    void catchesAnOldResultLostByAFailedOverwrite() {
+        story.job(0, 10, INNER, COMMITTED)
+                .audit(11, INNER, "a")
+                .overwrite(20, 30, FULL, FAILED)
+                .fault(25, 31, KILL, "coordinator")
+                .read(32, AUDIT, NOTHING);
+        assertBroken(Promise.DURABLE);
+    }
+
+    @Test
+    void catchesACommitThatNobodyReadBack() {
+        story.job(0, 10, INNER, COMMITTED);
+        assertBroken(Promise.DURABLE);
+    }
+
+    @Test
+    void catchesAJobFailedByAMinority() {
+        story.job(0, 10, INNER, FAILED).fault(5, 11, PARTITION, "w1", "w2");
+        assertBroken(Promise.SURVIVES_MINORITY);
+    }
+
+    @Test
+    void catchesARerunThatDoesNotSettle() {
+        story.job(0, 10, INNER, KILLED).fault(9, 11, KILL, "client").job(20, 25, INNER, OCCUPIED);
+        assertBroken(Promise.SURVIVES_MINORITY, Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesAJobThatWaitsForAFrozenWorker() {
+        story.job(0, 81, INNER, COMMITTED).fault(5, 82, FREEZE, "w1").audit(90, INNER, "a");
+        assertBroken(Promise.BOUNDED_DELAY);
+    }
+
+    @Test
+    void catchesALateErrorWithTooFewMachines() {
+        story.job(0, 126, INNER, FAILED).fault(5, 127, KILL, "w1", "w2", "w3");
+        assertBroken(Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesAHang() {
+        story.job(0, 300, INNER, new Reply(Reply.HUNG, "", "")).fault(5, 10, KILL, "coordinator");
+        assertBroken(Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesAStackTrace() {
+        story.job(0, 10, INNER, new Reply(Reply.FAILED, "", "Oops\n\tat a.B.c(B.java:1)"))
+                .fault(5, 11, KILL, "coordinator");
+        assertBroken(Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesAnOverloadedWorker() {
+        story.job(0, 10, INNER, committed(2.05, 410_000, 290_000, 300_000))
+                .fault(5, 6, KILL, "w1")
+                .audit(11, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesARatioThatLeavesOutIdleWorkers() {
+        story.job(0, 10, INNER, committed(1.0, 500_000, 500_000)).audit(11, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesLoadThatNoWorkerOwnsUpTo() {
+        story.job(0, 10, INNER, committed(1.0, 1, 1, 1, 1, 1)).audit(11, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesAMachineThatStaysDown() {
+        story.inspection(Inspection.Subject.MACHINES_STILL_DOWN, "w1");
+        assertBroken(Promise.REJOINS);
+    }
+
+    @Test
+    void catchesAbandonedFiles() {
+        story.inspection(Inspection.Subject.ABANDONED_FILES, "_staging/a");
+        assertBroken(Promise.TIDY);
+    }
+
+    @Test
+    void catchesAnExposedSecret() {
+        story.inspection(Inspection.Subject.EXPOSED_SECRETS, "worker.log");
+        assertBroken(Promise.DISCREET);
+    }
+
+    private void assertBroken(Promise... promises) {
+        assertThat(new Verdict(story.history()).broken()).containsExactly(promises);
+    }
+}
