@@ -1,0 +1,62 @@
+package io.evenjoin.spark.write;
+
+import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.storage.parquet.ResultField;
+import io.evenjoin.storage.parquet.ResultLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.parquet.hadoop.api.WriteSupport.WriteContext;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.DayTimeIntervalType;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.UserDefinedType;
+import org.apache.spark.sql.types.YearMonthIntervalType;
+
+/** Lays a result out as Spark itself would: its Parquet types, and its schema and version in the footer. */
+public final class ParquetLayouts {
+    private static final Set<DataType> FLAT_TYPES = Set.of(
+            DataTypes.BooleanType,
+            DataTypes.ByteType,
+            DataTypes.ShortType,
+            DataTypes.IntegerType,
+            DataTypes.LongType,
+            DataTypes.FloatType,
+            DataTypes.DoubleType,
+            DataTypes.DateType,
+            DataTypes.TimestampType,
+            DataTypes.TimestampNTZType,
+            DataTypes.BinaryType);
+
+    private ParquetLayouts() {}
+
+    /** Takes one of {@code columns} for each field of the schema. */
+    public static ResultLayout of(StructType schema, List<ResultColumn> columns) {
+        StructField[] nullable = schema.asNullable().fields();
+        List<ResultField> fields = new ArrayList<>();
+        for (int i = 0; i < nullable.length; i++) {
+            fields.add(
+                    isFlat(nullable[i].dataType())
+                            ? new ResultField.Flat(columns.get(i))
+                            : new ResultField.Shredded(columns.get(i), new SparkShredder(nullable[i])));
+        }
+        WriteContext context = SparkParquet.of(new StructType(nullable)).context();
+        return new ResultLayout(context.getSchema(), context.getExtraMetaData(), fields);
+    }
+
+    /** Whether Spark holds a value of this type just as Parquet stores it. A time of day, for one, changes its unit. */
+    private static boolean isFlat(DataType type) {
+        if (type instanceof UserDefinedType<?> userDefined) {
+            return isFlat(userDefined.sqlType());
+        }
+        return FLAT_TYPES.contains(type)
+                || type instanceof StringType
+                || type instanceof DecimalType
+                || type instanceof YearMonthIntervalType
+                || type instanceof DayTimeIntervalType;
+    }
+}

@@ -1,0 +1,134 @@
+package io.evenjoin.storage.parquet;
+
+import static io.evenjoin.storage.parquet.ByteSink.LONG;
+
+import java.util.Arrays;
+import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.PrimitiveType;
+
+/** Finds each stage's least and greatest value; parquet-java merges and truncates them by the type's rules. */
+final class ChunkStatistics {
+    private static final int MAX_BOUND_BYTES = 64;
+
+    private final Statistics<?> bounds;
+    private boolean sawNaN;
+
+    ChunkStatistics(PrimitiveType type) {
+        bounds = Statistics.createStats(type);
+    }
+
+    void addNulls(long nulls) {
+        bounds.incrementNumNulls(nulls);
+    }
+
+    void add(Values values) {
+        if (values.count() == 0) {
+            return;
+        }
+        switch (values.type().getPrimitiveTypeName()) {
+            case BOOLEAN, INT32, INT64 -> addIntegers(values);
+            case FLOAT, DOUBLE -> addFloats(values);
+            case BINARY -> addBinaries(values);
+            case FIXED_LEN_BYTE_ARRAY, INT96 -> addEach(values);
+        }
+    }
+
+    /** Readers disagree on where NaN sorts, so a chunk that has one gets no bounds. */
+    org.apache.parquet.format.Statistics toFooter() {
+        return sawNaN
+                ? new org.apache.parquet.format.Statistics().setNull_count(bounds.getNumNulls())
+                : ParquetMetadataConverter.toParquetStatistics(bounds, MAX_BOUND_BYTES);
+    }
+
+    private void addIntegers(Values values) {
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        for (int i = 0; i < values.count(); i++) {
+            min = Math.min(min, values.number(i));
+            max = Math.max(max, values.number(i));
+        }
+        addInteger(min);
+        addInteger(max);
+    }
+
+    private void addInteger(long value) {
+        switch (bounds.type().getPrimitiveTypeName()) {
+            case BOOLEAN -> bounds.updateStats(value != 0);
+            case INT32 -> bounds.updateStats((int) value);
+            default -> bounds.updateStats(value);
+        }
+    }
+
+    private void addFloats(Values values) {
+        boolean single = values.type().getPrimitiveTypeName() == PrimitiveType.PrimitiveTypeName.FLOAT;
+        double min = Double.POSITIVE_INFINITY;
+        double max = Double.NEGATIVE_INFINITY;
+        for (int i = 0; i < values.count(); i++) {
+            long bits = values.number(i);
+            double value = single ? Float.intBitsToFloat((int) bits) : Double.longBitsToDouble(bits);
+            min = Math.min(min, value);
+            max = Math.max(max, value);
+        }
+        sawNaN |= Double.isNaN(min);
+        // The format wants a bound of zero to cover both zeros.
+        for (double bound : new double[] {min == 0 ? -0.0 : min, max == 0 ? 0.0 : max}) {
+            if (single) {
+                bounds.updateStats((float) bound);
+            } else {
+                bounds.updateStats(bound);
+            }
+        }
+    }
+
+    /** Most values are ruled out by their first eight bytes. */
+    private void addBinaries(Values values) {
+        int min = 0;
+        int max = 0;
+        long minPrefix = prefix(values, 0);
+        long maxPrefix = minPrefix;
+        for (int i = 1; i < values.count(); i++) {
+            long prefix = prefix(values, i);
+            if (prefix <= minPrefix && compare(values, i, min) < 0) {
+                min = i;
+                minPrefix = prefix;
+            } else if (prefix >= maxPrefix && compare(values, i, max) > 0) {
+                max = i;
+                maxPrefix = prefix;
+            }
+        }
+        addBinary(values, min);
+        addBinary(values, max);
+    }
+
+    private void addEach(Values values) {
+        for (int i = 0; i < values.count(); i++) {
+            addBinary(values, i);
+        }
+    }
+
+    private void addBinary(Values values, int index) {
+        int from = values.contentOffset(index);
+        bounds.updateStats(Binary.fromReusedByteArray(values.array(), from, values.offset(index + 1) - from));
+    }
+
+    /** A signed number that never orders two values the other way round than their unsigned bytes do. */
+    private static long prefix(Values values, int index) {
+        int from = values.contentOffset(index);
+        int length = values.offset(index + 1) - from;
+        long mask = length >= Long.BYTES ? -1L : (1L << (Byte.SIZE * length)) - 1;
+        return Long.reverseBytes((long) LONG.get(values.array(), from) & mask) ^ Long.MIN_VALUE;
+    }
+
+    private static int compare(Values values, int one, int other) {
+        byte[] bytes = values.array();
+        return Arrays.compareUnsigned(
+                bytes,
+                values.contentOffset(one),
+                values.offset(one + 1),
+                bytes,
+                values.contentOffset(other),
+                values.offset(other + 1));
+    }
+}

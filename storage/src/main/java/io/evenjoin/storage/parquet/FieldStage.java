@@ -1,0 +1,51 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.result.Pairs;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.api.RecordConsumer;
+import org.apache.parquet.schema.MessageType;
+
+/** Copies the rows of one top-level field into its leaves. */
+sealed interface FieldStage {
+    List<Leaf> leaves();
+
+    void add(Column column, Selection selection);
+
+    /** The schema has this one field. */
+    static FieldStage of(ResultField field, MessageType schema, IntSink scratch) {
+        List<Leaf> leaves = schema.getColumns().stream().map(Leaf::new).toList();
+        if (field instanceof ResultField.Shredded shredded) {
+            RecordConsumer consumer = new ColumnIOFactory().getColumnIO(schema).getRecordWriter(new LeafStore(leaves));
+            return new Shredded(leaves, consumer, shredded.shredder().writingTo(consumer));
+        }
+        return new Flat(leaves, scratch);
+    }
+
+    record Flat(List<Leaf> leaves, IntSink scratch) implements FieldStage {
+        @Override
+        public void add(Column column, Selection selection) {
+            leaves.get(0).gather(column, selection, scratch.scratch(selection.rows()));
+        }
+    }
+
+    /** A row at a time; but once shredded, a nested row repeats as cheaply as any other. */
+    record Shredded(List<Leaf> leaves, RecordConsumer consumer, ObjIntConsumer<Column> writer) implements FieldStage {
+        @Override
+        public void add(Column column, Selection selection) {
+            for (int i = selection.from(); i < selection.to(); i++) {
+                int position = selection.positions()[i];
+                if (position == Pairs.PADDING || column.isNull(position)) {
+                    consumer.startMessage();
+                    consumer.endMessage();
+                } else {
+                    writer.accept(column, position);
+                }
+            }
+            // The consumer holds nulls back.
+            consumer.flush();
+        }
+    }
+}

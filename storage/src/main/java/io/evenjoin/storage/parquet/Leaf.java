@@ -1,0 +1,117 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.result.Pairs;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.column.ColumnDescriptor;
+
+/**
+ * The staged rows of one Parquet column. As in the format, a row is one entry or, within a list, several; each entry
+ * has its levels, and those that are fully defined have a value.
+ */
+final class Leaf {
+    private final ColumnDescriptor descriptor;
+    private final Values values;
+    private final IntSink repetitions = new IntSink();
+    private final IntSink definitions = new IntSink();
+
+    Leaf(ColumnDescriptor descriptor) {
+        this.descriptor = descriptor;
+        this.values = new Values(descriptor.getPrimitiveType());
+    }
+
+    ColumnDescriptor descriptor() {
+        return descriptor;
+    }
+
+    Values values() {
+        return values;
+    }
+
+    int[] repetitions() {
+        return repetitions.array();
+    }
+
+    int[] definitions() {
+        return definitions.array();
+    }
+
+    boolean isRepeated() {
+        return descriptor.getMaxRepetitionLevel() > 0;
+    }
+
+    boolean hasNulls() {
+        return values.count() < definitions.size();
+    }
+
+    long heldBytes() {
+        return values.heldBytes() + (long) Integer.BYTES * (repetitions.size() + definitions.size());
+    }
+
+    void clear() {
+        values.clear();
+        repetitions.truncate(0);
+        definitions.truncate(0);
+    }
+
+    void addEntry(int repetition, int definition) {
+        if (isRepeated()) {
+            repetitions.add(repetition);
+        }
+        definitions.add(definition);
+    }
+
+    /** Adds rows to a top-level leaf. {@code present} is scratch space, as long as the selection. */
+    void gather(Column column, Selection selection, int[] present) {
+        int first = definitions.extend(selection.rows());
+        int[] levels = definitions.array();
+        int[] positions = selection.positions();
+        boolean[] nulls = column.nulls();
+        int count = 0;
+        for (int i = 0; i < selection.rows(); i++) {
+            int position = positions[selection.from() + i];
+            int level = position == Pairs.PADDING || (nulls != null && nulls[position]) ? 0 : 1;
+            levels[first + i] = level;
+            present[count] = position;
+            count += level;
+        }
+        values.gather(column, present, count);
+    }
+
+    /** Translates the spans, which cover all staged rows, into this leaf's entries and values. */
+    List<Stretch> stretches(List<Span> spans) {
+        List<Stretch> stretches = new ArrayList<>(spans.size());
+        int entry = 0;
+        int value = 0;
+        for (Span span : spans) {
+            int entries = isRepeated() ? entriesOfRows(entry, span.rows()) : span.rows();
+            int defined = hasNulls() ? valuesAmong(entry, entries) : entries;
+            stretches.add(new Stretch(entry, entries, value, defined, span.repeats()));
+            entry += entries;
+            value += defined;
+        }
+        return stretches;
+    }
+
+    private int entriesOfRows(int first, int rows) {
+        int[] levels = repetitions.array();
+        int end = first;
+        for (int row = 0; row < rows; row++) {
+            do {
+                end++;
+            } while (end < repetitions.size() && levels[end] != 0);
+        }
+        return end - first;
+    }
+
+    private int valuesAmong(int first, int entries) {
+        int[] levels = definitions.array();
+        int defined = descriptor.getMaxDefinitionLevel();
+        int count = 0;
+        for (int entry = first; entry < first + entries; entry++) {
+            count += levels[entry] == defined ? 1 : 0;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,14 @@
+package io.evenjoin.storage.parquet;
+
+import java.util.List;
+
+/** A page as it stands in the file: its header and its compressed body. {@code rawBytes} is its size uncompressed. */
+record Page(byte[] bytes, int rawBytes) {
+    static long bytesOf(List<Page> pages) {
+        long bytes = 0;
+        for (Page page : pages) {
+            bytes += page.bytes().length;
+        }
+        return bytes;
+    }
+}

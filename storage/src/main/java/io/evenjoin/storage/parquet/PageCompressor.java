@@ -1,0 +1,65 @@
+package io.evenjoin.storage.parquet;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
+
+/** Turns a page's body into a page: compressed, checksummed and under its header. */
+final class PageCompressor implements AutoCloseable {
+    private static final int LEVEL = 1;
+
+    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL);
+    private final ByteSink compressed = new ByteSink();
+    private final ByteSink headerBytes = new ByteSink();
+
+    Page dataPage(ByteSink body, int entries, Encoding encoding) {
+        PageHeader header = new PageHeader()
+                .setType(PageType.DATA_PAGE)
+                .setData_page_header(new DataPageHeader(entries, encoding, Encoding.RLE, Encoding.RLE));
+        return page(header, body.array(), body.size());
+    }
+
+    Page dictionaryPage(Values entries) {
+        PageHeader header = new PageHeader()
+                .setType(PageType.DICTIONARY_PAGE)
+                .setDictionary_page_header(new DictionaryPageHeader(entries.count(), Encoding.PLAIN));
+        return page(header, entries.array(), entries.offset(entries.count()));
+    }
+
+    private Page page(PageHeader header, byte[] body, int bodyBytes) {
+        compressed.truncate(0);
+        compressed.extend(Zstd.compressBound(bodyBytes));
+        int size = zstd.compressByteArray(compressed.array(), 0, compressed.size(), body, 0, bodyBytes);
+        CRC32 crc = new CRC32();
+        crc.update(compressed.array(), 0, size);
+        serialise(header.setUncompressed_page_size(bodyBytes)
+                .setCompressed_page_size(size)
+                .setCrc((int) crc.getValue()));
+        byte[] bytes = Arrays.copyOf(headerBytes.array(), headerBytes.size() + size);
+        System.arraycopy(compressed.array(), 0, bytes, headerBytes.size(), size);
+        return new Page(bytes, headerBytes.size() + bodyBytes);
+    }
+
+    private void serialise(PageHeader header) {
+        headerBytes.truncate(0);
+        try {
+            Util.writePageHeader(header, headerBytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        zstd.close();
+    }
+}

@@ -1,0 +1,101 @@
+package io.evenjoin.storage.parquet;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes a staged leaf as data pages. A stretch that repeats too often for one page fills several that are alike, and
+ * those are encoded and compressed once.
+ */
+final class PageEncoder implements AutoCloseable {
+    private final PageCompressor compressor = new PageCompressor();
+    private final ByteSink body = new ByteSink();
+    private final IntSink ids = new IntSink();
+
+    /** Space for the ids of the one leaf that is being encoded. */
+    IntSink ids() {
+        return ids;
+    }
+
+    Page dictionaryPage(Dictionary dictionary) {
+        return compressor.dictionaryPage(dictionary.entries());
+    }
+
+    List<Page> dataPages(Leaf leaf, List<Stretch> stretches, ValueEncoder encoder, int pageBytes) {
+        encoder.load(leaf.values());
+        List<Page> pages = new ArrayList<>();
+        List<Stretch> previous = List.of();
+        for (List<Stretch> page : cut(leaf, stretches, encoder, pageBytes)) {
+            pages.add(page.equals(previous) ? pages.get(pages.size() - 1) : encode(leaf, page, encoder));
+            previous = page;
+        }
+        return pages;
+    }
+
+    /** Cuts only between repeats, and only a stretch that fits in no page: each part pays for the values anew. */
+    private static List<List<Stretch>> cut(Leaf leaf, List<Stretch> stretches, ValueEncoder encoder, int pageBytes) {
+        List<List<Stretch>> pages = new ArrayList<>();
+        long free = 0;
+        for (Stretch stretch : stretches) {
+            long bytes = bytesPerRepeat(leaf, stretch, encoder);
+            int most = (int) Math.max(1, bytes == 0 ? stretch.repeats() : pageBytes / bytes);
+            for (int left = stretch.repeats(); left > 0; left -= most) {
+                int repeats = Math.min(left, most);
+                if (pages.isEmpty() || bytes * repeats > free) {
+                    pages.add(new ArrayList<>());
+                    free = pageBytes;
+                }
+                pages.get(pages.size() - 1).add(stretch.repeated(repeats));
+                free -= bytes * repeats;
+            }
+        }
+        return pages;
+    }
+
+    private static long bytesPerRepeat(Leaf leaf, Stretch stretch, ValueEncoder encoder) {
+        if (stretch.entries() == 1) {
+            return encoder.hasRuns() ? 0 : encoder.bytes(stretch);
+        }
+        // Besides covering lists' levels, a byte an entry keeps a page's count of entries within an int.
+        long levelBytes = leaf.isRepeated() ? stretch.entries() : stretch.entries() / Byte.SIZE;
+        return 1 + levelBytes + encoder.bytes(stretch);
+    }
+
+    private Page encode(Leaf leaf, List<Stretch> page, ValueEncoder encoder) {
+        int entries = 0;
+        for (Stretch stretch : page) {
+            entries = Math.addExact(entries, stretch.entries() * stretch.repeats());
+        }
+        body.truncate(0);
+        if (leaf.isRepeated()) {
+            writeLevels(leaf.repetitions(), leaf.descriptor().getMaxRepetitionLevel(), page);
+        }
+        if (leaf.hasNulls()) {
+            writeLevels(leaf.definitions(), leaf.descriptor().getMaxDefinitionLevel(), page);
+        } else {
+            writeAllDefined(leaf.descriptor().getMaxDefinitionLevel(), entries);
+        }
+        encoder.write(page, body);
+        return compressor.dataPage(body, entries, encoder.encoding());
+    }
+
+    private void writeLevels(int[] levels, int maxLevel, List<Stretch> page) {
+        int lengthAt = body.extend(Integer.BYTES);
+        Hybrid hybrid = new Hybrid(body, Hybrid.bitWidth(maxLevel));
+        for (Stretch stretch : page) {
+            hybrid.write(levels, stretch.firstEntry(), stretch.entries(), stretch.repeats());
+        }
+        body.writeLengthAt(lengthAt);
+    }
+
+    private void writeAllDefined(int maxLevel, int entries) {
+        int lengthAt = body.extend(Integer.BYTES);
+        new Hybrid(body, Hybrid.bitWidth(maxLevel)).writeRun(maxLevel, entries);
+        body.writeLengthAt(lengthAt);
+    }
+
+    @Override
+    public void close() {
+        compressor.close();
+    }
+}

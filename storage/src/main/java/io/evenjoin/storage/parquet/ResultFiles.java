@@ -1,0 +1,98 @@
+package io.evenjoin.storage.parquet;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Deals an attempt's row groups into files of bounded rows, bytes and footer. */
+final class ResultFiles implements AutoCloseable {
+    /** The footer stays in memory, here and in every reader, at about 500 bytes a column chunk. */
+    private static final int MAX_FILE_CHUNKS = 20_000;
+
+    private final ResultLayout layout;
+    private final FileSource source;
+    private final Limits limits;
+    private final List<DataFile> finished = new ArrayList<>();
+    private Optional<ParquetFile> open = Optional.empty();
+    private long expectedRows;
+
+    ResultFiles(ResultLayout layout, FileSource source, Limits limits) {
+        this.layout = layout;
+        this.source = source;
+        this.limits = limits;
+    }
+
+    /** Announces rows that will be written. */
+    void expect(long rows) {
+        expectedRows += rows;
+    }
+
+    /** The most rows that a row group may have now. */
+    int groupRows() {
+        return limits.groupRows(expectedRows);
+    }
+
+    /** Writes a row group, given the chunks of its two sides in either order. */
+    void write(List<ColumnChunk> oneSide, List<ColumnChunk> otherSide, long rows) {
+        List<ColumnChunk> columns = new ArrayList<>(oneSide);
+        columns.addAll(otherSide);
+        columns.sort(Comparator.comparingInt(ColumnChunk::ordinal));
+        try {
+            fileWithRoomFor(rows).writeRowGroup(columns, rows);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    List<DataFile> finish() {
+        try {
+            finishOpenFile();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        long rows = finished.stream().mapToLong(DataFile::rows).sum();
+        if (rows != expectedRows) {
+            throw new IllegalStateException("Wrote " + rows + " of " + expectedRows + " rows");
+        }
+        return finished;
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (open.isPresent()) {
+                open.get().abandon();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            open = Optional.empty();
+        }
+    }
+
+    private ParquetFile fileWithRoomFor(long rows) throws IOException {
+        if (open.isPresent() && !hasRoom(open.get(), rows)) {
+            finishOpenFile();
+        }
+        if (open.isEmpty()) {
+            open = Optional.of(new ParquetFile(source.create(), layout.newFooter()));
+        }
+        return open.get();
+    }
+
+    private boolean hasRoom(ParquetFile file, long rows) {
+        return file.rows() + rows <= limits.fileRows(expectedRows)
+                && file.bytes() < limits.fileBytes()
+                && file.chunks() < MAX_FILE_CHUNKS;
+    }
+
+    private void finishOpenFile() throws IOException {
+        if (open.isPresent()) {
+            finished.add(open.get().finish());
+            open = Optional.empty();
+        }
+    }
+}

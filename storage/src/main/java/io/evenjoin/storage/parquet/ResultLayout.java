@@ -1,0 +1,68 @@
+package io.evenjoin.storage.parquet;
+
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+
+/** What all files of a result share: the Parquet schema, the footer's metadata, and where each field comes from. */
+public final class ResultLayout implements Serializable {
+    private static final long serialVersionUID = 1;
+    private static final int FORMAT_VERSION = 1;
+
+    /** Readers distrust the statistics of a writer that does not name itself in this form. */
+    private static final String CREATED_BY = "evenjoin version 0.1.0";
+
+    /** The schema travels as the footer of an empty file, because a {@link MessageType} is not serialisable. */
+    private final FileMetaData emptyFooter;
+
+    private final List<ResultField> fields;
+    private final int leaves;
+
+    /** Takes one of {@code fields} for each top-level field of the schema. Those are all optional, for padding. */
+    public ResultLayout(MessageType schema, Map<String, String> metadata, List<ResultField> fields) {
+        if (schema.getFieldCount() != fields.size()
+                || !schema.getFields().stream().allMatch(field -> field.isRepetition(Type.Repetition.OPTIONAL))) {
+            throw new IllegalArgumentException("Expected " + fields.size() + " optional fields: " + schema);
+        }
+        var file = new org.apache.parquet.hadoop.metadata.FileMetaData(schema, metadata, CREATED_BY);
+        this.emptyFooter =
+                new ParquetMetadataConverter().toParquetMetadata(FORMAT_VERSION, new ParquetMetadata(file, List.of()));
+        this.fields = List.copyOf(fields);
+        this.leaves = schema.getPaths().size();
+    }
+
+    /** The heap that one {@link ResultWriter} needs at most, apart from a few copies of the largest row. */
+    public long writerMemoryBytes() {
+        return limits().memoryBytes();
+    }
+
+    Limits limits() {
+        return Limits.forLeaves(leaves);
+    }
+
+    List<ResultField> fields() {
+        return fields;
+    }
+
+    FileMetaData newFooter() {
+        return emptyFooter.deepCopy();
+    }
+
+    MessageType schema() {
+        try {
+            return new ParquetMetadataConverter()
+                    .fromParquetMetadata(emptyFooter)
+                    .getFileMetaData()
+                    .getSchema();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Side;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.schema.MessageType;
+
+/** One side's share of some result rows, copied out of their batches and waiting to be encoded. */
+final class SideStage {
+    /** What a staged entry takes beside a binary's own bytes: a level, and a number or a length and an offset. */
+    private static final int ENTRY_BYTES = 12;
+
+    /** Roughly what a span takes, together with its stretch in the leaf being encoded. */
+    private static final int SPAN_BYTES = 64;
+
+    /** Stands in for the columns of a side that is all padding, whose batch need not have any. */
+    private static final Column NO_COLUMN = new LongColumn(new long[0], null);
+
+    private record Field(int column, FieldStage stage) {}
+
+    private final List<Field> fields = new ArrayList<>();
+    private final List<Leaf> leaves = new ArrayList<>();
+    private final List<Integer> leafOrdinals = new ArrayList<>();
+    private final List<Span> spans = new ArrayList<>();
+
+    SideStage(Side side, MessageType schema, List<ResultField> resultFields) {
+        IntSink scratch = new IntSink();
+        int ordinal = 0;
+        for (int i = 0; i < resultFields.size(); i++) {
+            ResultField field = resultFields.get(i);
+            MessageType alone = new MessageType(schema.getName(), schema.getType(i));
+            int end = ordinal + alone.getPaths().size();
+            if (field.source().side() == side) {
+                FieldStage stage = FieldStage.of(field, alone, scratch);
+                fields.add(new Field(field.source().index(), stage));
+                leaves.addAll(stage.leaves());
+                for (int leaf = ordinal; leaf < end; leaf++) {
+                    leafOrdinals.add(leaf);
+                }
+            }
+            ordinal = end;
+        }
+    }
+
+    List<Leaf> leaves() {
+        return leaves;
+    }
+
+    /** Where one of {@link #leaves} stands among the leaves of the whole schema. */
+    int ordinal(int leaf) {
+        return leafOrdinals.get(leaf);
+    }
+
+    List<Span> spans() {
+        return spans;
+    }
+
+    long heldBytes() {
+        long bytes = (long) SPAN_BYTES * spans.size();
+        for (Leaf leaf : leaves) {
+            bytes += leaf.heldBytes();
+        }
+        return bytes;
+    }
+
+    /** About how much these rows would add to {@link #heldBytes}. */
+    long bytesOf(Selection selection) {
+        long bytes = (long) ENTRY_BYTES * leaves.size() * selection.rows();
+        if (!selection.isAllPadding()) {
+            for (Field field : fields) {
+                if (selection.batch().column(field.column()) instanceof BytesColumn column) {
+                    bytes += selection.bytesIn(column);
+                }
+            }
+        }
+        return bytes;
+    }
+
+    /** The first of these rows, at least one, that fit in so many bytes. */
+    Selection firstWithin(Selection selection, long bytes) {
+        Selection first = selection;
+        while (first.rows() > 1 && bytesOf(first) > bytes) {
+            first = first.first(first.rows() / 2);
+        }
+        return first;
+    }
+
+    void add(Slice slice) {
+        Selection selection = slice.selection();
+        boolean padding = selection.isAllPadding();
+        for (Field field : fields) {
+            field.stage().add(padding ? NO_COLUMN : selection.batch().column(field.column()), selection);
+        }
+        for (Span span : slice.spans()) {
+            addSpan(span);
+        }
+    }
+
+    private void addSpan(Span span) {
+        int last = spans.size() - 1;
+        if (span.repeats() == 1 && last >= 0 && spans.get(last).repeats() == 1) {
+            spans.set(last, new Span(spans.get(last).rows() + span.rows(), 1));
+        } else {
+            spans.add(span);
+        }
+    }
+
+    void clear() {
+        leaves.forEach(Leaf::clear);
+        spans.clear();
+    }
+}

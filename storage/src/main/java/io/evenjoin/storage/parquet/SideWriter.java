@@ -1,0 +1,55 @@
+package io.evenjoin.storage.parquet;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds one side's column chunks of one row group after another. */
+final class SideWriter {
+    private final SideStage stage;
+    private final PageEncoder pageEncoder;
+    private final int pageBytes;
+    private final List<ChunkWriter> chunks = new ArrayList<>();
+
+    SideWriter(SideStage stage, PageEncoder pageEncoder, int pageBytes) {
+        this.stage = stage;
+        this.pageEncoder = pageEncoder;
+        this.pageBytes = pageBytes;
+        startChunks();
+    }
+
+    SideStage stage() {
+        return stage;
+    }
+
+    boolean suitsStage() {
+        return chunks.stream().allMatch(chunk -> chunk.suits(stage.spans()));
+    }
+
+    long encodedBytes() {
+        return chunks.stream().mapToLong(ChunkWriter::heldBytes).sum();
+    }
+
+    void encodeStage() {
+        for (ChunkWriter chunk : chunks) {
+            chunk.addStage(stage.spans());
+        }
+        stage.clear();
+    }
+
+    /** Returns the chunks of all that has been encoded. Rows that are only staged go to the next row group. */
+    List<ColumnChunk> finishChunks() {
+        List<ColumnChunk> finished = new ArrayList<>(chunks.size());
+        for (int i = 0; i < chunks.size(); i++) {
+            finished.add(chunks.get(i).finish(stage.ordinal(i)));
+        }
+        startChunks();
+        return finished;
+    }
+
+    private void startChunks() {
+        chunks.clear();
+        for (Leaf leaf : stage.leaves()) {
+            chunks.add(new ChunkWriter(leaf, pageEncoder, pageBytes));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.Tile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Writes tiles at the cost of their chunks, not of their product. A tile is cut into blocks, each of some rows of its
+ * longer side, the inner one, beside some of the other, the outer one.
+ *
+ * <pre>
+ *                 inner rows
+ *            +--------+--------+--+
+ *     outer  | block  | block  |  |     A large block is a row group. Its outer columns are a dictionary and one
+ *     rows   +--------+--------+--+     run for each row. Its inner columns are a dictionary and one page of ids,
+ *            | block  | block  |  |     written again and again; they serve every block of the same strip.
+ *            +--------+--------+--+
+ *              strip             ^----- Small blocks, and small tiles, share row groups.
+ * </pre>
+ */
+final class TileWriter {
+    /** Few enough that a page holds many repeats of them, even without a dictionary. */
+    private static final int SHARED_INNER_ROWS = 1024;
+
+    private final SideWriter left;
+    private final SideWriter right;
+    private final RowGroupWriter shared;
+    private final Limits limits;
+    private final ResultFiles files;
+
+    TileWriter(SideWriter left, SideWriter right, RowGroupWriter shared, Limits limits, ResultFiles files) {
+        this.left = left;
+        this.right = right;
+        this.shared = shared;
+        this.limits = limits;
+        this.files = files;
+    }
+
+    void write(Tile tile) {
+        Side innerSide = tile.left().rows() >= tile.right().rows() ? Side.LEFT : Side.RIGHT;
+        Selection outer = selection(tile.chunk(innerSide.other()));
+        for (Selection inner : cut(innerSide, selection(tile.chunk(innerSide)), stripRows(), limits.stageBytes())) {
+            writeStrip(innerSide, inner, outer);
+        }
+    }
+
+    void flush() {
+        shared.flush();
+    }
+
+    /** A square block has the fewest rows to store. This is the nearest odd power of two to its side. */
+    private int stripRows() {
+        int log2 = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(files.groupRows());
+        return Math.min(files.groupRows(), 1 << (log2 / 2 | 1));
+    }
+
+    private void writeStrip(Side innerSide, Selection inner, Selection allOuter) {
+        int blocks = (allOuter.rows() - 1) / (files.groupRows() / inner.rows()) + 1;
+        int blockRows = (allOuter.rows() - 1) / blocks + 1;
+        Map<Integer, List<ColumnChunk>> innerByRepeats = new HashMap<>();
+        for (Selection outer : cut(innerSide.other(), allOuter, blockRows, limits.stageBytes())) {
+            int rows = outer.rows() * inner.rows();
+            if (rows < limits.minGroupRows() / 2) {
+                share(innerSide, inner, outer);
+            } else {
+                List<ColumnChunk> innerChunks = innerByRepeats.computeIfAbsent(
+                        outer.rows(), repeats -> encode(innerSide, Slice.inner(inner, repeats)));
+                files.write(innerChunks, encode(innerSide.other(), Slice.outer(outer, inner.rows())), rows);
+            }
+        }
+    }
+
+    private List<ColumnChunk> encode(Side side, Slice slice) {
+        SideWriter writer = side.of(left, right);
+        writer.stage().add(slice);
+        writer.encodeStage();
+        return writer.finishChunks();
+    }
+
+    private void share(Side innerSide, Selection allInner, Selection outer) {
+        for (Selection rest = allInner; rest.rows() > 0; rest = rest.after(Math.min(SHARED_INNER_ROWS, rest.rows()))) {
+            Selection inner = rest.first(SHARED_INNER_ROWS);
+            Slice innerSlice = Slice.inner(inner, outer.rows());
+            Slice outerSlice = Slice.outer(outer, inner.rows());
+            int rows = outer.rows() * inner.rows();
+            shared.add(innerSide.of(innerSlice, outerSlice), innerSide.of(outerSlice, innerSlice), rows);
+        }
+    }
+
+    private List<Selection> cut(Side side, Selection all, int maxRows, long maxBytes) {
+        List<Selection> parts = new ArrayList<>();
+        Selection rest = all;
+        while (rest.rows() > 0) {
+            Selection part = shared.stage(side).firstWithin(rest.first(maxRows), maxBytes);
+            parts.add(part);
+            rest = rest.after(part.rows());
+        }
+        return parts;
+    }
+
+    private static Selection selection(Tile.Chunk chunk) {
+        return new Selection(chunk.batch(), chunk.positions(), chunk.from(), chunk.to());
+    }
+}

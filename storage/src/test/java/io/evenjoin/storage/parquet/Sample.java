@@ -1,0 +1,179 @@
+package io.evenjoin.storage.parquet;
+
+import static io.evenjoin.core.batch.Side.LEFT;
+import static io.evenjoin.core.batch.Side.RIGHT;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.core.result.Tile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.parquet.schema.MessageTypeParser;
+
+/** A result's columns, and pieces of it, with the rows that those stand for worked out the plain way. */
+final class Sample {
+    record Field(Kind kind, Side side, List<String> values) {}
+
+    final List<Field> fields;
+    final List<Piece> pieces = new ArrayList<>();
+    private final int batchRows;
+    private final Batch left;
+    private final Batch right;
+
+    /** All fields have equally many values. */
+    Sample(List<Field> fields) {
+        this.fields = fields;
+        this.batchRows = fields.get(0).values().size();
+        this.left = batch(LEFT);
+        this.right = batch(RIGHT);
+    }
+
+    static Sample random(Random random) {
+        int batchRows = 1 + random.nextInt(2000);
+        List<Field> fields = new ArrayList<>();
+        for (int i = random.nextInt(8); i >= 0; i--) {
+            Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
+            fields.add(new Field(kind, random.nextBoolean() ? LEFT : RIGHT, randomValues(kind, batchRows, random)));
+        }
+        Sample sample = new Sample(fields);
+        for (int i = random.nextInt(8); i >= 0; i--) {
+            if (random.nextBoolean()) {
+                int rows = 1 + random.nextInt(1500);
+                sample.addPairs(sample.randomPositions(rows, random), sample.randomPositions(rows, random));
+            } else {
+                int rows = 2 + random.nextInt(random.nextBoolean() ? 20 : 1500);
+                sample.addTile(rows, 2 + random.nextInt(8000 / rows), random);
+            }
+        }
+        return sample;
+    }
+
+    static Field distinct(Kind kind, Side side, int rows) {
+        return new Field(
+                kind,
+                side,
+                IntStream.range(0, rows).mapToObj(row -> kind.value(row, false)).toList());
+    }
+
+    void addPairs(int[] leftRows, int[] rightRows) {
+        pieces.add(new Pairs(
+                unlessPadding(left, leftRows), leftRows, unlessPadding(right, rightRows), rightRows, leftRows.length));
+    }
+
+    void addTile(int leftRows, int rightRows, Random random) {
+        pieces.add(new Tile(chunk(left, leftRows, random), chunk(right, rightRows, random)));
+    }
+
+    ResultLayout layout() {
+        StringBuilder schema = new StringBuilder("message result {");
+        List<ResultField> resultFields = new ArrayList<>();
+        int[] columns = new int[2];
+        for (Field field : fields) {
+            String name = "c" + resultFields.size();
+            schema.append(field.kind().parquetType.formatted(name));
+            ResultColumn source =
+                    new ResultColumn(field.side(), columns[field.side().ordinal()]++);
+            resultFields.add(field.kind().field(source, name));
+        }
+        return new ResultLayout(MessageTypeParser.parseMessageType(schema + "}"), Map.of(), resultFields);
+    }
+
+    List<DataFile> write(Path folder, Limits limits) throws IOException {
+        try (ResultWriter writer = new ResultWriter(layout(), filesIn(folder), limits)) {
+            pieces.forEach(writer::accept);
+            return writer.finish();
+        }
+    }
+
+    static FileSource filesIn(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        AtomicInteger count = new AtomicInteger();
+        return () -> {
+            String name = count.getAndIncrement() + ".parquet";
+            return new NewFile(name, Files.newOutputStream(folder.resolve(name)));
+        };
+    }
+
+    /** How often each row is in the result. */
+    Map<List<String>, Long> expectedRows() {
+        Map<List<String>, Long> rows = new HashMap<>();
+        for (Piece piece : pieces) {
+            for (int i = 0; i < piece.rows(); i++) {
+                String[] row = new String[fields.size()];
+                for (int column = 0; column < row.length; column++) {
+                    Field field = fields.get(column);
+                    int position = position(piece, field.side(), i);
+                    row[column] =
+                            position == Pairs.PADDING ? null : field.values().get(position);
+                }
+                rows.merge(Arrays.asList(row), 1L, Long::sum);
+            }
+        }
+        return rows;
+    }
+
+    private static int position(Piece piece, Side side, int row) {
+        if (piece instanceof Tile tile) {
+            int width = tile.right().rows();
+            return tile.chunk(side).positions()[tile.chunk(side).from() + side.of(row / width, row % width)];
+        }
+        return ((Pairs) piece).positions(side)[row];
+    }
+
+    private Batch batch(Side side) {
+        List<Column> columns = fields.stream()
+                .filter(field -> field.side() == side)
+                .map(field -> field.kind().column(field.values()))
+                .toList();
+        return new Batch(batchRows, columns);
+    }
+
+    private static Batch unlessPadding(Batch batch, int[] positions) {
+        return Arrays.stream(positions).allMatch(row -> row == Pairs.PADDING) ? new Batch(0, List.of()) : batch;
+    }
+
+    private Tile.Chunk chunk(Batch batch, int rows, Random random) {
+        int from = random.nextInt(3);
+        return new Tile.Chunk(batch, random.ints(from + rows + 1, 0, batchRows).toArray(), from, from + rows);
+    }
+
+    /** Scattered rows or rising ones, with runs and padding among them; or nothing but padding. */
+    private int[] randomPositions(int rows, Random random) {
+        int[] positions = new int[rows];
+        double paddingShare = new double[] {0, 0, 0.1, 1}[random.nextInt(4)];
+        double runShare = new double[] {0, 0.6, 0.98}[random.nextInt(3)];
+        boolean rising = random.nextBoolean();
+        for (int i = 0; i < rows; i++) {
+            int next = rising ? i % batchRows : random.nextInt(batchRows);
+            boolean runs = i > 0 && random.nextDouble() < runShare;
+            positions[i] = runs ? positions[i - 1] : random.nextDouble() < paddingShare ? Pairs.PADDING : next;
+        }
+        return positions;
+    }
+
+    private static List<String> randomValues(Kind kind, int rows, Random random) {
+        int distinct = new int[] {1, 3, 100, 1_000_000}[random.nextInt(4)];
+        double nullShare = new double[] {0, 0, 0.05, 0.5, 0.995, 1}[random.nextInt(6)];
+        boolean rising = random.nextInt(3) == 0;
+        long base = random.nextInt(100);
+        List<String> values = new ArrayList<>();
+        for (int row = 0; row < rows; row++) {
+            long seed = base + (rising ? row : random.nextInt(distinct));
+            values.add(random.nextDouble() < nullShare ? null : kind.value(seed, rising));
+        }
+        return values;
+    }
+}
