@@ -2,6 +2,7 @@ package io.evenjoin.cli.console;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.evenjoin.core.error.EvenJoinException;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Collection;
@@ -37,6 +38,11 @@ public final class Summary {
 
     public Summary withRounded(String name, double value) {
         return with(name, BigDecimal.valueOf(value).setScale(2, RoundingMode.HALF_UP));
+    }
+
+    /** Adds the seconds since the process started. */
+    public Summary withUptime() {
+        return withRounded("seconds", ManagementFactory.getRuntimeMXBean().getUptime() / 1000.0);
     }
 
     public String toJson() {

@@ -1,14 +1,14 @@
 package io.evenjoin.cli.generate;
 
 import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -27,7 +27,8 @@ public final class GenerateCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "WORKLOAD",
-            description = "nightly, uniform, three-percent, attribution, or the path of a DuckDB script like theirs.")
+            description =
+                    "nightly, uniform, three-percent, attribution or another of workloads/, or the path of such a script.")
     private String workloadName;
 
     @Option(
@@ -44,14 +45,16 @@ public final class GenerateCommand implements Callable<Integer> {
     private Path out;
 
     @Override
-    public Integer call() throws IOException, SQLException {
+    public Integer call() throws Exception {
         Workload workload = Workload.named(workloadName);
         Path left = out.resolve("left");
         Path right = out.resolve("right");
         check(List.of(left, right));
         Console console = Console.of(command);
         console.tell("Generating " + workload.name() + " at scale " + scale.toPlainString() + " in " + out);
-        workload.write(out, scale, seed);
+        try (DuckDb duckDb = new DuckDb(out)) {
+            Interruption.guard(() -> workload.write(duckDb, out, scale, seed), duckDb::cancel);
+        }
         Summary summary = Summary.withStatus("generated").with("left", left).with("right", right);
         workload.joinOptions().forEach(summary::with);
         console.conclude(summary);

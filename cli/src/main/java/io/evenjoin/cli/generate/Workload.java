@@ -3,6 +3,7 @@ package io.evenjoin.cli.generate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.cli.console.Suggestions;
+import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
@@ -10,10 +11,7 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +19,18 @@ import java.util.regex.Pattern;
 
 /** A DuckDB script that writes two Parquet tables, {@code left} and {@code right}. See workloads/README.md. */
 public record Workload(String name, String script) {
-    private static final List<String> BUILT_IN = List.of("nightly", "uniform", "three-percent", "attribution");
+    static final List<String> BUILT_IN = List.of(
+            "nightly",
+            "uniform",
+            "three-percent",
+            "attribution",
+            "composite",
+            "lopsided",
+            "mid-products",
+            "placeholder",
+            "time-sorted",
+            "wide",
+            "zipf");
     private static final Pattern JOIN_OPTION =
             Pattern.compile("^-- (on|left-on|right-on|how|where|select): (.+)$", Pattern.MULTILINE);
 
@@ -48,15 +57,14 @@ public record Workload(String name, String script) {
         return options;
     }
 
-    public void write(Path folder, BigDecimal scale, long seed) throws IOException, SQLException {
-        Files.createDirectories(folder);
-        String quotedFolder = folder.toAbsolutePath().toString().replace("'", "''");
-        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
-                Statement statement = duckDb.createStatement()) {
-            statement.execute("SET temp_directory = '" + quotedFolder + "/_spill'");
-            statement.execute(script.replace("${DIR}", quotedFolder)
-                    .replace("${SCALE}", scale.toPlainString())
-                    .replace("${SEED}", Long.toString(seed)));
-        }
+    /** Writes in DuckDB's scratch folder, so that a table appears in {@code folder} only when it is whole. */
+    public List<Path> write(DuckDb duckDb, Path folder, BigDecimal scale, long seed) throws IOException, SQLException {
+        duckDb.execute(script.replace(
+                        "${DIR}", duckDb.scratch().toAbsolutePath().toString().replace("'", "''"))
+                .replace("${SCALE}", scale.toPlainString())
+                .replace("${SEED}", Long.toString(seed)));
+        return List.of(
+                Files.move(duckDb.scratch().resolve("left"), folder.resolve("left")),
+                Files.move(duckDb.scratch().resolve("right"), folder.resolve("right")));
     }
 }

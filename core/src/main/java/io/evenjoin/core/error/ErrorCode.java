@@ -10,6 +10,7 @@ public enum ErrorCode {
     BAD_OPTION(USER, "An option or setting has a value that cannot be used."),
     MISSING_INPUT(USER, "An input path does not exist or holds no Parquet file."),
     CORRUPT_INPUT(USER, "An input file is truncated or corrupt."),
+    UNREADABLE_COLUMN(USER, "A column has a type that Spark cannot read, or different types in different files."),
     UNKNOWN_COLUMN(USER, "A column is in neither table."),
     INCOMPARABLE_KEYS(USER, "The two sides' keys have types that cannot be compared."),
     BAD_CONDITION(USER, "The extra condition cannot be parsed, resolved or evaluated."),

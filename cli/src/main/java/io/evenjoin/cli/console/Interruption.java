@@ -1,0 +1,59 @@
+package io.evenjoin.cli.console;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Handles Ctrl-C and SIGTERM. The JVM's own handling would run Spark's and Hadoop's shutdown hooks under the feet of the
+ * commit. Instead the work is cancelled, and unwinds through its usual clean-up; a commit under way finishes, and is
+ * reported as what it is. A second signal ends the process the usual way.
+ */
+public final class Interruption {
+    private final List<Runnable> undoHandlers = new ArrayList<>();
+    private final AtomicReference<String> received = new AtomicReference<>();
+
+    private Interruption() {}
+
+    /** Does the work. On a signal, another thread runs {@code cancel}, which must make the work fail soon. */
+    public static <T> T guard(Callable<T> work, Runnable cancel) throws Exception {
+        Interruption interruption = new Interruption();
+        interruption.listen(cancel);
+        try {
+            return work.call();
+        } catch (Exception failure) {
+            throw interruption.explain(failure);
+        } finally {
+            interruption.restore();
+        }
+    }
+
+    private synchronized void listen(Runnable cancel) {
+        for (String signal : List.of("INT", "TERM")) {
+            undoHandlers.add(Signals.handle(signal, () -> {
+                received.set(signal);
+                restore();
+                cancel.run();
+            }));
+        }
+    }
+
+    private synchronized void restore() {
+        undoHandlers.forEach(Runnable::run);
+        undoHandlers.clear();
+    }
+
+    private Exception explain(Exception failure) {
+        if (received.get() == null || Failures.of(failure).code() == ErrorCode.COMMIT_UNKNOWN) {
+            return failure;
+        }
+        return new EvenJoinException(
+                ErrorCode.INTERRUPTED,
+                "Stopped by SIG" + received.get() + ". Nothing was committed.",
+                "Run the command again to start over.",
+                failure);
+    }
+}

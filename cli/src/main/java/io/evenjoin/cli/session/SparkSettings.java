@@ -1,0 +1,76 @@
+package io.evenjoin.cli.session;
+
+import static java.util.Map.entry;
+
+import io.evenjoin.core.error.EvenJoinException;
+import java.net.URL;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.SparkConf;
+import org.apache.spark.sql.SparkSession;
+
+/** Everything that a command tells Spark and Hadoop. */
+public record SparkSettings(Map<String, String> values) {
+    public static final String TIME_ZONE = "spark.sql.session.timeZone";
+    private static final String HADOOP_PREFIX = "spark.hadoop.";
+
+    private static final Map<String, String> EVERYWHERE = Map.ofEntries(
+            entry("spark.app.name", "evenjoin"),
+            entry("spark.ui.enabled", "false"),
+            // A condition means the same on every machine that runs or verifies it.
+            entry(TIME_ZONE, "UTC"),
+            entry("spark.hadoop.parquet.page.verify-checksum.enabled", "true"),
+            // Our shuffle blocks are large and already packed.
+            entry("spark.shuffle.compress", "false"),
+            entry("spark.shuffle.checksum.enabled", "false"),
+            // The engine places its tasks itself; Spark must not hand them to whoever is free.
+            entry("spark.locality.wait.process", "24h"));
+
+    private static final Map<String, String> EMBEDDED = Map.of(
+            "spark.driver.host", "127.0.0.1",
+            // Each of several commands on one machine takes the next free port.
+            "spark.driver.port", "15800",
+            "spark.blockManager.port", "16000",
+            "spark.port.maxRetries", "199");
+
+    public static SparkSettings defaultsFor(String master) {
+        return new SparkSettings(EVERYWHERE)
+                .with(Map.of("spark.master", master))
+                .with(master.matches("local(\\[.*])?") ? EMBEDDED : Map.of("spark.jars", engineJars()));
+    }
+
+    public SparkSettings with(Map<String, String> overrides) {
+        Map<String, String> merged = new LinkedHashMap<>(values);
+        merged.putAll(overrides);
+        return new SparkSettings(merged);
+    }
+
+    /** For reading files without waiting for Spark, or without Spark at all. */
+    public Configuration hadoop() {
+        Configuration hadoop = new Configuration();
+        values.forEach((key, value) -> {
+            if (key.startsWith(HADOOP_PREFIX)) {
+                hadoop.set(key.substring(HADOOP_PREFIX.length()), value);
+            }
+        });
+        return hadoop;
+    }
+
+    public SparkSession start() {
+        SparkConf conf = new SparkConf();
+        values.forEach(conf::set);
+        return SparkSession.builder().config(conf).getOrCreate();
+    }
+
+    /** What the executors of a stock Spark lack. */
+    private static String engineJars() {
+        return Stream.of(EvenJoinException.class)
+                .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
+                .map(URL::toString)
+                .distinct()
+                .collect(Collectors.joining(","));
+    }
+}

@@ -1,0 +1,45 @@
+package io.evenjoin.cli.table;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.hadoop.fs.FileStatus;
+
+/** Does something to many files at once, since each mostly waits for a disk or the network. */
+public final class Concurrently {
+    private static final int THREADS = 16;
+
+    public interface FileTask<T> {
+        T apply(FileStatus file) throws IOException;
+    }
+
+    private Concurrently() {}
+
+    public static <T> List<T> map(List<FileStatus> files, FileTask<T> task) throws IOException {
+        ExecutorService threads = Executors.newFixedThreadPool(THREADS);
+        try {
+            List<T> results = new ArrayList<>();
+            for (Future<T> result : files.stream()
+                    .map(file -> threads.submit(() -> task.apply(file)))
+                    .toList()) {
+                results.add(result.get());
+            }
+            return results;
+        } catch (ExecutionException failure) {
+            if (failure.getCause() instanceof RuntimeException unchecked) {
+                throw unchecked;
+            }
+            throw new IOException(failure.getCause());
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+}

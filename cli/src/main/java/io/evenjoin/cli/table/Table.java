@@ -1,0 +1,107 @@
+package io.evenjoin.cli.table;
+
+import static org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS;
+
+import io.evenjoin.cli.console.Failures;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.parquet.HadoopReadOptions;
+import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.hadoop.Footer;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
+import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.spark.paths.SparkPath;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.StructType;
+
+/**
+ * An input table whose footers have all been read. Left alone, Spark would run a job to read just one of them: it would
+ * find a truncated file only halfway through the join, and silently drop a column that only newer files have.
+ */
+public record Table(TableFiles files, List<Footer> footers) {
+    private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
+
+    /** Needs no Spark, and so can run while Spark starts. */
+    public static Table open(Configuration hadoop, String location) throws IOException {
+        TableFiles files = TableFiles.list(hadoop, location);
+        ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop)
+                .withMetadataFilter(SKIP_ROW_GROUPS)
+                .build();
+        List<Footer> footers = Concurrently.map(files.files(), file -> footer(file, hadoop, schemaOnly));
+        Set<List<Object>> schemas = new HashSet<>();
+        return new Table(
+                files,
+                footers.stream().filter(footer -> schemas.add(schemaOf(footer))).toList());
+    }
+
+    public Dataset<Row> read(SparkSession spark) {
+        Dataset<Row> rows = spark.read()
+                .schema(schema(spark.sessionState().conf()))
+                .option("__globPaths__", false)
+                .option("recursiveFileLookup", files.partitionColumns().isEmpty())
+                .parquet(files.root().toString());
+        requireEveryFile(rows);
+        return rows;
+    }
+
+    private static Footer footer(FileStatus file, Configuration hadoop, ParquetReadOptions options) throws IOException {
+        try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options)) {
+            return new Footer(file.getPath(), reader.getFooter());
+        } catch (IOException | RuntimeException failure) {
+            throw Failures.ofReading(file.getPath().toString(), failure);
+        }
+    }
+
+    private static List<Object> schemaOf(Footer footer) {
+        FileMetaData file = footer.getParquetMetadata().getFileMetaData();
+        return List.of(file.getSchema(), file.getKeyValueMetaData().getOrDefault(SPARK_SCHEMA, ""));
+    }
+
+    /** Every column that any file has. */
+    private StructType schema(SQLConf conf) {
+        ParquetToSparkSchemaConverter converter = new ParquetToSparkSchemaConverter(conf);
+        StructType merged = new StructType();
+        for (Footer footer : footers) {
+            try {
+                merged = merged.merge(ParquetFileFormat.readSchemaFromFooter(footer, converter), false);
+            } catch (Exception failure) {
+                throw new EvenJoinException(
+                        ErrorCode.UNREADABLE_COLUMN,
+                        "Spark cannot read the columns of " + footer.getFile() + ": " + Failures.gist(failure),
+                        "Rewrite the column as a type that Spark reads, the same in all the table's files.",
+                        failure);
+            }
+        }
+        return merged;
+    }
+
+    /** Spark passes over files that lie beside partition folders, or deeper than them, without a word. */
+    private void requireEveryFile(Dataset<Row> rows) {
+        Set<Path> read = Arrays.stream(rows.inputFiles())
+                .map(url -> SparkPath.fromUrlString(url).toPath())
+                .collect(Collectors.toSet());
+        for (FileStatus file : files.files()) {
+            if (!read.contains(file.getPath())) {
+                throw new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        "Spark would not read " + file.getPath() + " as a part of " + files.root() + ".",
+                        "Rename it, or move it to where the table's other files are.");
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.evenjoin.cli.table;
+
+import io.evenjoin.cli.console.Suggestions;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.UnsupportedFileSystemException;
+
+/**
+ * The files of a Parquet table: one file, or all under a folder. As in Spark, files of no bytes and names that start
+ * with a dot or an underscore do not count.
+ */
+public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> files) {
+    public static TableFiles list(Configuration hadoop, String location) throws IOException {
+        Path root = qualified(hadoop, location);
+        FileSystem fileSystem = root.getFileSystem(hadoop);
+        List<FileStatus> files = new ArrayList<>();
+        try {
+            collect(fileSystem, fileSystem.getFileStatus(root), files);
+        } catch (FileNotFoundException missing) {
+            throw new EvenJoinException(
+                    ErrorCode.MISSING_INPUT, location + " does not exist.", nearbyPath(fileSystem, root), missing);
+        }
+        if (files.isEmpty()) {
+            throw new EvenJoinException(
+                    ErrorCode.MISSING_INPUT,
+                    location + " holds no Parquet file.",
+                    "Check the path. Even an empty table needs one file, for its columns.");
+        }
+        files.sort(Comparator.comparing(FileStatus::getPath));
+        return new TableFiles(fileSystem, root, files);
+    }
+
+    /** The location with its scheme and from the root, so that it means the same anywhere. */
+    public static Path qualified(Configuration hadoop, String location) throws IOException {
+        try {
+            Path path = new Path(location);
+            return path.getFileSystem(hadoop).makeQualified(path);
+        } catch (UnsupportedFileSystemException | IllegalArgumentException failure) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "'" + location + "' is no usable path: " + failure.getMessage() + ".",
+                    "Give a local path, or one like hdfs://host:port/folder.",
+                    failure);
+        }
+    }
+
+    public long bytes() {
+        return files.stream().mapToLong(FileStatus::getLen).sum();
+    }
+
+    public boolean isLocal() {
+        return root.toUri().getScheme().equals("file");
+    }
+
+    /** The columns whose values are in folder names, as in {@code day=2027-01-04}. */
+    public List<String> partitionColumns() {
+        return files.stream()
+                .flatMap(file -> foldersOf(file).stream())
+                .filter(folder -> folder.contains("="))
+                .map(folder -> folder.substring(0, folder.indexOf('=')))
+                .distinct()
+                .toList();
+    }
+
+    /** The folders between the root and the file, outermost first. */
+    public List<String> foldersOf(FileStatus file) {
+        List<String> folders = new ArrayList<>();
+        for (Path folder = file.getPath().getParent(); folder.depth() > root.depth(); folder = folder.getParent()) {
+            folders.add(0, folder.getName());
+        }
+        return folders;
+    }
+
+    private static void collect(FileSystem fileSystem, FileStatus entry, List<FileStatus> files) throws IOException {
+        if (entry.isDirectory()) {
+            for (FileStatus child : fileSystem.listStatus(entry.getPath(), TableFiles::isVisible)) {
+                collect(fileSystem, child, files);
+            }
+        } else if (entry.getLen() > 0) {
+            files.add(entry);
+        }
+    }
+
+    private static boolean isVisible(Path path) {
+        String name = path.getName();
+        return !name.startsWith(".") && !name.endsWith("._COPYING_") && (!name.startsWith("_") || name.contains("="));
+    }
+
+    private static String nearbyPath(FileSystem fileSystem, Path missing) throws IOException {
+        Path parent = missing.getParent();
+        if (!fileSystem.exists(parent)) {
+            return nearbyPath(fileSystem, parent);
+        }
+        List<String> siblings = Arrays.stream(fileSystem.listStatus(parent))
+                .map(sibling -> sibling.getPath().getName())
+                .toList();
+        return Suggestions.nearest(missing.getName(), siblings)
+                .map(name -> "Did you mean '" + name + "' for '" + missing.getName() + "'?")
+                .orElse("Give a Parquet file or a folder of them; " + parent + " has no '" + missing.getName() + "'.");
+    }
+}
