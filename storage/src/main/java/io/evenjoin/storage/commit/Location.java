@@ -24,7 +24,8 @@ record Location(Path path) {
                 () -> FileSystem.getDefaultUri(hadoop).getScheme());
         return new Location(
                 switch (scheme) {
-                    case LOCAL -> new Path(LocalStore.realPath(local(given)).toUri());
+                    case LOCAL ->
+                        new Path(LOCAL, null, LocalStore.realPath(local(given)).toString());
                     case "hdfs" -> given.getFileSystem(hadoop).makeQualified(given);
                     default -> given.toUri().getScheme() == null ? new Path(scheme, null, "/" + given) : given;
                 });
