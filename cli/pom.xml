@@ -11,7 +11,7 @@
   <description>Commands, progress, report, the launcher for Spark and HDFS daemons, and the DuckDB reference.</description>
 
   <properties>
-    <!-- The self-contained folder: bin/, conf/ and jars/. It needs only a JRE. -->
+    <!-- The self-contained folder: bin/, conf/, jars/ and hdfs/. It needs only a JRE. -->
     <dist.directory>${project.build.directory}/evenjoin</dist.directory>
   </properties>
 
@@ -72,6 +72,19 @@
             <configuration>
               <outputDirectory>${dist.directory}/jars</outputDirectory>
               <includeScope>runtime</includeScope>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <!-- Despite its name, the one jar of HDFS's daemons that is shaded to match the client that Spark uses. -->
+          <execution>
+            <id>dist-hdfs</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifact>org.apache.hadoop:hadoop-client-minicluster:${hadoop.version}</artifact>
+              <outputDirectory>${dist.directory}/hdfs</outputDirectory>
               <silent>true</silent>
             </configuration>
           </execution>

@@ -2,6 +2,8 @@ package io.evenjoin.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenjoin.cli.cluster.ClusterCommand;
+import io.evenjoin.cli.cluster.node.NodeCommand;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Failures;
 import io.evenjoin.cli.generate.GenerateCommand;
@@ -19,7 +21,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         sortOptions = false,
         usageHelpAutoWidth = true,
-        subcommands = {GenerateCommand.class})
+        subcommands = {GenerateCommand.class, ClusterCommand.class, NodeCommand.class})
 public final class Main {
     private Main() {}
 

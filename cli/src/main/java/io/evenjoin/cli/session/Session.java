@@ -1,6 +1,9 @@
 package io.evenjoin.cli.session;
 
+import io.evenjoin.cli.cluster.client.ClusterClient;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 
@@ -8,10 +11,12 @@ import org.apache.spark.sql.SparkSession;
 public final class Session implements AutoCloseable {
     private final CompletableFuture<SparkSession> spark;
     private final Configuration hadoop;
+    private final Optional<ClusterClient> cluster;
 
     public Session(SparkSettings settings) {
         spark = CompletableFuture.supplyAsync(settings::start, task -> new Thread(task, "start-spark").start());
         hadoop = settings.hadoop();
+        cluster = settings.cluster();
     }
 
     public Configuration hadoop() {
@@ -21,6 +26,11 @@ public final class Session implements AutoCloseable {
     /** Waits for the start. */
     public SparkSession spark() {
         return spark.join();
+    }
+
+    /** Call it as late as possible: the executors start meanwhile. */
+    public void awaitWorkers(Consumer<String> tell) {
+        cluster.ifPresent(client -> client.awaitTurn(spark().sparkContext(), tell));
     }
 
     /** From any thread: fails the jobs that are running, and all later ones. */

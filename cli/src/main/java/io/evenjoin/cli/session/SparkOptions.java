@@ -1,5 +1,10 @@
 package io.evenjoin.cli.session;
 
+import io.evenjoin.cli.cluster.client.ClusterClient;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -10,7 +15,13 @@ public final class SparkOptions {
             names = "--master",
             paramLabel = "URL",
             description = "A Spark master, such as spark://host:7077. By default, Spark runs embedded.")
-    private String master = "local[*]";
+    private String master;
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIR",
+            description = "The folder of a cluster, or of one of its nodes. Bare paths are then in its HDFS.")
+    private Path cluster;
 
     @Option(
             names = "--conf",
@@ -19,7 +30,15 @@ public final class SparkOptions {
     private Map<String, String> overrides = new LinkedHashMap<>();
 
     /** Our defaults, then the cluster's settings, then the user's. */
-    public SparkSettings settings() {
-        return SparkSettings.defaultsFor(master).with(overrides);
+    public SparkSettings settings() throws IOException {
+        if (cluster == null) {
+            return SparkSettings.defaultsFor(master == null ? "local[*]" : master)
+                    .with(overrides);
+        }
+        if (master != null) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, "Both --master and --cluster say where to run.", "Give only one of them.");
+        }
+        return SparkSettings.defaultsFor(new ClusterClient(cluster)).with(overrides);
     }
 }

@@ -2,10 +2,12 @@ package io.evenjoin.cli.session;
 
 import static java.util.Map.entry;
 
+import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.core.error.EvenJoinException;
 import java.net.URL;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -13,7 +15,7 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.sql.SparkSession;
 
 /** Everything that a command tells Spark and Hadoop. */
-public record SparkSettings(Map<String, String> values) {
+public record SparkSettings(Map<String, String> values, Optional<ClusterClient> cluster) {
     public static final String TIME_ZONE = "spark.sql.session.timeZone";
     private static final String HADOOP_PREFIX = "spark.hadoop.";
 
@@ -37,15 +39,19 @@ public record SparkSettings(Map<String, String> values) {
             "spark.port.maxRetries", "199");
 
     public static SparkSettings defaultsFor(String master) {
-        return new SparkSettings(EVERYWHERE)
+        return new SparkSettings(EVERYWHERE, Optional.empty())
                 .with(Map.of("spark.master", master))
                 .with(master.matches("local(\\[.*])?") ? EMBEDDED : Map.of("spark.jars", engineJars()));
+    }
+
+    public static SparkSettings defaultsFor(ClusterClient cluster) {
+        return new SparkSettings(EVERYWHERE, Optional.of(cluster)).with(cluster.settings());
     }
 
     public SparkSettings with(Map<String, String> overrides) {
         Map<String, String> merged = new LinkedHashMap<>(values);
         merged.putAll(overrides);
-        return new SparkSettings(merged);
+        return new SparkSettings(merged, cluster);
     }
 
     /** For reading files without waiting for Spark, or without Spark at all. */
@@ -61,6 +67,7 @@ public record SparkSettings(Map<String, String> values) {
 
     public SparkSession start() {
         SparkConf conf = new SparkConf();
+        cluster.ifPresent(client -> conf.set("spark.executor.memory", client.awaitExecutorHeapMebibytes() + "m"));
         values.forEach(conf::set);
         return SparkSession.builder().config(conf).getOrCreate();
     }

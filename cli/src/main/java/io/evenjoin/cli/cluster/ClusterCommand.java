@@ -1,0 +1,70 @@
+package io.evenjoin.cli.cluster;
+
+import io.evenjoin.cli.cluster.client.ClusterClient;
+import io.evenjoin.cli.cluster.client.ClusterFolder;
+import io.evenjoin.cli.cluster.client.ClusterStatus;
+import io.evenjoin.cli.cluster.client.Copy;
+import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.session.SparkSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "cluster",
+        description = "Runs Spark and HDFS on this machine, and looks after a cluster. See docs/cluster.md.",
+        footer = "%nExample:%n  evenjoin cluster up --workers 4 --dir /tmp/c",
+        subcommands = UpCommand.class)
+public final class ClusterCommand {
+    @Spec
+    private CommandSpec command;
+
+    @Command(description = "Says which nodes are up.")
+    void status(@Mixin FolderOption folder, @Option(names = "--json", description = "Only the JSON line.") boolean json)
+            throws IOException {
+        ClusterStatus status = ClusterStatus.of(ClusterFolder.open(folder.path()));
+        Console console = Console.of(command);
+        if (!json) {
+            console.tell(status.toText());
+        }
+        console.conclude(status.addTo(new Summary()));
+    }
+
+    @Command(description = "Stops the folder's nodes, and keeps their data.")
+    void down(@Mixin FolderOption folder) throws IOException {
+        new LocalNodes(ClusterFolder.open(folder.path())).stop();
+        Console.of(command).conclude(Summary.withStatus("down"));
+    }
+
+    @Command(description = "Copies a local file or folder into the cluster's HDFS.")
+    void put(
+            @Parameters(paramLabel = "LOCAL") Path local,
+            @Parameters(paramLabel = "PATH") String path,
+            @Mixin FolderOption folder)
+            throws IOException {
+        copy(folder, "file:" + local.toAbsolutePath(), path);
+    }
+
+    @Command(description = "Copies a file or folder out of the cluster's HDFS.")
+    void get(
+            @Parameters(paramLabel = "PATH") String path,
+            @Parameters(paramLabel = "LOCAL") Path local,
+            @Mixin FolderOption folder)
+            throws IOException {
+        copy(folder, path, "file:" + local.toAbsolutePath());
+    }
+
+    private void copy(FolderOption folder, String source, String target) throws IOException {
+        Configuration hadoop =
+                SparkSettings.defaultsFor(new ClusterClient(folder.path())).hadoop();
+        long bytes = new Copy(hadoop, source, target).run();
+        Console.of(command).conclude(Summary.withStatus("copied").with("bytes", bytes));
+    }
+}

@@ -1,0 +1,17 @@
+package io.evenjoin.cli.cluster;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+final class FolderOption {
+    @Option(
+            names = {"--dir", "--cluster"},
+            paramLabel = "DIR",
+            required = true,
+            description = "The folder of a local cluster, or of one node of any cluster.")
+    private Path path;
+
+    Path path() {
+        return path;
+    }
+}

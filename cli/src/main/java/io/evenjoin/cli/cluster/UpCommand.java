@@ -1,0 +1,109 @@
+package io.evenjoin.cli.cluster;
+
+import static io.evenjoin.core.error.ErrorCode.BAD_OPTION;
+
+import io.evenjoin.cli.cluster.client.ClusterFolder;
+import io.evenjoin.cli.cluster.client.ClusterStatus;
+import io.evenjoin.cli.cluster.layout.Cluster;
+import io.evenjoin.cli.cluster.layout.LocalCluster;
+import io.evenjoin.cli.cluster.layout.WorkerSize;
+import io.evenjoin.cli.cluster.store.Store;
+import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.console.Summary;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.apache.commons.io.file.PathUtils;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "up", description = "Starts a cluster on this machine, or those of its nodes that are down.")
+final class UpCommand implements Callable<Integer> {
+    private static final int DEFAULT_WORKERS = 4;
+    private static final WorkerSize DEFAULT_SIZE = new WorkerSize(1, 2048);
+
+    @Spec
+    private CommandSpec command;
+
+    @Mixin
+    private FolderOption folder;
+
+    @Option(names = "--workers", paramLabel = "N", description = "By default, 4.")
+    private Integer workers;
+
+    @Option(names = "--coordinators", paramLabel = "1|3", description = "With 3, any one may be lost. By default, 1.")
+    private Integer coordinators;
+
+    @Option(names = "--cores", paramLabel = "N", description = "Each worker's tasks at once. By default, 1.")
+    private Integer cores;
+
+    @Option(names = "--memory", paramLabel = "SIZE", description = "Each executor's heap. By default, 2g.")
+    private String memory;
+
+    @Option(names = "--port", paramLabel = "N", description = "The first of the cluster's 200 ports. By default, 7000.")
+    private Integer firstPort;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Path path = folder.path().toAbsolutePath();
+        Optional<LocalCluster> existing = LocalCluster.in(path);
+        LocalCluster cluster = existing.isPresent() ? grown(existing.get()) : created(path);
+        cluster.saveIn(path);
+        Console console = Console.of(command);
+        ClusterStatus status = new LocalNodes(ClusterFolder.of(cluster, path)).start(cluster.workerSize(), console);
+        console.tell(status.toText());
+        console.conclude(status.addTo(Summary.withStatus("up")));
+        return 0;
+    }
+
+    private LocalCluster created(Path path) throws IOException, InterruptedException {
+        if (Files.exists(path) && !(Files.isDirectory(path) && PathUtils.isEmptyDirectory(path))) {
+            throw new EvenJoinException(
+                    BAD_OPTION, path + " holds something other than a local cluster.", "Choose a new or empty --dir.");
+        }
+        int workerCount = Objects.requireNonNullElse(workers, DEFAULT_WORKERS);
+        LocalCluster cluster = new LocalCluster(
+                LocalCluster.subnetFor(path),
+                Objects.requireNonNullElse(coordinators, 1),
+                workerCount,
+                DEFAULT_SIZE.overriddenBy(cores, memory),
+                Objects.requireNonNullElse(firstPort, Cluster.DEFAULT_FIRST_PORT),
+                Math.min(workerCount, Cluster.DEFAULT_COPIES));
+        new Store(ClusterFolder.of(cluster, path).localNodes().get(0).folder()).create();
+        return cluster;
+    }
+
+    private LocalCluster grown(LocalCluster cluster) {
+        int workerCount = Objects.requireNonNullElse(workers, cluster.workers());
+        if (workerCount < cluster.workers()) {
+            throw new EvenJoinException(
+                    BAD_OPTION,
+                    "--workers is " + workers + ", but " + cluster.workers() + " hold this cluster's blocks.",
+                    "Leave the option out, or start another cluster.");
+        }
+        return new LocalCluster(
+                cluster.subnet(),
+                unchanged("--coordinators", coordinators, cluster.coordinators()),
+                workerCount,
+                cluster.workerSize().overriddenBy(cores, memory),
+                unchanged("--port", firstPort, cluster.firstPort()),
+                cluster.copies());
+    }
+
+    private static int unchanged(String option, Integer given, int existing) {
+        if (given != null && given != existing) {
+            throw new EvenJoinException(
+                    BAD_OPTION,
+                    option + " is " + given + ", but this cluster was created with " + existing + ".",
+                    "Leave the option out, or start another cluster.");
+        }
+        return existing;
+    }
+}

@@ -1,0 +1,115 @@
+package io.evenjoin.cli.cluster.daemon;
+
+import static io.evenjoin.cli.cluster.layout.DaemonKind.DATA_NODE;
+import static io.evenjoin.cli.cluster.layout.DaemonKind.WORKER;
+
+import io.evenjoin.cli.cluster.client.Leaders;
+import io.evenjoin.cli.cluster.layout.Cluster;
+import io.evenjoin.cli.cluster.layout.Installation;
+import io.evenjoin.cli.cluster.layout.Node;
+import io.evenjoin.cli.cluster.layout.NodeFolder;
+import io.evenjoin.cli.cluster.layout.Port;
+import io.evenjoin.cli.cluster.layout.WorkerSize;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Starts a worker's daemons. Its executors get all its cores and memory, and so run one at a time. */
+public final class WorkerDaemons {
+    /** How a client names the worker's own options for executors, which run in {@code scratch/jobs/JOB/EXECUTOR}. */
+    public static final String EXECUTOR_OPTIONS = "@../../../../conf/executor-jvm.options";
+
+    private static final long POLL_MILLIS = 500;
+    private static final String WITHOUT_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
+
+    private final Installation installation = Installation.current();
+    private final Node node;
+    private final Cluster cluster;
+    private final NodeFolder folder;
+    private final NodeJvms jvms;
+    private final WorkerSize size;
+
+    public WorkerDaemons(Node node, NodeFolder folder, WorkerSize size) {
+        this.node = node;
+        this.cluster = node.cluster();
+        this.folder = folder;
+        this.jvms = new NodeJvms(node, folder);
+        this.size = size;
+    }
+
+    public List<Daemon> configure() throws IOException {
+        jvms.writeHdfsSettings(Map.of(
+                "dfs.datanode.data.dir", folder.store(DATA_NODE).toUri().toString(),
+                "dfs.datanode.hostname", node.host(),
+                "dfs.datanode.address", node.address(Port.DATA_NODE),
+                "dfs.datanode.ipc.address", node.address(Port.DATA_NODE_CALLS),
+                "dfs.datanode.http.address", node.address(Port.DATA_NODE_WEB),
+                "dfs.datanode.http.internal-proxy.port", port(Port.DATA_NODE_LOCAL_WEB),
+                "hadoop.rpc.socket.factory.class.default", OwnAddressSockets.class.getName()));
+        jvms.writeConf("executor-jvm.options", executorOptions());
+        return List.of(new Daemon(WORKER, this::startWorker), new Daemon(DATA_NODE, this::startDataNode));
+    }
+
+    private String executorOptions() throws IOException {
+        return Files.readString(installation.conf("executor-jvm.options"))
+                + """
+                -XX:ActiveProcessorCount=%d
+                "-Djava.io.tmpdir=%s"
+                "-Dlog4j2.configurationFile=%s"
+                """.formatted(
+                                size.cores(),
+                                jvms.plain(WORKER).temporaryFolder(),
+                                installation.conf("executor-log4j2.properties"));
+    }
+
+    private Process startWorker() throws IOException, InterruptedException {
+        // A worker that finds no active master tries again only after up to 15 s.
+        while (new Leaders(cluster).master().isEmpty()) {
+            Thread.sleep(POLL_MILLIS);
+        }
+        Jvm jvm = jvms.spark(WORKER);
+        return jvm.withOptions("-Xmx256m", WITHOUT_OPTIMIZING_COMPILER)
+                .withVariable("JAVA_HOME", System.getProperty("java.home"))
+                .withVariable("SPARK_HOME", installation.home())
+                .withVariable("SPARK_SCALA_VERSION", "2.13")
+                .withVariable("SPARK_LOCAL_DIRS", jvm.temporaryFolder())
+                .withVariable("SPARK_WORKER_DIR", folder.scratch().resolve("jobs"))
+                .withVariable("SPARK_WORKER_PORT", port(Port.WORKER))
+                .withVariable("SPARK_WORKER_WEBUI_PORT", port(Port.WORKER_WEB))
+                .withVariable("SPARK_WORKER_CORES", size.cores())
+                .withVariable("SPARK_WORKER_MEMORY", size.heapMebibytes() + "m")
+                .start("org.apache.spark.deploy.worker.Worker", cluster.masterUrl());
+    }
+
+    private Process startDataNode() throws IOException {
+        Jvm jvm = jvms.hdfs(DATA_NODE)
+                .withOptions("-XX:MaxRAMPercentage=10")
+                .withProperty(OwnAddressSockets.HOST_PROPERTY, node.host());
+        if (node.isOnLoopback()) {
+            jvm.withProperty("jdk.net.hosts.file", writeOwnLocalhost());
+        }
+        return jvm.start("org.apache.hadoop.hdfs.server.datanode.DataNode");
+    }
+
+    /** A data node insists on one port of "localhost". Nodes that share a machine each get a localhost of their own. */
+    private Path writeOwnLocalhost() throws IOException {
+        StringBuilder hosts = new StringBuilder();
+        hosts.append(
+                hostsLine(node.host(), "localhost " + InetAddress.getLocalHost().getHostName()));
+        for (String coordinator : cluster.coordinators()) {
+            hosts.append(hostsLine(coordinator, ""));
+        }
+        return jvms.writeConf("hosts", hosts.toString());
+    }
+
+    private static String hostsLine(String host, String aliases) throws IOException {
+        return InetAddress.getByName(host).getHostAddress() + " " + host + " " + aliases + "\n";
+    }
+
+    private String port(Port port) {
+        return Integer.toString(cluster.port(port));
+    }
+}
