@@ -27,7 +27,6 @@
     <hadoop.version>3.5.0</hadoop.version>
     <parquet.version>1.17.0</parquet.version>
     <jackson.version>2.21.2</jackson.version>
-    <datasketches.version>6.2.0</datasketches.version>
     <roaringbitmap.version>1.6.10</roaringbitmap.version>
 
     <duckdb.version>2.0.0.1</duckdb.version>

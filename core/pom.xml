@@ -12,12 +12,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>org.apache.datasketches</groupId>
-      <artifactId>datasketches-java</artifactId>
-      <version>${datasketches.version}</version>
-      <scope>provided</scope>
-    </dependency>
-    <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
       <version>${roaringbitmap.version}</version>

@@ -1,6 +1,7 @@
 package io.evenjoin.core.report;
 
 import java.math.BigInteger;
+import java.util.Comparator;
 
 /**
  * A key that is too heavy for the hash shuffle, with its exact counts.
@@ -20,6 +21,10 @@ public record HotKey(
         int leftChunks,
         int rightChunks,
         int round) {
+    public static final Comparator<HotKey> HEAVIEST_FIRST = Comparator.comparing(
+                    (HotKey key) -> key.pairs().add(BigInteger.valueOf(key.leftRows + key.rightRows)))
+            .reversed();
+
     public BigInteger pairs() {
         return BigInteger.valueOf(leftRows).multiply(BigInteger.valueOf(rightRows));
     }

@@ -1,0 +1,83 @@
+package io.evenjoin.core.batch;
+
+import java.util.List;
+
+/** A growing {@link Batch}. What {@link #build} returns shares its arrays, and is valid until the next change. */
+public final class BatchBuilder {
+    private final ColumnBuilder[] columns;
+
+    public BatchBuilder(List<Shape> shapes, int expectedRows) {
+        columns = new ColumnBuilder[shapes.size()];
+        for (int i = 0; i < columns.length; i++) {
+            columns[i] = switch (shapes.get(i)) {
+                case LONG -> new LongColumnBuilder(expectedRows);
+                case BYTES -> new BytesColumnBuilder(expectedRows);
+            };
+        }
+    }
+
+    /** For filling a value at a time; every column must get as many. */
+    public ColumnBuilder column(int index) {
+        return columns[index];
+    }
+
+    public void append(Batch source) {
+        for (int i = 0; i < columns.length; i++) {
+            columns[i].append(source.column(i), source.rows());
+        }
+    }
+
+    /** Appends the source's rows at the first {@code count} positions. */
+    public void gather(Batch source, int[] positions, int count) {
+        for (int i = 0; i < columns.length; i++) {
+            columns[i].gather(source.column(i), positions, count);
+        }
+    }
+
+    /** Replaces the content with the source's row {@code i} at {@code targets[i]}, which must be a permutation. */
+    public void scatter(Batch source, int[] targets) {
+        clear();
+        for (int i = 0; i < columns.length; i++) {
+            columns[i].scatter(source.column(i), targets, source.rows());
+        }
+    }
+
+    /** Appends the rows that {@link Packer} packed. */
+    public void unpack(byte[] packed, int rows) {
+        Unpacker input = new Unpacker(packed);
+        for (ColumnBuilder column : columns) {
+            column.reserve(rows);
+            if (input.hasNulls()) {
+                input.nulls(column.writableNulls(), column.rows, rows);
+            }
+            column.unpack(input, rows);
+        }
+    }
+
+    /** Needs a column to count them in, as any batch with a key has. */
+    public int rows() {
+        return columns[0].rows;
+    }
+
+    public long sizeBytes() {
+        long bytes = 0;
+        for (ColumnBuilder column : columns) {
+            bytes += column.sizeBytes();
+        }
+        return bytes;
+    }
+
+    public Batch build() {
+        Column[] built = new Column[columns.length];
+        for (int i = 0; i < columns.length; i++) {
+            built[i] = columns[i].build();
+        }
+        return new Batch(rows(), List.of(built));
+    }
+
+    public void clear() {
+        for (ColumnBuilder column : columns) {
+            column.clear();
+        }
+    }
+}

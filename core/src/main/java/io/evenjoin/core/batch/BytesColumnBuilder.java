@@ -1,0 +1,132 @@
+package io.evenjoin.core.batch;
+
+import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
+
+import java.util.Arrays;
+
+public final class BytesColumnBuilder extends ColumnBuilder {
+    /** Growth is guessed from the rows so far; one long value early on must not reserve gigabytes. */
+    private static final long MAX_GUESS_BYTES = 16 << 20;
+
+    private int[] offsets;
+    private byte[] bytes = new byte[SLACK_BYTES];
+
+    BytesColumnBuilder(int capacity) {
+        super(capacity);
+        offsets = new int[capacity + 1];
+    }
+
+    @Override
+    public BytesColumn build() {
+        return new BytesColumn(offsets, bytes, nullsOrNone());
+    }
+
+    /** Appends a value, and returns where in {@link #bytes()} the caller must put it. */
+    public int appendValue(int length) {
+        reserve(1);
+        reserveBytes(length, 1);
+        int at = offsets[rows++];
+        offsets[rows] = at + length;
+        return at;
+    }
+
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    @Override
+    public void appendNull() {
+        appendValue(0);
+        writableNulls()[rows - 1] = true;
+    }
+
+    @Override
+    void append(Column source, int count) {
+        BytesColumn column = (BytesColumn) source;
+        int[] from = column.offsets();
+        int length = from[count] - from[0];
+        reserve(count);
+        reserveBytes(length, count);
+        appendNulls(source, count);
+        System.arraycopy(column.bytes(), from[0], bytes, offsets[rows], length);
+        int shift = offsets[rows] - from[0];
+        for (int i = 1; i <= count; i++) {
+            offsets[rows + i] = from[i] + shift;
+        }
+        rows += count;
+    }
+
+    @Override
+    void gather(Column source, int[] positions, int count) {
+        BytesColumn column = (BytesColumn) source;
+        reserve(count);
+        gatherNulls(source, positions, count);
+        for (int i = 0; i < count; i++) {
+            int length = column.length(positions[i]);
+            int at = appendValue(length);
+            Words.copy(column.bytes(), column.offsets()[positions[i]], bytes, at, length);
+        }
+    }
+
+    @Override
+    void scatter(Column source, int[] targets, int count) {
+        BytesColumn column = (BytesColumn) source;
+        int[] from = column.offsets();
+        reserve(count);
+        reserveBytes(from[count] - from[0], count);
+        scatterNulls(source, targets, count);
+        scatterLengths(from, targets, count, offsets);
+        sumLengths(offsets, count);
+        scatterValues(column, targets, count, offsets, bytes);
+        rows = count;
+    }
+
+    private static void scatterLengths(int[] from, int[] targets, int count, int[] to) {
+        for (int i = 0; i < count; i++) {
+            to[targets[i] + 1] = from[i + 1] - from[i];
+        }
+    }
+
+    private static void sumLengths(int[] offsets, int count) {
+        int end = 0;
+        for (int i = 1; i <= count; i++) {
+            end += offsets[i];
+            offsets[i] = end;
+        }
+    }
+
+    private static void scatterValues(BytesColumn source, int[] targets, int count, int[] offsets, byte[] bytes) {
+        int[] from = source.offsets();
+        for (int i = 0; i < count; i++) {
+            Words.copy(source.bytes(), from[i], bytes, offsets[targets[i]], from[i + 1] - from[i]);
+        }
+    }
+
+    @Override
+    void unpack(Unpacker input, int count) {
+        input.offsets(offsets, rows, count);
+        int length = offsets[rows + count] - offsets[rows];
+        reserveBytes(length, count);
+        input.bytes(bytes, offsets[rows], length);
+        rows += count;
+    }
+
+    @Override
+    long sizeBytes() {
+        return (long) rows * Integer.BYTES + offsets[rows];
+    }
+
+    @Override
+    void resize() {
+        offsets = Arrays.copyOf(offsets, capacity + 1);
+    }
+
+    private void reserveBytes(int length, int newRows) {
+        long needed = (long) offsets[rows] + length + SLACK_BYTES;
+        if (needed > bytes.length) {
+            long whenFull = (long) (1.1 * (needed - SLACK_BYTES) * capacity / Math.max(1, rows + newRows));
+            long roomy = Math.max(needed + needed / 4, Math.min(whenFull, MAX_GUESS_BYTES) + SLACK_BYTES);
+            bytes = Arrays.copyOf(bytes, Math.toIntExact(Math.max(needed, Math.min(roomy, Integer.MAX_VALUE - 8))));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.evenjoin.core.batch;
+
+import java.util.Arrays;
+
+public final class LongColumnBuilder extends ColumnBuilder {
+    private long[] values;
+
+    LongColumnBuilder(int capacity) {
+        super(capacity);
+        values = new long[capacity];
+    }
+
+    @Override
+    public LongColumn build() {
+        return new LongColumn(values, nullsOrNone());
+    }
+
+    public void appendValue(long value) {
+        reserve(1);
+        values[rows++] = value;
+    }
+
+    @Override
+    public void appendNull() {
+        appendValue(0);
+        writableNulls()[rows - 1] = true;
+    }
+
+    @Override
+    void append(Column source, int count) {
+        reserve(count);
+        appendNulls(source, count);
+        System.arraycopy(((LongColumn) source).values(), 0, values, rows, count);
+        rows += count;
+    }
+
+    @Override
+    void gather(Column source, int[] positions, int count) {
+        reserve(count);
+        gatherNulls(source, positions, count);
+        long[] from = ((LongColumn) source).values();
+        for (int i = 0; i < count; i++) {
+            values[rows + i] = from[positions[i]];
+        }
+        rows += count;
+    }
+
+    @Override
+    void scatter(Column source, int[] targets, int count) {
+        reserve(count);
+        scatterNulls(source, targets, count);
+        long[] from = ((LongColumn) source).values();
+        long[] to = values;
+        for (int i = 0; i < count; i++) {
+            to[targets[i]] = from[i];
+        }
+        rows = count;
+    }
+
+    @Override
+    void unpack(Unpacker input, int count) {
+        input.longs(values, rows, count);
+        rows += count;
+    }
+
+    @Override
+    long sizeBytes() {
+        return (long) rows * Long.BYTES;
+    }
+
+    @Override
+    void resize() {
+        values = Arrays.copyOf(values, capacity);
+    }
+}

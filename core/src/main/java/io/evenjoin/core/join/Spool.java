@@ -1,0 +1,145 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Tally;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+
+/** One side's blocks in a task, in memory as far as they fit and on disk beyond. Rows are numbered from zero. */
+public final class Spool {
+    private final List<Shape> shapes;
+    private final Workspace workspace;
+    private final List<Entry> entries = new ArrayList<>();
+    private Tally tally = Tally.NONE;
+    private Slice loadedSlice;
+    private Batch loaded;
+
+    /** @param packed null if spilled */
+    private record Entry(Block.Header header, byte[] packed, long offset, int length) {}
+
+    /** The blocks {@code [from, to)}. */
+    record Slice(int from, int to, int firstRow, int rows) {}
+
+    Spool(List<Shape> shapes, Workspace workspace) {
+        this.shapes = shapes;
+        this.workspace = workspace;
+    }
+
+    /** Takes in a fetch, checks it against what the mappers first reported, and puts it in its stable order. */
+    public static Both<Spool> receive(JoinSpec spec, Fetch fetch, Iterator<Block> blocks, Workspace workspace) {
+        Both<Spool> spools = spec.shapes().map(shapes -> new Spool(shapes, workspace));
+        blocks.forEachRemaining(block -> spools.on(block.header().side()).add(block));
+        for (Side side : Side.values()) {
+            Spool spool = spools.on(side);
+            if (!spool.tally.equals(fetch.expected().on(side))) {
+                throw new EvenJoinException(
+                        ErrorCode.INPUT_CHANGED,
+                        "A task that ran again read other rows of the %s table than before: expected %s, got %s."
+                                .formatted(side, fetch.expected().on(side), spool.tally),
+                        "Run the join again; if its input is random or being rewritten, save it to a table first.");
+            }
+            spool.entries.sort(Comparator.comparing(Entry::header, Block.Header.STABLE_ORDER));
+        }
+        return spools;
+    }
+
+    /** All the rows, a block at a time. Each batch is valid until the next is asked for. */
+    public Iterator<Batch> batches() {
+        BatchBuilder builder = new BatchBuilder(shapes, 0);
+        Iterator<Entry> remaining = entries.iterator();
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return remaining.hasNext();
+            }
+
+            @Override
+            public Batch next() {
+                builder.clear();
+                unpack(remaining.next(), builder);
+                return builder.build();
+            }
+        };
+    }
+
+    void add(Block block) {
+        byte[] packed = block.packed();
+        entries.add(
+                workspace.tryHold(packed.length)
+                        ? new Entry(block.header(), packed, 0, packed.length)
+                        : new Entry(block.header(), null, workspace.spill(packed), packed.length));
+        tally = tally.plus(block.header().tally());
+    }
+
+    long rows() {
+        return tally.rows();
+    }
+
+    long workingBytes() {
+        return Workspace.workingBytes(tally.rows(), tally.bytes());
+    }
+
+    List<Block.Header> headers() {
+        return entries.stream().map(Entry::header).toList();
+    }
+
+    /** Cuts the rows into slices that need at most this much memory each, or are a single block. */
+    List<Slice> slices(long maxWorkingBytes) {
+        List<Slice> slices = new ArrayList<>();
+        int firstRow = 0;
+        for (int from = 0; from < entries.size(); ) {
+            int to = from;
+            int rows = 0;
+            for (long used = 0; to < entries.size(); to++) {
+                Tally block = entries.get(to).header().tally();
+                used += Workspace.workingBytes(block.rows(), block.bytes());
+                if (used > maxWorkingBytes && to > from) {
+                    break;
+                }
+                rows += (int) block.rows();
+            }
+            slices.add(new Slice(from, to, firstRow, rows));
+            firstRow = Math.addExact(firstRow, rows);
+            from = to;
+        }
+        return slices;
+    }
+
+    /** Loading the same slice again returns the same batch. */
+    Batch load(Slice slice) {
+        if (!slice.equals(loadedSlice)) {
+            loaded = null;
+            BatchBuilder builder = new BatchBuilder(shapes, slice.rows());
+            for (Entry entry : entries.subList(slice.from(), slice.to())) {
+                unpack(entry, builder);
+            }
+            loaded = builder.build();
+            loadedSlice = slice;
+        }
+        return loaded;
+    }
+
+    /** Gives the memory back. */
+    void discard() {
+        entries.stream().filter(entry -> entry.packed() != null).forEach(entry -> workspace.release(entry.length()));
+        entries.clear();
+        loaded = null;
+        loadedSlice = null;
+    }
+
+    private void unpack(Entry entry, BatchBuilder builder) {
+        byte[] packed = entry.packed() != null ? entry.packed() : workspace.read(entry.offset(), entry.length());
+        builder.unpack(packed, entry.header().rows());
+    }
+}

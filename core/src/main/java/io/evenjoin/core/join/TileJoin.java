@@ -1,0 +1,149 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Joins one {@link TilePlan}. Every path ends in the same {@link SpoolJoin}; they differ in who pads.
+ *
+ * <pre>
+ *   blocks --> spools --+-- bucket: split until it fits, pass heavy keys on --+--> pairs --+--> owned side: padding
+ *                       +-- chunks of a hot key ------------------------------+            +--> shared side: its matches
+ *                       +-- rows to pad, with their matches from other tiles -+
+ * </pre>
+ */
+public final class TileJoin {
+    private static final int MAX_SPLIT_DEPTH = 3;
+
+    private final JoinSpec spec;
+    private final PairFilter filter;
+    private final TilePlan tile;
+    private final Workspace workspace;
+    private final Splitter splitter;
+    private final Both<Counter> counters = Both.of(side -> new Counter());
+    private final Map<Parcel.Id, RoaringBitmap> matched = new HashMap<>();
+    private final List<KeyCount> passedOn = new ArrayList<>();
+    private long pairs;
+
+    private static final class Counter {
+        long received;
+        long alone;
+        long settled;
+        long passedOn;
+    }
+
+    public TileJoin(JoinSpec spec, PairFilter filter, TilePlan tile, Workspace workspace) {
+        this.spec = spec;
+        this.filter = filter;
+        this.tile = tile;
+        this.workspace = workspace;
+        splitter = new Splitter(spec, workspace);
+    }
+
+    public Pieces join(Iterator<Block> blocks) {
+        Both<Spool> spools = Spool.receive(spec, tile.fetch(), blocks, workspace);
+        for (Side side : Side.values()) {
+            counters.on(side).received = spools.on(side).rows();
+        }
+        if (tile instanceof TilePlan.Bucket bucket) {
+            return joinBucket(bucket, without(spools, bucket.passedOn()), 1);
+        }
+        SpoolJoin join = spoolJoin(spools);
+        if (tile instanceof TilePlan.Padding padding) {
+            join.matches(Side.LEFT).addAll(padding.matched());
+            join.matches(Side.RIGHT).addAll(padding.matched());
+        }
+        return emit(join, spools);
+    }
+
+    /** Call once the pieces are exhausted. */
+    public TileOutcome outcome() {
+        return new TileOutcome(
+                pairs,
+                counters.map(rows -> new TileOutcome.Rows(rows.received, rows.alone, rows.settled, rows.passedOn)),
+                matched,
+                passedOn,
+                workspace.spilledBytes());
+    }
+
+    private Pieces joinBucket(TilePlan.Bucket bucket, Both<Spool> spools, int depth) {
+        long bytes = workingBytes(spools);
+        if (bytes > workspace.workingBytes() && depth <= MAX_SPLIT_DEPTH) {
+            return Pieces.ofEach(splitter.split(spools, depth), part -> {
+                boolean mostlyOneKey = workingBytes(part) > 0.9 * bytes;
+                return joinBucket(bucket, part, mostlyOneKey ? MAX_SPLIT_DEPTH + 1 : depth + 1);
+            });
+        }
+        SpoolJoin join = spoolJoin(spools);
+        List<KeyCount> heavy = new HeavyKeys(spec, bucket.maxKeyPairs()).in(join, spools);
+        if (heavy.isEmpty()) {
+            return emit(join, spools);
+        }
+        passedOn.addAll(heavy);
+        Both<Spool> rest = without(spools, heavy.stream().map(KeyCount::hash).toList());
+        return emit(spoolJoin(rest), rest);
+    }
+
+    private Both<Spool> without(Both<Spool> spools, List<Long> hashes) {
+        if (hashes.isEmpty()) {
+            return spools;
+        }
+        Both<Spool> rest = splitter.without(spools, hashes);
+        for (Side side : Side.values()) {
+            counters.on(side).passedOn += spools.on(side).rows() - rest.on(side).rows();
+        }
+        return rest;
+    }
+
+    private Pieces emit(SpoolJoin join, Both<Spool> spools) {
+        return counting(join.pairs(), rows -> pairs += rows)
+                .then(() -> settle(join, Side.LEFT))
+                .then(() -> settle(join, Side.RIGHT))
+                .thenRun(spools.left()::discard)
+                .thenRun(spools.right()::discard);
+    }
+
+    private Pieces settle(SpoolJoin join, Side side) {
+        if (!spec.type().tracksMatches(side)) {
+            return Pieces.NONE;
+        }
+        if (!tile.owns(side)) {
+            matched.putAll(join.matches(side).byParcel());
+            return Pieces.NONE;
+        }
+        counters.on(side).settled += join.settledRows(side);
+        return counting(join.alone(side), rows -> counters.on(side).alone += rows);
+    }
+
+    private SpoolJoin spoolJoin(Both<Spool> spools) {
+        return new SpoolJoin(spec, filter, spools, workspace.workingBytes());
+    }
+
+    private static long workingBytes(Both<Spool> spools) {
+        return spools.left().workingBytes() + spools.right().workingBytes();
+    }
+
+    private static Pieces counting(Pieces pieces, LongConsumer counter) {
+        return () -> {
+            Piece piece = pieces.next();
+            if (piece != null) {
+                counter.accept(piece.rows());
+            }
+            return piece;
+        };
+    }
+}

@@ -1,0 +1,67 @@
+package io.evenjoin.core.key;
+
+/**
+ * Numbers distinct hashes in the order that they come. A cell is one word, the hash's upper half above its group's
+ * number plus one, so a look-up touches one cache line.
+ */
+final class GroupTable {
+    static final int NO_ROW = -1;
+
+    private static final long UPPER_HALF = 0xFFFFFFFF00000000L;
+
+    private final long[] cells;
+    private final int[] firstRows;
+    private int groups;
+
+    GroupTable(int rows) {
+        cells = new long[Integer.highestOneBit(rows + 1) * 4];
+        firstRows = new int[rows + 1];
+    }
+
+    int groups() {
+        return groups;
+    }
+
+    /** Returns each row's group, making new ones as needed. */
+    int[] insert(long[] hashes, int rows) {
+        int[] result = new int[rows];
+        for (int row = 0; row < rows; row++) {
+            int cell = cellOf(hashes[row]);
+            if (cells[cell] == 0) {
+                firstRows[groups++] = row;
+                cells[cell] = (hashes[row] & UPPER_HALF) | groups;
+            }
+            result[row] = (int) cells[cell] - 1;
+        }
+        firstRows[groups] = NO_ROW;
+        return result;
+    }
+
+    /** Returns each row's group, or {@link #groups} if it has none. */
+    int[] find(long[] hashes, int rows) {
+        int[] result = new int[rows];
+        for (int row = 0; row < rows; row++) {
+            int number = (int) cells[cellOf(hashes[row])];
+            result[row] = number == 0 ? groups : number - 1;
+        }
+        return result;
+    }
+
+    /** For each of these groups, the inserted row that began it, or {@link #NO_ROW}. */
+    int[] firstRowOfEach(int[] ofRows) {
+        int[] result = new int[ofRows.length];
+        for (int row = 0; row < ofRows.length; row++) {
+            result[row] = firstRows[ofRows[row]];
+        }
+        return result;
+    }
+
+    private int cellOf(long hash) {
+        int mask = cells.length - 1;
+        int cell = (int) hash & mask;
+        while (cells[cell] != 0 && ((cells[cell] ^ hash) & UPPER_HALF) != 0) {
+            cell = (cell + 1) & mask;
+        }
+        return cell;
+    }
+}

@@ -1,0 +1,48 @@
+package io.evenjoin.core.plan;
+
+import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** One side of a key, with its parcels grouped into chunks. No chunk is empty. */
+public record Chunking(List<List<Parcel>> chunks) {
+    /** At most {@code count} chunks, as even as the parcels allow. */
+    static Chunking even(List<Parcel> parcels, long count) {
+        double total = (double) ShuffleCounts.total(parcels).rows();
+        Map<Long, List<Parcel>> chunks = new TreeMap<>();
+        double before = 0;
+        for (Parcel parcel : parcels) {
+            double middle = before + parcel.rows() / 2.0;
+            chunks.computeIfAbsent((long) (middle / total * count), any -> new ArrayList<>())
+                    .add(parcel);
+            before += parcel.rows();
+        }
+        return new Chunking(List.copyOf(chunks.values()));
+    }
+
+    /** Chunks of about {@code rows} rows or fewer, each of them on one worker's disk. */
+    public static Chunking inPlace(List<Parcel> parcels, long rows, ShuffleCounts counts) {
+        List<List<Parcel>> chunks = new ArrayList<>();
+        parcels.stream()
+                .collect(Collectors.groupingBy(counts::holder, TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(held ->
+                        chunks.addAll(even(held, (ShuffleCounts.total(held).rows() + rows - 1) / rows).chunks));
+        return new Chunking(chunks);
+    }
+
+    int count() {
+        return chunks.size();
+    }
+
+    long largestRows() {
+        return chunks.stream()
+                .mapToLong(chunk -> ShuffleCounts.total(chunk).rows())
+                .max()
+                .orElse(0);
+    }
+}

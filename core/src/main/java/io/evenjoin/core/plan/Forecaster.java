@@ -1,0 +1,93 @@
+package io.evenjoin.core.plan;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.KeyCensus;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.Forecast;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.JoinType;
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+
+/** Predicts a join from its profile and one more pass over the keys, which makes the frequent keys' counts exact. */
+public record Forecaster(Planner planner, Profile profile) {
+    private static final int SAMPLED_ROWS = 1 << 17;
+    private static final int MAX_COUNTED_KEYS = 1 << 14;
+
+    public Forecast forecast(Function<KeyCensus.Request, KeyCensus> counter, int workers) {
+        JoinSpec spec = planner.spec();
+        Routes routes = planner.firstRound(profile);
+        long rows = profile.rows().left() + profile.rows().right();
+        long oneIn = Long.highestOneBit(Math.max(1, rows / SAMPLED_ROWS));
+        KeyCensus census = counter.apply(new KeyCensus.Request(frequentKeys(), oneIn));
+        double pairs =
+                census.chosen().values().stream().mapToDouble(planner::pairs).sum();
+        Limits limits = Limits.of(spec.tuning(), routes.buckets(), rows, pairs);
+        List<HotKey> hotKeys = census.chosen().values().stream()
+                .filter(key -> limits.isHot((double) (key.leftRows() + key.rightRows()), planner.pairs(key)))
+                .map(key -> describe(key, census.labels().get(key.hash()), limits))
+                .sorted(HotKey.HEAVIEST_FIRST)
+                .toList();
+        BigInteger padded =
+                BigInteger.valueOf(padding(Side.LEFT, census.nullKeys().left())
+                        + padding(Side.RIGHT, census.nullKeys().right()));
+        BigInteger counted = padded.add(resultRows(census.chosen().values()));
+        BigInteger sampled = resultRows(census.others().values());
+        return new Forecast(
+                profile.rows().left(),
+                profile.rows().right(),
+                census.nullKeys().left(),
+                census.nullKeys().right(),
+                hotKeys,
+                routes.buckets(),
+                workers,
+                spec.conditional() ? padded : counted.add(sampled),
+                counted.add(sampled.multiply(BigInteger.valueOf(oneIn))));
+    }
+
+    private long[] frequentKeys() {
+        return profile.keys().stream()
+                .sorted(planner.heaviestFirst())
+                .limit(MAX_COUNTED_KEYS)
+                .mapToLong(KeyCount::hash)
+                .toArray();
+    }
+
+    private HotKey describe(KeyCount key, String label, Limits limits) {
+        Grid grid = planner.grid(key, limits);
+        KeyPath path = Tiler.pathOf(key, grid);
+        return new HotKey(
+                label,
+                key.hash(),
+                key.leftRows(),
+                key.rightRows(),
+                path,
+                path == KeyPath.HOT_IN_ONE,
+                grid.leftChunks(),
+                grid.rightChunks(),
+                1);
+    }
+
+    private BigInteger resultRows(Collection<KeyCount> keys) {
+        return keys.stream().map(this::resultRows).reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    private BigInteger resultRows(KeyCount key) {
+        JoinType type = planner.spec().type();
+        if (key.leftRows() == 0 || key.rightRows() == 0) {
+            return BigInteger.valueOf(padding(Side.LEFT, key.leftRows()) + padding(Side.RIGHT, key.rightRows()));
+        }
+        long perLeftRow = type.emitsPairs() ? key.rightRows() : type == JoinType.SEMI ? 1 : 0;
+        return BigInteger.valueOf(key.leftRows()).multiply(BigInteger.valueOf(perLeftRow));
+    }
+
+    private long padding(Side side, long unmatchedRows) {
+        return planner.spec().type().keepsUnmatched(side) ? unmatchedRows : 0;
+    }
+}

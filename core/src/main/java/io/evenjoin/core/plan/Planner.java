@@ -1,0 +1,109 @@
+package io.evenjoin.core.plan;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.Routes.HotRoute;
+import io.evenjoin.core.shuffle.Routes.Lanes;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides the routes of a round: how many buckets, which keys are hot, and how finely the mappers cut them. That is all
+ * that rests on estimates. Tiles are laid out afterwards, by {@link Tiler}, from what the mappers counted.
+ *
+ * @param rowBytes a guess at the size of each side's rows
+ */
+public record Planner(JoinSpec spec, Both<Double> rowBytes) {
+    /** Parcels of a quarter of a chunk can be grouped into even chunks, whatever the exact counts turn out to be. */
+    private static final int PARCELS_PER_CHUNK = 4;
+
+    private static final int MIN_HOT_KEY_LIMIT = 1024;
+    private static final int MIN_BUCKET_LIMIT = 4096;
+    private static final long BUCKET_BYTES = 24 << 20;
+
+    public Routes firstRound(Profile profile) {
+        int buckets = buckets(profile);
+        double pairs = profile.keys().stream().mapToDouble(this::pairs).sum();
+        Limits limits = Limits.of(
+                spec.tuning(), buckets, profile.rows().left() + profile.rows().right(), pairs);
+        // A key that is frequent on one side may have partners that the sample missed. Calling it hot costs little.
+        List<KeyCount> hot = profile.keys().stream()
+                .map(key -> key.plus(new KeyCount(
+                        key.hash(),
+                        profile.unseenRows().left(),
+                        profile.unseenRows().right())))
+                .filter(key -> limits.isHot((double) key.leftRows() + (double) key.rightRows(), pairs(key)))
+                .sorted(heaviestFirst())
+                .limit(Math.max(MIN_HOT_KEY_LIMIT, 2L * spec.tuning().cores()))
+                .toList();
+        return routes(1, buckets, hot, limits);
+    }
+
+    /** Routes only the keys that the round before passed on. */
+    public Routes laterRound(int round, List<KeyCount> keys, Limits limits) {
+        return routes(round, 0, keys, limits);
+    }
+
+    /** The most rows that a parcel of this side of the key should have. */
+    public long parcelRows(KeyCount key, Side side, Limits limits) {
+        return Math.max(1, key.rows(side) / grid(key, limits).chunks(side) / PARCELS_PER_CHUNK);
+    }
+
+    Grid grid(KeyCount key, Limits limits) {
+        Both<Grid.Size> sizes = Both.of(side -> new Grid.Size(key.rows(side), key.rows(side) * rowBytes.on(side)));
+        return Grid.of(sizes.left(), sizes.right(), pairs(key), limits);
+    }
+
+    private Routes routes(int round, int buckets, List<KeyCount> keys, Limits limits) {
+        List<HotRoute> hotRoutes = new ArrayList<>();
+        int slots = Routes.firstHotSlot(buckets);
+        for (KeyCount key : keys) {
+            Lanes left = lanes(key, Side.LEFT, slots, limits);
+            Lanes right = lanes(key, Side.RIGHT, slots + left.count(), limits);
+            hotRoutes.add(new HotRoute(key.hash(), new Both<>(left, right)));
+            slots += left.count() + right.count();
+        }
+        return new Routes(round, buckets, hotRoutes, slots);
+    }
+
+    private Lanes lanes(KeyCount key, Side side, int firstSlot, Limits limits) {
+        if (grid(key, limits).chunks(side) == 1) {
+            return new Lanes(firstSlot, 1, Long.MAX_VALUE);
+        }
+        long runRows = parcelRows(key, side, limits);
+        long runs = (key.rows(side) + runRows - 1) / runRows;
+        return new Lanes(firstSlot, (int) Math.min(runs, spec.tuning().maxFanOut()), runRows);
+    }
+
+    /**
+     * Enough that each fits in memory and that every core gets several, but no more: the shuffle has a block for every
+     * mapper and bucket. Past the limit, a bucket splits itself where it is joined.
+     */
+    private int buckets(Profile profile) {
+        int cores = spec.tuning().cores();
+        long rows = profile.rows().left() + profile.rows().right();
+        double bytes = profile.rows().left() * rowBytes.left() + profile.rows().right() * rowBytes.right();
+        double forMemory = bytes / (double) Math.min(BUCKET_BYTES, spec.tuning().taskMemoryBytes() / 4 + 1);
+        int forBalance = Math.max(4 * cores, Math.min(8 * cores, 1024));
+        double wanted = Math.min(Math.max(forMemory, forBalance), Math.max(MIN_BUCKET_LIMIT, 4 * cores));
+        long worthwhile = Math.max(rows / spec.tuning().minTaskRows(), (long) Math.ceil(forMemory));
+        return (int) Math.max(1, Math.min((long) Math.ceil(wanted / cores) * cores, worthwhile));
+    }
+
+    Comparator<KeyCount> heaviestFirst() {
+        return Comparator.comparingDouble(this::weight).reversed().thenComparingLong(KeyCount::hash);
+    }
+
+    double pairs(KeyCount key) {
+        return spec.pairs(key.leftRows(), key.rightRows());
+    }
+
+    private double weight(KeyCount key) {
+        return (double) key.leftRows() + (double) key.rightRows() + pairs(key);
+    }
+}

@@ -1,0 +1,42 @@
+package io.evenjoin.core.plan;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Tiles that one worker joins one after another. */
+public record Task(List<TilePlan> tiles, Demand demand) {
+    public static Task of(TilePlan tile, double pairs, List<String> holders) {
+        return new Task(List.of(tile), new Demand(tile.fetch().rows(), pairs, holders));
+    }
+
+    /** Merges light tasks that want the same worker, since each task costs a launch and a file. */
+    public static List<Task> pack(List<Task> tasks, Limits limits) {
+        List<Task> packed = new ArrayList<>();
+        Map<List<String>, Task> open = new LinkedHashMap<>();
+        for (Task task : tasks.stream()
+                .sorted(Comparator.comparingDouble(each -> -each.demand().load()))
+                .toList()) {
+            Task earlier = open.remove(task.demand().holders());
+            Task merged = earlier == null ? task : earlier.plus(task);
+            boolean fits = merged.demand.rows() <= limits.taskRows() && merged.demand.pairs() <= limits.taskPairs();
+            if (earlier != null && !fits) {
+                packed.add(earlier);
+            }
+            open.put(task.demand().holders(), fits ? merged : task);
+        }
+        packed.addAll(open.values());
+        return packed;
+    }
+
+    private Task plus(Task other) {
+        List<TilePlan> both = new ArrayList<>(tiles);
+        both.addAll(other.tiles);
+        return new Task(
+                both,
+                new Demand(
+                        demand.rows() + other.demand.rows(), demand.pairs() + other.demand.pairs(), demand.holders()));
+    }
+}

@@ -1,0 +1,125 @@
+package io.evenjoin.core.plan;
+
+import static io.evenjoin.core.batch.Side.LEFT;
+import static io.evenjoin.core.batch.Side.RIGHT;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Lays out a hot key's tiles from the exact counts of its parcels.
+ *
+ * <pre>
+ *   hot in both: the tree join            hot in one: broadcast                  hot in one: a narrow grid
+ *
+ *            R1   R2                      worker 1:  its own L x all R            L1 x all R
+ *      L1  | t1 | t2 |                    worker 2:  its own L x all R            L2 x all R
+ *      L2  | t3 | t4 |                    worker 3:  its own L x all R
+ *
+ *   Parcels too coarse for the grid       Only R travels, to every holder.       Both travel, to few workers.
+ *   are cut again in the next round.      Chosen if that sends fewer bytes.
+ * </pre>
+ */
+public record Tiler(Planner planner, Limits limits, ShuffleCounts counts) {
+    /** A side with this many times fewer rows, that needs no cutting, is "a few partners". */
+    private static final int FEW_PARTNERS_RATIO = 32;
+
+    /** What fetching a parcel costs, whatever its size. */
+    private static final long PARCEL_OVERHEAD_BYTES = 1024;
+
+    private static final int TOLERATED_OVERLOAD = 2;
+
+    /** @param shared whether a side's rows are in several tiles */
+    public record Tiling(HotKey key, Both<Boolean> shared, List<Task> tiles) {}
+
+    /** Empty if the key's parcels must be cut again first. The key has rows on both sides. */
+    public Optional<Tiling> tile(KeyCount key, Both<List<Parcel>> parcels) {
+        Grid grid = planner.grid(key, limits);
+        Both<Chunking> chunks = Both.of(side -> Chunking.even(parcels.on(side), grid.chunks(side)));
+        if (isTooHeavy(key, grid, chunks) && canBeCutFiner(key, grid, parcels)) {
+            return Optional.empty();
+        }
+        Side hot = key.leftRows() >= key.rightRows() ? LEFT : RIGHT;
+        KeyPath path = pathOf(key, grid);
+        if (path == KeyPath.HOT_IN_ONE) {
+            Chunking inPlace = Chunking.inPlace(parcels.on(hot), idealRows(key, grid, hot), counts);
+            double partners = cost(parcels.on(hot.other()));
+            if (partners * inPlace.count()
+                    < cost(parcels.on(hot)) + partners * chunks.on(hot).count()) {
+                Both<Chunking> broadcast = Both.of(side -> side == hot ? inPlace : chunks.on(side));
+                return Optional.of(tiling(key, path, broadcast, Optional.of(hot)));
+            }
+        }
+        return Optional.of(tiling(key, path, chunks, Optional.empty()));
+    }
+
+    static KeyPath pathOf(KeyCount key, Grid grid) {
+        Side lesser = key.leftRows() >= key.rightRows() ? RIGHT : LEFT;
+        boolean few = grid.chunks(lesser) == 1 && key.rows(lesser) <= key.rows(lesser.other()) / FEW_PARTNERS_RATIO;
+        return few ? KeyPath.HOT_IN_ONE : KeyPath.HOT_IN_BOTH;
+    }
+
+    private Tiling tiling(KeyCount key, KeyPath path, Both<Chunking> chunks, Optional<Side> stays) {
+        Both<Boolean> shared = Both.of(side -> chunks.on(side.other()).count() > 1);
+        List<Task> tiles = new ArrayList<>();
+        for (List<Parcel> left : chunks.left().chunks()) {
+            for (List<Parcel> right : chunks.right().chunks()) {
+                Fetch fetch = counts.fetch(new Both<>(left, right));
+                double pairs = planner.spec()
+                        .pairs(
+                                fetch.expected().left().rows(),
+                                fetch.expected().right().rows());
+                List<String> holder = stays.stream()
+                        .map(side -> counts.holder(side.of(left, right).get(0)))
+                        .toList();
+                tiles.add(Task.of(new TilePlan.Chunks(fetch, path, shared), pairs, holder));
+            }
+        }
+        HotKey report = new HotKey(
+                counts.label(key.hash()),
+                key.hash(),
+                key.leftRows(),
+                key.rightRows(),
+                path,
+                stays.isPresent(),
+                chunks.left().count(),
+                chunks.right().count(),
+                counts.routes().round());
+        return new Tiling(report, shared, tiles);
+    }
+
+    private boolean isTooHeavy(KeyCount key, Grid grid, Both<Chunking> chunks) {
+        Both<Long> largest = chunks.map(Chunking::largestRows);
+        long idealRows = idealRows(key, grid, LEFT) + idealRows(key, grid, RIGHT);
+        return planner.spec().pairs(largest.left(), largest.right()) > TOLERATED_OVERLOAD * limits.taskPairs()
+                || largest.left() + largest.right() > TOLERATED_OVERLOAD * Math.max(limits.taskRows(), idealRows);
+    }
+
+    /** Each round shrinks the parcels towards the planner's size, so this is what ends the tree. */
+    private boolean canBeCutFiner(KeyCount key, Grid grid, Both<List<Parcel>> parcels) {
+        for (Side side : Side.values()) {
+            long wanted = planner.parcelRows(key, side, limits);
+            if (grid.chunks(side) > 1 && parcels.on(side).stream().anyMatch(each -> each.rows() > 2 * wanted)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static long idealRows(KeyCount key, Grid grid, Side side) {
+        return (key.rows(side) + grid.chunks(side) - 1) / grid.chunks(side);
+    }
+
+    private static double cost(List<Parcel> parcels) {
+        return (double) (ShuffleCounts.total(parcels).bytes() + parcels.size() * PARCEL_OVERHEAD_BYTES);
+    }
+}

@@ -1,0 +1,91 @@
+package io.evenjoin.core.profile;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.Key;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Profiles one task's rows: it keeps the key hash of one row in every stride, and counts repeats by sorting. The row is
+ * chosen anew within each stride, so neither a run of equal keys nor a periodic pattern can hide.
+ */
+public final class KeySampler {
+    private static final int MAX_SAMPLES = 1 << 17;
+    private static final int MAX_KEYS = 1024;
+
+    private final Side side;
+    private final Key key;
+    private long[] samples = new long[1024];
+    private long[] hashes = new long[0];
+    private int sampleCount;
+    private long stride;
+    private long rows;
+    private long strideStart;
+
+    public KeySampler(Side side, Key key, int stride) {
+        this.side = side;
+        this.key = key;
+        this.stride = stride;
+    }
+
+    public void add(Batch batch) {
+        if (hashes.length < batch.rows()) {
+            hashes = new long[batch.rows()];
+        }
+        key.hash(batch, Key.ROUTING_SEED, hashes);
+        boolean[] unmatchable = key.unmatchable(batch);
+        for (long next = nextRow(); next < rows + batch.rows(); next = nextRow()) {
+            int row = (int) (next - rows);
+            strideStart += stride;
+            if (unmatchable == null || !unmatchable[row]) {
+                keep(hashes[row]);
+            }
+        }
+        rows += batch.rows();
+    }
+
+    /** Lists only keys that were sampled twice: nearly every key that was sampled once is cold. */
+    public Profile profile() {
+        Arrays.sort(samples, 0, sampleCount);
+        List<KeyCount> keys = new ArrayList<>();
+        int start = 0;
+        for (int end = 1; end <= sampleCount; end++) {
+            if (end == sampleCount || samples[end] != samples[start]) {
+                if (end - start > 1) {
+                    keys.add(KeyCount.of(samples[start], side, (end - start) * stride));
+                }
+                start = end;
+            }
+        }
+        keys.sort(Comparator.comparingLong(count -> -count.rows(side)));
+        return new Profile(
+                Both.of(each -> each == side ? rows : 0L),
+                Both.of(each -> each == side ? Math.min(rows, stride) / 2 : 0L),
+                new ArrayList<>(keys.subList(0, Math.min(keys.size(), MAX_KEYS))));
+    }
+
+    private long nextRow() {
+        return strideStart + Key.reduce(Key.mix(strideStart + 1), (int) stride);
+    }
+
+    private void keep(long hash) {
+        if (sampleCount == MAX_SAMPLES) {
+            thin();
+        } else if (sampleCount == samples.length) {
+            samples = Arrays.copyOf(samples, 2 * sampleCount);
+        }
+        samples[sampleCount++] = hash;
+    }
+
+    private void thin() {
+        sampleCount /= 2;
+        stride *= 2;
+        for (int i = 0; i < sampleCount; i++) {
+            samples[i] = samples[2 * i + (int) (Key.mix(stride + i) & 1)];
+        }
+    }
+}

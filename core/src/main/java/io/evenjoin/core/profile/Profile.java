@@ -1,0 +1,32 @@
+package io.evenjoin.core.profile;
+
+import io.evenjoin.core.batch.Both;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What is believed about the keys before any row moves. It affects speed only: any profile gives the same result.
+ *
+ * @param unseenRows a key may have about this many rows more than its estimate says
+ * @param keys estimates for the frequent keys
+ */
+public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys) implements Serializable {
+    public static final Profile EMPTY = new Profile(new Both<>(0L, 0L), new Both<>(0L, 0L), List.of());
+
+    /** The profile of all the rows that these describe. */
+    public static Profile merge(Collection<Profile> parts) {
+        Map<Long, KeyCount> keys = new HashMap<>();
+        parts.forEach(part -> part.keys.forEach(key -> keys.merge(key.hash(), key, KeyCount::plus)));
+        return new Profile(
+                Both.of(side ->
+                        parts.stream().mapToLong(part -> part.rows.on(side)).sum()),
+                Both.of(side -> parts.stream()
+                        .mapToLong(part -> part.unseenRows.on(side))
+                        .sum()),
+                new ArrayList<>(keys.values()));
+    }
+}

@@ -1,0 +1,147 @@
+package io.evenjoin.core.round;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.RowCounts;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinSpec;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The job's books, kept from the winning attempts. A round closes only if they balance:
+ *
+ * <ul>
+ *   <li>the rows that it routed are those that the round before passed on;
+ *   <li>the buckets received all that was routed to them;
+ *   <li>the hot keys' tiles cover exactly their products;
+ *   <li>each row that may need padding was padded, found not to need it, or passed on, exactly once.
+ * </ul>
+ */
+public final class Ledger {
+    private final JoinSpec spec;
+    private final Loads loads = new Loads();
+    private final List<HotKey> hotKeys = new ArrayList<>();
+    private final Map<KeyPath, Long> pairs = new EnumMap<>(KeyPath.class);
+    private final List<ShuffleCounts> rounds = new ArrayList<>();
+    private final long[] rowsOwed = new long[2];
+    private final long[] rowsPassedOn = new long[2];
+    private BigInteger areaOwed = BigInteger.ZERO;
+    private long bucketRowsOwed;
+    private long aloneRows;
+    private long spilledBytes;
+
+    public Ledger(JoinSpec spec) {
+        this.spec = spec;
+    }
+
+    void open(ShuffleCounts counts) {
+        for (Side side : Side.values()) {
+            long routed = counts.rowsRead(side) - counts.rowsDropped(side);
+            boolean dropsRepeats = side == Side.RIGHT && spec.asksOnlyExistence();
+            if (!rounds.isEmpty() && !dropsRepeats) {
+                require(rowsPassedOn[side.ordinal()] - routed, side + " rows passed on were not routed again");
+            }
+            rowsOwed[side.ordinal()] = routed;
+            rowsPassedOn[side.ordinal()] = 0;
+        }
+        rounds.add(counts);
+        loads.addRouting(counts);
+    }
+
+    void bucketed(long rows) {
+        bucketRowsOwed += rows;
+    }
+
+    void tiled(HotKey key) {
+        hotKeys.add(key);
+        areaOwed = areaOwed.add(key.pairs());
+    }
+
+    void settled(Side side, long rows) {
+        rowsOwed[side.ordinal()] -= rows;
+    }
+
+    void passedOn(Side side, long rows) {
+        rowsOwed[side.ordinal()] -= rows;
+        rowsPassedOn[side.ordinal()] += rows;
+    }
+
+    void joined(String worker, TilePlan tile, TileOutcome outcome) {
+        Both<TileOutcome.Rows> rows = outcome.rows();
+        for (Side side : Side.values()) {
+            settled(side, rows.on(side).alone() + rows.on(side).settled());
+            passedOn(side, rows.on(side).passedOn());
+            aloneRows += rows.on(side).alone();
+        }
+        if (tile instanceof TilePlan.Chunks) {
+            areaOwed = areaOwed.subtract(
+                    BigInteger.valueOf(rows.left().received() * rows.right().received()));
+        } else if (tile instanceof TilePlan.Bucket) {
+            bucketRowsOwed -= rows.left().received() + rows.right().received();
+        }
+        pairs.merge(
+                tile instanceof TilePlan.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
+        spilledBytes += outcome.spilledBytes();
+        loads.addTile(worker, tile, outcome);
+    }
+
+    void close() {
+        require(bucketRowsOwed, "rows routed to buckets were not received");
+        require(areaOwed, "pairs of hot keys were in no tile");
+        for (Side side : Side.values()) {
+            if (spec.type().tracksMatches(side)) {
+                require(rowsOwed[side.ordinal()], side + " rows had no owner for their padding");
+            }
+        }
+    }
+
+    public Loads loads() {
+        return loads;
+    }
+
+    public RowCounts counts() {
+        return new RowCounts(
+                rounds.get(0).rowsRead(Side.LEFT),
+                rounds.get(0).rowsRead(Side.RIGHT),
+                pairs.getOrDefault(KeyPath.HOT_IN_BOTH, 0L),
+                pairs.getOrDefault(KeyPath.HOT_IN_ONE, 0L),
+                pairs.getOrDefault(KeyPath.COLD, 0L),
+                aloneRows);
+    }
+
+    /** Heaviest first. */
+    public List<HotKey> hotKeys() {
+        return hotKeys.stream().sorted(HotKey.HEAVIEST_FIRST).toList();
+    }
+
+    public int rounds() {
+        return rounds.size();
+    }
+
+    public long spilledBytes() {
+        return spilledBytes;
+    }
+
+    private static void require(long balance, String what) {
+        require(BigInteger.valueOf(balance), what);
+    }
+
+    private static void require(BigInteger balance, String what) {
+        if (balance.signum() != 0) {
+            throw new EvenJoinException(
+                    ErrorCode.COUNTS_DISAGREE,
+                    balance + " " + what + ".",
+                    "Nothing was committed. This is a bug in evenjoin; please report it.");
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.evenjoin.core.round;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.plan.Chunking;
+import io.evenjoin.core.plan.Limits;
+import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the one owner for the padding of rows that no single tile owns.
+ *
+ * <pre>
+ *   a left parcel's rows    a b c d
+ *   matched in tile 1       1 0 0 0
+ *   matched in tile 2       1 0 1 0
+ *   in either               1 0 1 0   -->  one task, where the parcel lies, pads b and d
+ * </pre>
+ *
+ * Without a condition every such row is matched, and no task is needed.
+ */
+final class PaddingPlan {
+    private final JoinType type;
+    private final ShuffleCounts counts;
+    private final Limits limits;
+    private final Ledger ledger;
+    private final Both<List<Parcel>> parcels = Both.of(side -> new ArrayList<>());
+    private final Map<Parcel.Id, RoaringBitmap> matched = new HashMap<>();
+
+    PaddingPlan(JoinType type, ShuffleCounts counts, Limits limits, Ledger ledger) {
+        this.type = type;
+        this.counts = counts;
+        this.limits = limits;
+        this.ledger = ledger;
+    }
+
+    void add(Side side, List<Parcel> more) {
+        if (type.tracksMatches(side)) {
+            parcels.on(side).addAll(more);
+        }
+    }
+
+    void addMatches(Map<Parcel.Id, RoaringBitmap> ofTile) {
+        ofTile.forEach((id, rows) ->
+                matched.computeIfAbsent(id, any -> new RoaringBitmap()).or(rows));
+    }
+
+    /** Call once, when all the matches are in. */
+    List<Task> tasks() {
+        List<Task> tasks = new ArrayList<>();
+        for (Side side : Side.values()) {
+            List<Parcel> unsettled = new ArrayList<>();
+            for (Parcel parcel : parcels.on(side)) {
+                if (aloneRows(side, parcel) > 0) {
+                    unsettled.add(parcel);
+                } else {
+                    ledger.settled(side, parcel.rows());
+                }
+            }
+            Chunking.inPlace(unsettled, limits.taskRows(), counts)
+                    .chunks()
+                    .forEach(chunk -> tasks.add(task(side, chunk)));
+        }
+        return tasks;
+    }
+
+    private Task task(Side side, List<Parcel> chunk) {
+        Map<Parcel.Id, RoaringBitmap> ofChunk = new HashMap<>();
+        chunk.stream().map(Parcel::id).filter(matched::containsKey).forEach(id -> ofChunk.put(id, matched.get(id)));
+        long rows = chunk.stream().mapToLong(parcel -> aloneRows(side, parcel)).sum();
+        return Task.of(
+                new TilePlan.Padding(counts.fetch(side, chunk), ofChunk),
+                (double) rows,
+                List.of(counts.holder(chunk.get(0))));
+    }
+
+    private long aloneRows(Side side, Parcel parcel) {
+        RoaringBitmap rows = matched.get(parcel.id());
+        long matchedRows = rows == null ? 0 : rows.getLongCardinality();
+        return type.keepsUnmatched(side) ? parcel.rows() - matchedRows : matchedRows;
+    }
+}

@@ -1,0 +1,165 @@
+package io.evenjoin.core.round;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.Chunking;
+import io.evenjoin.core.plan.Demand;
+import io.evenjoin.core.plan.Limits;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.plan.Tiler;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.round.Stages.Finished;
+import io.evenjoin.core.round.Stages.Source;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Everything that follows one routing: its tiles, their padding, and what is passed on. */
+final class Round {
+    private final Planner planner;
+    private final Workload workload;
+    private final ShuffleCounts counts;
+    private final Ledger ledger;
+    private final Map<KeyCount, Both<List<Parcel>>> hotKeys = new LinkedHashMap<>();
+    private final Limits limits;
+    private final PaddingPlan withoutPartners;
+    private final PaddingPlan afterTiles;
+    private final Map<Long, KeyCount> passedOn = new LinkedHashMap<>();
+    private final List<Source> sources = new ArrayList<>();
+
+    Round(Planner planner, Workload workload, ShuffleCounts counts, Ledger ledger) {
+        this.planner = planner;
+        this.workload = workload;
+        this.counts = counts;
+        this.ledger = ledger;
+        counts.routes().hotRoutes().forEach(route -> {
+            Both<List<Parcel>> parcels = route.lanes().map(counts::parcels);
+            Both<Long> rows = parcels.map(each -> ShuffleCounts.total(each).rows());
+            hotKeys.put(new KeyCount(route.hash(), rows.left(), rows.right()), parcels);
+        });
+        hotKeys.keySet().forEach(workload::learn);
+        limits = workload.limits();
+        withoutPartners = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
+        afterTiles = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
+    }
+
+    void run(Stages stages) {
+        List<Task> tiles = new ArrayList<>();
+        hotKeys.forEach((key, parcels) -> tiles.addAll(tilesOf(key, parcels)));
+        for (Side side : Side.values()) {
+            withoutPartners.add(side, counts.parcels(counts.routes().nullKeySlot(side)));
+        }
+        tiles.addAll(withoutPartners.tasks());
+        List<Task> tasks = new ArrayList<>(Task.pack(tiles, limits));
+        // Hot tasks start first: how long they take is least known, and buckets fill the gaps.
+        tasks.sort(Comparator.comparingDouble(task -> -task.demand().load()));
+        tasks.addAll(buckets());
+        join(stages, "join", tasks);
+        join(stages, "pad", Task.pack(afterTiles.tasks(), limits));
+    }
+
+    List<KeyCount> passedOn() {
+        return List.copyOf(passedOn.values());
+    }
+
+    /** Where the rows of the keys passed on are. */
+    List<Source> sources() {
+        return sources;
+    }
+
+    private List<Task> tilesOf(KeyCount key, Both<List<Parcel>> parcels) {
+        if (key.leftRows() == 0 || key.rightRows() == 0) {
+            withoutPartners.add(Side.LEFT, parcels.left());
+            withoutPartners.add(Side.RIGHT, parcels.right());
+            reportWithoutPartners(key);
+            return List.of();
+        }
+        Tiler.Tiling tiling =
+                new Tiler(planner, limits, counts).tile(key, parcels).orElse(null);
+        if (tiling == null) {
+            cutAgain(key, parcels);
+            return List.of();
+        }
+        ledger.tiled(tiling.key());
+        for (Side side : Side.values()) {
+            if (tiling.shared().on(side)) {
+                afterTiles.add(side, parcels.on(side));
+            }
+        }
+        return tiling.tiles();
+    }
+
+    private void reportWithoutPartners(KeyCount key) {
+        if (key.leftRows() + key.rightRows() > 0) {
+            String label = counts.label(key.hash());
+            int round = counts.routes().round();
+            ledger.tiled(new HotKey(
+                    label, key.hash(), key.leftRows(), key.rightRows(), KeyPath.HOT_IN_ONE, true, 0, 0, round));
+        }
+    }
+
+    /** The tree's next level: each holder deals its own parcels into more lanes, so nothing crosses the network. */
+    private void cutAgain(KeyCount key, Both<List<Parcel>> parcels) {
+        passedOn.put(key.hash(), key);
+        for (Side side : Side.values()) {
+            long rows = planner.parcelRows(key, side, limits)
+                    * planner.spec().tuning().maxFanOut();
+            for (List<Parcel> chunk :
+                    Chunking.inPlace(parcels.on(side), rows, counts).chunks()) {
+                Fetch fetch = counts.fetch(side, chunk);
+                sources.add(new Source(fetch, new Demand(fetch.rows(), 0, List.of(counts.holder(chunk.get(0))))));
+            }
+            ledger.passedOn(side, key.rows(side));
+        }
+    }
+
+    private List<Task> buckets() {
+        List<Task> tasks = new ArrayList<>();
+        for (int slot = 0; slot < counts.routes().buckets(); slot++) {
+            Fetch fetch = counts.bucket(slot);
+            ledger.bucketed(fetch.rows());
+            if (fetch.rows() > 0) {
+                tasks.add(Task.of(
+                        new TilePlan.Bucket(fetch, limits.bucketKeyPairs(), List.of()),
+                        (double) fetch.rows(),
+                        List.of()));
+            }
+        }
+        return tasks;
+    }
+
+    private void join(Stages stages, String stage, List<Task> tasks) {
+        if (tasks.isEmpty()) {
+            return;
+        }
+        List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
+        for (int task = 0; task < tasks.size(); task++) {
+            Finished result = results.get(task);
+            for (int tile = 0; tile < result.outcomes().size(); tile++) {
+                accept(
+                        result.worker(),
+                        tasks.get(task).tiles().get(tile),
+                        result.outcomes().get(tile));
+            }
+        }
+    }
+
+    private void accept(String worker, TilePlan tile, TileOutcome outcome) {
+        ledger.joined(worker, tile, outcome);
+        afterTiles.addMatches(outcome.matched());
+        if (!outcome.passedOn().isEmpty()) {
+            outcome.passedOn().forEach(key -> workload.learn(passedOn.merge(key.hash(), key, KeyCount::plus)));
+            sources.add(new Source(tile.fetch(), new Demand(tile.fetch().rows(), 0, List.of())));
+        }
+    }
+}

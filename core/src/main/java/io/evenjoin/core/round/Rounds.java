@@ -1,0 +1,43 @@
+package io.evenjoin.core.round;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+
+/**
+ * The adaptive multistage join, as the driver runs it.
+ *
+ * <pre>
+ *   profile --> route 1 --> exact counts --+-- cold: buckets -------------+--> join 1 --> pad 1
+ *                                          +-- hot in one: chunks in place +       |
+ *                                          +-- hot in both: tiles --------+       | keys that proved heavy
+ *                                          |                                      v
+ *                                          +-- parcels too coarse -----------> route 2 --> ... --> join 2 --> pad 2
+ * </pre>
+ *
+ * Most joins end after the first round, and have nothing to pad after their tiles.
+ */
+public final class Rounds {
+    private Rounds() {}
+
+    public static void run(Planner fromEstimates, Profile profile, Stages stages, Ledger ledger) {
+        ShuffleCounts counts = stages.routeInput(fromEstimates.firstRound(profile));
+        Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
+        Workload workload = new Workload(
+                planner.spec(), counts.routes().buckets(), counts.rowsRead(Side.LEFT) + counts.rowsRead(Side.RIGHT));
+        while (true) {
+            ledger.open(counts);
+            Round round = new Round(planner, workload, counts, ledger);
+            round.run(stages);
+            ledger.close();
+            if (round.passedOn().isEmpty()) {
+                return;
+            }
+            counts = stages.routeAgain(
+                    planner.laterRound(counts.routes().round() + 1, round.passedOn(), workload.limits()),
+                    round.sources());
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.evenjoin.core.shuffle;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyLabels;
+import io.evenjoin.core.shuffle.MapReport.Sent;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Queue;
+import java.util.stream.IntStream;
+
+/**
+ * Turns one task's batches of one side into blocks. Where a block ends depends on the rows and the plan, never on the
+ * memory that happens to be free, so a rerun over the same rows makes the same blocks with the same fingerprints.
+ */
+public final class Mapper implements Iterator<Block> {
+    private static final long BYTES_PER_SLOT = 12 << 10;
+    private static final long MIN_BUFFER_BYTES = 4 << 20;
+
+    private final Input input;
+    private final int mapper;
+    private final Routes routes;
+    private final Router router;
+    private final SlotBuffer buffer;
+    private final Queue<Block> ready = new ArrayDeque<>();
+    private final Tally[] sent;
+    private final long[] unsentHashSums;
+    private long rowsRead;
+    private long bytesRead;
+    private long rowsDropped;
+
+    /** @param ordered whether a rerun yields these rows in the same order, as a file does and a shuffle does not */
+    public record Input(Side side, Iterator<Batch> batches, boolean ordered, KeyLabels labels) {}
+
+    public Mapper(JoinSpec spec, Routes routes, int mapper, Input input) {
+        this.input = input;
+        this.mapper = mapper;
+        this.routes = routes;
+        router = new Router(spec, routes, input.side(), input.labels());
+        buffer = new SlotBuffer(
+                spec.shapes().on(input.side()),
+                routes.slots(),
+                memoryBytes(spec, routes) / SlotBuffer.COPIES,
+                spec.tuning().batchRows());
+        sent = new Tally[routes.slots()];
+        Arrays.fill(sent, Tally.NONE);
+        unsentHashSums = new long[routes.slots()];
+    }
+
+    /** Enough for blocks of a few hundred rows; more would only leave the cache. */
+    public static long memoryBytes(JoinSpec spec, Routes routes) {
+        long wanted = SlotBuffer.COPIES * Math.max(MIN_BUFFER_BYTES, routes.buckets() * BYTES_PER_SLOT);
+        return Math.min(wanted, spec.tuning().taskMemoryBytes() / 3);
+    }
+
+    /** Reports on a task's mappers, at most one for each side, once they are exhausted. */
+    public static MapReport report(int mapper, List<Mapper> mappers) {
+        Map<Long, String> labels = new HashMap<>();
+        mappers.forEach(each -> labels.putAll(each.router.labels()));
+        Both<Sent> sent = Both.of(side -> mappers.stream()
+                .filter(each -> each.input.side() == side)
+                .map(Mapper::sent)
+                .findAny()
+                .orElse(Sent.NOTHING));
+        return new MapReport(
+                mapper, mappers.stream().mapToLong(each -> each.bytesRead).sum(), sent, labels);
+    }
+
+    @Override
+    public boolean hasNext() {
+        while (ready.isEmpty() && input.batches().hasNext()) {
+            do {
+                add(input.batches().next());
+            } while (!buffer.isFull() && input.batches().hasNext());
+            buffer.drain(this::send);
+        }
+        return !ready.isEmpty();
+    }
+
+    @Override
+    public Block next() {
+        if (!hasNext()) {
+            throw new NoSuchElementException();
+        }
+        return ready.remove();
+    }
+
+    private void add(Batch batch) {
+        int[] slots = router.route(batch);
+        long[] hashes = router.hashes();
+        for (int row = 0; row < batch.rows(); row++) {
+            if (slots[row] == SlotBuffer.DROP) {
+                rowsDropped++;
+            } else {
+                unsentHashSums[slots[row]] += hashes[row];
+            }
+        }
+        buffer.add(batch, slots);
+        rowsRead += batch.rows();
+        bytesRead += batch.sizeBytes(0, batch.rows());
+    }
+
+    /**
+     * A bucket does not care about the order of its rows, so unordered input need only repeat their keys. A lane's rows
+     * are known by position, so they must repeat byte for byte.
+     */
+    private void send(int slot, int rows, long bytes, byte[] packed) {
+        long firstRow = sent[slot].rows();
+        boolean exact = input.ordered() || slot >= Routes.firstHotSlot(routes.buckets());
+        long fingerprint = exact ? Key.mix(firstRow << Integer.SIZE ^ Block.checksum(packed)) : unsentHashSums[slot];
+        unsentHashSums[slot] = 0;
+        Tally tally = new Tally(rows, bytes, fingerprint);
+        sent[slot] = sent[slot].plus(tally);
+        ready.add(new Block(new Block.Header(input.side(), slot, mapper, firstRow, tally), packed));
+    }
+
+    private Sent sent() {
+        int[] slots = IntStream.range(0, sent.length)
+                .filter(slot -> sent[slot].rows() > 0)
+                .toArray();
+        long[] tallies = new long[slots.length * Sent.TALLY_WORDS];
+        int at = 0;
+        for (int slot : slots) {
+            tallies[at++] = sent[slot].rows();
+            tallies[at++] = sent[slot].bytes();
+            tallies[at++] = sent[slot].fingerprint();
+        }
+        return new Sent(rowsRead, rowsDropped, slots, tallies);
+    }
+}

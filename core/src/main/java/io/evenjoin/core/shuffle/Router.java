@@ -1,0 +1,102 @@
+package io.evenjoin.core.shuffle;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.key.KeyIndex;
+import io.evenjoin.core.key.KeyLabels;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Gives each row of one side of one mapper its slot: a function of the routes, the row's key and its position. */
+final class Router {
+    private final JoinSpec spec;
+    private final Routes routes;
+    private final Side side;
+    private final KeyLabels labeller;
+    private final KeyIndex hotKeys;
+    private final long[] hotRowsSeen;
+    private final Map<Long, String> labels = new HashMap<>();
+    private long[] hashes = new long[0];
+    private int[] slots = new int[0];
+
+    Router(JoinSpec spec, Routes routes, Side side, KeyLabels labeller) {
+        this.spec = spec;
+        this.routes = routes;
+        this.side = side;
+        this.labeller = labeller;
+        hotKeys = new KeyIndex(
+                routes.hotRoutes().stream().mapToLong(Routes.HotRoute::hash).toArray());
+        hotRowsSeen = new long[routes.hotRoutes().size()];
+    }
+
+    int[] route(Batch batch) {
+        if (slots.length < batch.rows()) {
+            hashes = new long[batch.rows()];
+            slots = new int[batch.rows()];
+        }
+        Key key = spec.keys().on(side);
+        key.hash(batch, Key.ROUTING_SEED, hashes);
+        assignSlots(batch, key.unmatchable(batch));
+        if (side == Side.RIGHT && spec.asksOnlyExistence()) {
+            dropRepeatsOfHotKeys(batch);
+        }
+        return slots;
+    }
+
+    /** The routing hashes of the batch last routed. */
+    long[] hashes() {
+        return hashes;
+    }
+
+    Map<Long, String> labels() {
+        return labels;
+    }
+
+    private void assignSlots(Batch batch, boolean[] unmatchable) {
+        int nullKeySlot = spec.type().keepsUnmatched(side) ? routes.nullKeySlot(side) : SlotBuffer.DROP;
+        int buckets = routes.buckets();
+        for (int row = 0; row < batch.rows(); row++) {
+            int hot = hotKeys.indexOf(hashes[row]);
+            if (unmatchable != null && unmatchable[row]) {
+                slots[row] = nullKeySlot;
+            } else if (hot != KeyIndex.ABSENT) {
+                slots[row] = nextLane(hot, batch, row);
+            } else {
+                slots[row] = buckets == 0 ? SlotBuffer.DROP : Key.reduce(hashes[row], buckets);
+            }
+        }
+    }
+
+    private int nextLane(int hot, Batch batch, int row) {
+        if (hotRowsSeen[hot] == 0) {
+            labels.put(hashes[row], labeller.of(batch, row));
+        }
+        return routes.hotRoutes().get(hot).lanes().on(side).slotOf(hotRowsSeen[hot]++);
+    }
+
+    /** One row proves that a key exists. Keys are compared, not hashes, lest a colliding key lose its only row. */
+    private void dropRepeatsOfHotKeys(Batch batch) {
+        int[] hotRows = new int[batch.rows()];
+        int count = 0;
+        for (int row = 0; row < batch.rows(); row++) {
+            if (slots[row] >= Routes.firstHotSlot(routes.buckets())) {
+                hotRows[count++] = row;
+            }
+        }
+        BatchBuilder hot = new BatchBuilder(spec.shapes().on(side), count);
+        hot.gather(batch, hotRows, count);
+        KeyGroups groups = KeyGroups.of(
+                Both.of(each -> hot.build()), Both.of(each -> spec.keys().on(side)));
+        KeyGroups.Members members = groups.members().left();
+        for (int group = 0; group < groups.count(); group++) {
+            for (int i = members.starts()[group] + 1; i < members.starts()[group + 1]; i++) {
+                slots[hotRows[members.positions()[i]]] = SlotBuffer.DROP;
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.evenjoin.core.shuffle;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.shuffle.Fetch.Span;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The exact content of one round's shuffle, gathered on the driver from the mappers' reports. Everything after the
+ * routing is planned from these facts. A mapper's first report is the truth that its reruns are held to.
+ */
+public final class ShuffleCounts {
+    private final Routes routes;
+    private final Both<Tally[]> buckets;
+    private final Map<Integer, NavigableMap<Integer, Parcel>> parcelsBySlot = new HashMap<>();
+    private final Map<Long, String> labels = new HashMap<>();
+    private final Reading[] readings;
+    private final long[] rowsRead = new long[2];
+    private final long[] rowsDropped = new long[2];
+    private final long[] bytesRouted = new long[2];
+
+    /** What a mapper read, and the worker that last ran it, which holds its parcels. */
+    public record Reading(String worker, long rows, long bytes) {}
+
+    public ShuffleCounts(Routes routes, int mappers) {
+        this.routes = routes;
+        buckets = Both.of(side -> new Tally[routes.buckets()]);
+        Arrays.fill(buckets.left(), Tally.NONE);
+        Arrays.fill(buckets.right(), Tally.NONE);
+        readings = new Reading[mappers];
+    }
+
+    public synchronized void add(String worker, MapReport report) {
+        boolean first = readings[report.mapper()] == null;
+        readings[report.mapper()] = new Reading(worker, report.rowsRead(), report.bytesRead());
+        if (first) {
+            labels.putAll(report.labels());
+            for (Side side : Side.values()) {
+                add(side, report.mapper(), report.sent().on(side));
+            }
+        }
+    }
+
+    private void add(Side side, int mapper, MapReport.Sent sent) {
+        rowsRead[side.ordinal()] += sent.rowsRead();
+        rowsDropped[side.ordinal()] += sent.rowsDropped();
+        for (int i = 0; i < sent.slots().length; i++) {
+            int slot = sent.slots()[i];
+            bytesRouted[side.ordinal()] += sent.tally(i).bytes();
+            if (slot < routes.buckets()) {
+                buckets.on(side)[slot] = buckets.on(side)[slot].plus(sent.tally(i));
+            } else {
+                parcelsBySlot
+                        .computeIfAbsent(slot, any -> new TreeMap<>())
+                        .put(mapper, new Parcel(new Parcel.Id(slot, mapper), sent.tally(i)));
+            }
+        }
+    }
+
+    public Routes routes() {
+        return routes;
+    }
+
+    public synchronized List<Reading> readings() {
+        return List.of(readings);
+    }
+
+    public synchronized String holder(Parcel parcel) {
+        return readings[parcel.id().mapper()].worker();
+    }
+
+    public long rowsRead(Side side) {
+        return rowsRead[side.ordinal()];
+    }
+
+    public long rowsDropped(Side side) {
+        return rowsDropped[side.ordinal()];
+    }
+
+    public double meanRowBytes(Side side) {
+        return (double) bytesRouted[side.ordinal()] / (double) Math.max(1, rowsRead(side) - rowsDropped(side));
+    }
+
+    public String label(long hash) {
+        return labels.getOrDefault(hash, "");
+    }
+
+    public Fetch bucket(int slot) {
+        return new Fetch(
+                routes.round(), List.of(new Span(slot, 0, readings.length)), buckets.map(tallies -> tallies[slot]));
+    }
+
+    public List<Parcel> parcels(int slot) {
+        return List.copyOf(parcelsBySlot.getOrDefault(slot, new TreeMap<>()).values());
+    }
+
+    public List<Parcel> parcels(Routes.Lanes lanes) {
+        return IntStream.range(lanes.firstSlot(), lanes.firstSlot() + lanes.count())
+                .boxed()
+                .flatMap(slot -> parcels(slot).stream())
+                .toList();
+    }
+
+    /** Fetches exactly these parcels, in as few spans as can be. */
+    public Fetch fetch(Both<List<Parcel>> parcels) {
+        List<Span> spans = new ArrayList<>(spans(parcels.left()));
+        spans.addAll(spans(parcels.right()));
+        return new Fetch(routes.round(), spans, parcels.map(ShuffleCounts::total));
+    }
+
+    public Fetch fetch(Side side, List<Parcel> parcels) {
+        return fetch(Both.of(each -> each == side ? parcels : List.of()));
+    }
+
+    public static Tally total(List<Parcel> parcels) {
+        Tally total = Tally.NONE;
+        for (Parcel parcel : parcels) {
+            total = total.plus(parcel.tally());
+        }
+        return total;
+    }
+
+    private List<Span> spans(List<Parcel> parcels) {
+        List<Span> spans = new ArrayList<>();
+        parcels.stream()
+                .map(Parcel::id)
+                .sorted(Comparator.comparingInt(Parcel.Id::slot).thenComparingInt(Parcel.Id::mapper))
+                .forEachOrdered(id -> {
+                    int last = spans.size() - 1;
+                    boolean adjacent = last >= 0
+                            && spans.get(last).slot() == id.slot()
+                            && parcelsBySlot.get(id.slot()).lowerKey(id.mapper()) + 1
+                                    == spans.get(last).toMapper();
+                    int from = adjacent ? spans.remove(last).fromMapper() : id.mapper();
+                    spans.add(new Span(id.slot(), from, id.mapper() + 1));
+                });
+        return spans;
+    }
+}

@@ -1,0 +1,63 @@
+package io.evenjoin.spark;
+
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.Forecast;
+import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.spark.run.JoinRun;
+import io.evenjoin.spark.sql.ForcedJoin;
+import java.io.Serializable;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.types.StructType;
+
+/** A DataFrame's join on our operator, for a caller that takes the result in pieces rather than in rows. */
+public final class PlannedJoin {
+    private final StructType schema;
+    private final ForcedJoin join;
+
+    private PlannedJoin(StructType schema, ForcedJoin join) {
+        this.schema = schema;
+        this.join = join;
+    }
+
+    /** @param joined a join with an equality between its sides, perhaps under a selection of plain or renamed columns */
+    public static PlannedJoin of(Dataset<Row> joined) {
+        return new PlannedJoin(joined.schema(), ForcedJoin.of(joined.queryExecution()));
+    }
+
+    public StructType schema() {
+        return schema;
+    }
+
+    /** Where each field of the schema comes from. */
+    public List<ResultColumn> columns() {
+        return join.columns();
+    }
+
+    /** Reads the keys twice, and nothing else. */
+    public Forecast forecast() {
+        try (JoinRun run = join.operator().newRun(JoinProgress.NONE)) {
+            return run.forecast(run.profile());
+        }
+    }
+
+    public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
+        try (JoinRun run = join.operator().newRun(progress)) {
+            return run.join(run.profile(), sinks);
+        }
+    }
+
+    /** Trusts the given profile instead of taking one. A wrong one costs time, and changes no result. */
+    public <R extends Serializable> JoinOutcome<R> run(Profile profile, SinkFactory<R> sinks, JoinProgress progress) {
+        try (JoinRun run = join.operator().newRun(progress)) {
+            return run.join(profile, sinks);
+        }
+    }
+
+    public Profile profile() {
+        try (JoinRun run = join.operator().newRun(JoinProgress.NONE)) {
+            return run.profile();
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.evenjoin.spark;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import org.apache.spark.sql.internal.SQLConf;
+
+/** Every session setting, declared once. */
+public enum Setting {
+    BATCH_ROWS("batchRows", "4096", "The most rows in a scanned batch, a shuffle block or a list of pairs."),
+    MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
+    MAX_FAN_OUT("maxFanOut", "64", "The most lanes that one task deals a hot key's side into in one round."),
+    SAMPLE_STRIDE("sampleStride", "16", "The profile looks at one row in this many."),
+    CORES("cores", "0", "How many tasks at once to plan for; 0 asks the cluster."),
+    TASK_MEMORY_BYTES(
+            "taskMemoryBytes", "0", "The memory that one task may use; 0 is its core's share of the executor's.");
+
+    private final String key;
+    private final String defaultValue;
+    private final String meaning;
+
+    Setting(String name, String defaultValue, String meaning) {
+        this.key = "spark.evenjoin." + name;
+        this.defaultValue = defaultValue;
+        this.meaning = meaning;
+    }
+
+    public String key() {
+        return key;
+    }
+
+    public String defaultValue() {
+        return defaultValue;
+    }
+
+    public String meaning() {
+        return meaning;
+    }
+
+    public String text(SQLConf conf) {
+        return conf.getConfString(key, defaultValue);
+    }
+
+    public long number(SQLConf conf) {
+        try {
+            return Long.parseLong(text(conf));
+        } catch (NumberFormatException e) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, key + " is '" + text(conf) + "'.", "Give it a whole number.", e);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+package io.evenjoin.spark;
+
+import io.evenjoin.core.result.PieceSink;
+import java.io.Serializable;
+
+/** Opens the sink of one attempt, inside its task. */
+@FunctionalInterface
+public interface SinkFactory<R> extends Serializable {
+    /** @param attemptName unique within the Spark application, and safe in a file name */
+    PieceSink<R> open(String attemptName);
+}

@@ -1,0 +1,91 @@
+package io.evenjoin.spark.rows;
+
+import io.evenjoin.core.batch.BytesColumnBuilder;
+import io.evenjoin.core.batch.ColumnBuilder;
+import io.evenjoin.core.batch.LongColumnBuilder;
+import java.util.List;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.BoundReference;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.Decimal;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.unsafe.Platform;
+import org.apache.spark.unsafe.types.UTF8String;
+
+/** Copies one field of Spark's rows into a column. {@link RowView} is its inverse. */
+final class ColumnFiller {
+    private final int ordinal;
+    private final DataType type;
+    private final Encoding encoding;
+    private final ColumnBuilder column;
+    private final UnsafeProjection asOpaque;
+
+    ColumnFiller(int ordinal, DataType type, ColumnBuilder column) {
+        this.ordinal = ordinal;
+        this.type = Encoding.stored(type);
+        this.column = column;
+        encoding = Encoding.of(type);
+        asOpaque = encoding == Encoding.OPAQUE
+                ? Expressions.projection(List.of(new BoundReference(ordinal, this.type, true)))
+                : null;
+    }
+
+    void append(InternalRow row) {
+        if (row.isNullAt(ordinal)) {
+            column.appendNull();
+        } else if (column instanceof LongColumnBuilder longs) {
+            longs.appendValue(longOf(row));
+        } else {
+            appendBytes(row, (BytesColumnBuilder) column);
+        }
+    }
+
+    private long longOf(InternalRow row) {
+        return switch (encoding) {
+            case BOOLEAN -> row.getBoolean(ordinal) ? 1 : 0;
+            case BYTE -> row.getByte(ordinal);
+            case SHORT -> row.getShort(ordinal);
+            case INT -> row.getInt(ordinal);
+            case FLOAT -> Float.floatToRawIntBits(row.getFloat(ordinal));
+            case DOUBLE -> Double.doubleToRawLongBits(row.getDouble(ordinal));
+            case DECIMAL -> decimalOf(row).toUnscaledLong();
+            default -> row.getLong(ordinal);
+        };
+    }
+
+    private void appendBytes(InternalRow row, BytesColumnBuilder bytes) {
+        switch (encoding) {
+            case STRING -> {
+                UTF8String text = row.getUTF8String(ordinal);
+                append(bytes, text.getBaseObject(), text.getBaseOffset(), text.numBytes());
+            }
+            case BINARY -> append(bytes, row.getBinary(ordinal));
+            case WIDE_DECIMAL ->
+                append(bytes, decimalOf(row).toJavaBigDecimal().unscaledValue().toByteArray());
+            default -> {
+                UnsafeRow value = asOpaque.apply(row);
+                append(bytes, value.getBaseObject(), value.getBaseOffset(), value.getSizeInBytes());
+            }
+        }
+    }
+
+    /** A source may hand out a decimal at another scale than its type's. */
+    private Decimal decimalOf(InternalRow row) {
+        DecimalType decimalType = (DecimalType) type;
+        Decimal value = row.getDecimal(ordinal, decimalType.precision(), decimalType.scale());
+        return value.scale() == decimalType.scale()
+                ? value
+                : Decimal.apply(value.toJavaBigDecimal(), decimalType.precision(), decimalType.scale());
+    }
+
+    private static void append(BytesColumnBuilder bytes, byte[] value) {
+        append(bytes, value, Platform.BYTE_ARRAY_OFFSET, value.length);
+    }
+
+    private static void append(BytesColumnBuilder bytes, Object base, long offset, int length) {
+        int at = bytes.appendValue(length);
+        Platform.copyMemory(base, offset, bytes.bytes(), (long) Platform.BYTE_ARRAY_OFFSET + at, length);
+    }
+}

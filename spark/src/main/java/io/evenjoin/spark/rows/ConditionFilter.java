@@ -1,0 +1,47 @@
+package io.evenjoin.spark.rows;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.join.PairFilter;
+import io.evenjoin.core.result.Pairs;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.spark.TaskContext;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.BasePredicate;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.JoinedRow;
+
+/** Evaluates any SQL condition on pairs, with Spark's own generated code. For use in one task. */
+public final class ConditionFilter implements PairFilter {
+    private final Both<RowView> views;
+    private final BasePredicate predicate;
+    private final JoinedRow joined = new JoinedRow();
+
+    public ConditionFilter(Expression condition, Both<SideLayout> layouts) {
+        views = layouts.map(layout -> layout.viewFor(List.of(condition)));
+        List<Attribute> input = new ArrayList<>(layouts.left().scanned());
+        input.addAll(layouts.right().scanned());
+        predicate = Expressions.predicate(Expressions.bind(condition, input));
+    }
+
+    @Override
+    public int retain(Pairs candidates) {
+        // A condition that few pairs pass can run for long between two pieces.
+        TaskContext.get().killTaskIfInterrupted();
+        int[] leftRows = candidates.leftRows();
+        int[] rightRows = candidates.rightRows();
+        int kept = 0;
+        int shown = Pairs.PADDING;
+        for (int i = 0; i < candidates.count(); i++) {
+            if (leftRows[i] != shown) {
+                shown = leftRows[i];
+                joined.withLeft(views.left().at(candidates.left(), shown));
+            }
+            if (predicate.eval(joined.withRight(views.right().at(candidates.right(), rightRows[i])))) {
+                leftRows[kept] = shown;
+                rightRows[kept++] = rightRows[i];
+            }
+        }
+        return kept;
+    }
+}

@@ -1,0 +1,44 @@
+package io.evenjoin.spark.rows;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.spark.TaskContext;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.BasePredicate;
+import org.apache.spark.sql.catalyst.expressions.BindReferences;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Predicate$;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.package$;
+import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** Catalyst's expressions, as Java can call them. */
+public final class Expressions {
+    private Expressions() {}
+
+    public static <T> Seq<T> seq(List<? extends T> list) {
+        return CollectionConverters.<T>asScala(new ArrayList<>(list)).toList();
+    }
+
+    /** A copy that can be serialised. */
+    public static <T> List<T> list(scala.collection.Seq<T> seq) {
+        return List.copyOf(CollectionConverters.asJava(seq));
+    }
+
+    public static Expression bind(Expression expression, List<Attribute> input) {
+        return BindReferences.bindReference(expression, package$.MODULE$.AttributeSeq(seq(input)), false);
+    }
+
+    public static UnsafeProjection projection(List<? extends Expression> bound) {
+        UnsafeProjection projection = UnsafeProjection.create(Expressions.<Expression>seq(bound));
+        projection.initialize(TaskContext.getPartitionId());
+        return projection;
+    }
+
+    public static BasePredicate predicate(Expression bound) {
+        BasePredicate predicate = Predicate$.MODULE$.create(bound);
+        predicate.initialize(TaskContext.getPartitionId());
+        return predicate;
+    }
+}

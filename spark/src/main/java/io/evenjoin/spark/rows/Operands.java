@@ -1,0 +1,32 @@
+package io.evenjoin.spark.rows;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.join.PairFilter;
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Tuning;
+import java.io.Serializable;
+import java.util.List;
+import org.apache.spark.sql.catalyst.expressions.And;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+
+/**
+ * All that a task needs to know of the SQL join.
+ *
+ * @param residual the conjuncts that read both sides and are not keys
+ */
+public record Operands(JoinType type, Both<SideLayout> layouts, List<Expression> residual) implements Serializable {
+    public JoinSpec spec(Tuning tuning) {
+        return new JoinSpec(
+                type, layouts.map(SideLayout::shapes), layouts.map(SideLayout::key), !residual.isEmpty(), tuning);
+    }
+
+    /** For use in one task. */
+    public PairFilter filter() {
+        return residual.stream()
+                .reduce(And::new)
+                .<PairFilter>map(condition -> new ConditionFilter(condition, layouts))
+                .orElse(Pairs::count);
+    }
+}

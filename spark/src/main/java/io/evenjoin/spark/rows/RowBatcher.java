@@ -1,0 +1,62 @@
+package io.evenjoin.spark.rows;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.BoundReference;
+
+/** Collects some fields of Spark's rows into batches. Each batch is valid until the next is begun. */
+public final class RowBatcher {
+    /** Keeps a batch of fat rows small. */
+    private static final long MAX_BATCH_BYTES = 1 << 20;
+
+    private final BatchBuilder builder;
+    private final ColumnFiller[] fillers;
+    private final int batchRows;
+    private int count;
+
+    public RowBatcher(List<BoundReference> fields, int batchRows) {
+        this.batchRows = batchRows;
+        builder = new BatchBuilder(Encoding.shapes(fields), batchRows);
+        fillers = new ColumnFiller[fields.size()];
+        for (int i = 0; i < fillers.length; i++) {
+            fillers[i] = new ColumnFiller(fields.get(i).ordinal(), fields.get(i).dataType(), builder.column(i));
+        }
+    }
+
+    public Iterator<Batch> batches(Iterator<InternalRow> rows) {
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return rows.hasNext();
+            }
+
+            @Override
+            public Batch next() {
+                begin();
+                do {
+                    append(rows.next());
+                } while (count < batchRows && builder.sizeBytes() < MAX_BATCH_BYTES && rows.hasNext());
+                return build();
+            }
+        };
+    }
+
+    public void begin() {
+        builder.clear();
+        count = 0;
+    }
+
+    public void append(InternalRow row) {
+        for (ColumnFiller filler : fillers) {
+            filler.append(row);
+        }
+        count++;
+    }
+
+    public Batch build() {
+        return fillers.length == 0 ? new Batch(count, List.of()) : builder.build();
+    }
+}

@@ -1,0 +1,127 @@
+package io.evenjoin.spark.rows;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyLabels;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.catalyst.CatalystTypeConverters;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.BoundReference;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+
+/**
+ * The columns of one side's batches: those scanned, then those computed from them. A key that is a plain column is used
+ * where it is, so the common join computes and carries nothing extra.
+ *
+ * @param namedParts how many parts of the key a person would recognise; any others are of our own making
+ */
+public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key key, int namedParts)
+        implements Serializable {
+    private static final int MAX_LABEL_CHARS = 80;
+
+    public static SideLayout of(
+            List<Attribute> scanned, List<Expression> keyParts, List<Boolean> nullsEqual, int namedParts) {
+        List<Expression> computed = new ArrayList<>();
+        List<Key.Part> parts = new ArrayList<>();
+        for (int part = 0; part < keyParts.size(); part++) {
+            int column = indexOf(keyParts.get(part), scanned);
+            if (column < 0) {
+                column = scanned.size() + computed.size();
+                computed.add(keyParts.get(part));
+            }
+            parts.add(new Key.Part(column, nullsEqual.get(part)));
+        }
+        return new SideLayout(scanned, computed, new Key(parts), namedParts);
+    }
+
+    /** Where an expression is among some columns, or -1. */
+    public static int indexOf(Expression expression, List<Attribute> columns) {
+        return IntStream.range(0, columns.size())
+                .filter(column -> columns.get(column).semanticEquals(expression))
+                .findFirst()
+                .orElse(-1);
+    }
+
+    public List<Expression> columns() {
+        List<Expression> columns = new ArrayList<>(scanned);
+        columns.addAll(computed);
+        return columns;
+    }
+
+    public List<Shape> shapes() {
+        return Encoding.shapes(columns());
+    }
+
+    /** The same key, with only the columns that it needs. */
+    public SideLayout keysOnly() {
+        List<Expression> parts =
+                key.parts().stream().map(part -> columns().get(part.column())).toList();
+        return of(
+                scanned.stream().filter(column -> isUsedBy(parts, column)).toList(),
+                parts,
+                key.parts().stream().map(Key.Part::nullsEqual).toList(),
+                namedParts);
+    }
+
+    /** A view of the scanned columns that these expressions read. */
+    public RowView viewFor(List<? extends Expression> expressions) {
+        return new RowView(scanned, column -> isUsedBy(expressions, (Attribute) column));
+    }
+
+    /** Adds the computed columns to scanned batches. For use in one task. */
+    public UnaryOperator<Batch> completer(int batchRows) {
+        if (computed.isEmpty()) {
+            return UnaryOperator.identity();
+        }
+        RowView view = viewFor(computed);
+        UnsafeProjection projection = Expressions.projection(
+                computed.stream().map(each -> Expressions.bind(each, scanned)).toList());
+        RowBatcher batcher = new RowBatcher(
+                IntStream.range(0, computed.size())
+                        .mapToObj(i -> new BoundReference(i, computed.get(i).dataType(), true))
+                        .toList(),
+                batchRows);
+        return batch -> {
+            batcher.begin();
+            for (int row = 0; row < batch.rows(); row++) {
+                batcher.append(projection.apply(view.at(batch, row)));
+            }
+            List<Column> columns = new ArrayList<>(batch.columns());
+            columns.addAll(batcher.build().columns());
+            return new Batch(batch.rows(), columns);
+        };
+    }
+
+    /** For use in one task. */
+    public KeyLabels labels() {
+        List<Expression> columns = columns();
+        RowView view = new RowView(columns, column -> true);
+        return (batch, position) -> {
+            InternalRow row = view.at(batch, position);
+            String label = key.parts().stream()
+                    .limit(namedParts)
+                    .map(part -> text(row, part.column(), columns.get(part.column())))
+                    .collect(Collectors.joining(", "));
+            return label.length() <= MAX_LABEL_CHARS ? label : label.substring(0, MAX_LABEL_CHARS) + "...";
+        };
+    }
+
+    private static String text(InternalRow row, int ordinal, Expression column) {
+        Object value = CatalystTypeConverters.convertToScala(row.get(ordinal, column.dataType()), column.dataType());
+        return value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : String.valueOf(value);
+    }
+
+    private static boolean isUsedBy(List<? extends Expression> expressions, Attribute column) {
+        return expressions.stream().anyMatch(each -> each.references().contains(column));
+    }
+}

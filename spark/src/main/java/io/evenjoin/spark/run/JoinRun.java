@@ -1,0 +1,174 @@
+package io.evenjoin.spark.run;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.plan.Forecaster;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.profile.KeyCensus;
+import io.evenjoin.core.profile.KeySampler;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.Forecast;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.round.Ledger;
+import io.evenjoin.core.round.Rounds;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.JoinOutcome;
+import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.SinkFactory;
+import io.evenjoin.spark.rows.Operands;
+import io.evenjoin.spark.rows.PieceRows;
+import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.run.TaskWork.Rows;
+import java.io.Serializable;
+import java.util.List;
+import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.internal.SQLConf;
+
+/** One execution of the operator, on the driver. */
+public final class JoinRun implements AutoCloseable {
+    /** Rows take about this many times more room in memory than in Parquet. */
+    private static final double EXPANSION = 2.5;
+
+    private final SparkContext spark;
+    private final Operands operands;
+    private final Both<Table> tables;
+    private final Roster roster;
+    private final JoinSpec spec;
+    private final Ledger ledger;
+    private final Timeline timeline;
+    private final Supervisor supervisor;
+    private List<Long> rowsByScanTask = List.of();
+
+    private interface KeyPass<T> extends Serializable {
+        T over(Rows rows, SideLayout layout);
+    }
+
+    public JoinRun(SparkContext spark, SQLConf conf, Operands operands, Both<Table> tables, JoinProgress progress) {
+        this.spark = spark;
+        this.operands = operands;
+        this.tables = tables;
+        roster = new Roster(spark);
+        spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()));
+        ledger = new Ledger(spec);
+        timeline = new Timeline(spark, progress);
+        supervisor = new Supervisor(spark, roster, ledger.loads(), timeline);
+    }
+
+    public Profile profile() {
+        int stride = spec.tuning().sampleStride();
+        List<Profile> parts = passOverKeys("profile", (rows, layout) -> {
+            KeySampler sampler = new KeySampler(rows.side(), layout.key(), stride);
+            rows.batches().forEachRemaining(sampler::add);
+            return sampler.profile();
+        });
+        rowsByScanTask = parts.stream()
+                .map(part -> part.rows().left() + part.rows().right())
+                .toList();
+        return Profile.merge(parts);
+    }
+
+    public Forecast forecast(Profile profile) {
+        return new Forecaster(planner(profile), profile)
+                .forecast(this::census, roster.usable().size());
+    }
+
+    /** Runs the join into sinks, one for each attempt of a task. */
+    public <R extends Serializable> JoinOutcome<R> join(Profile profile, SinkFactory<R> sinks) {
+        SparkStages<R> stages = stages(sinks);
+        try {
+            Rounds.run(planner(profile), profile, stages, ledger);
+            return new JoinOutcome<>(stages.receipts(), report(stages));
+        } finally {
+            stages.removeShuffles();
+        }
+    }
+
+    /**
+     * The result as a lazy RDD, after which this run is closed. Which rounds there are, and what must be padded, is known
+     * only once the tiles have run; so they run once now, writing nothing, and the RDD runs them again.
+     */
+    public RDD<InternalRow> rows(List<Attribute> output) {
+        SparkStages<Boolean> stages = stages(attempt -> new Discard());
+        try (this) {
+            Profile profile = profile();
+            Rounds.run(planner(profile), profile, stages, ledger);
+        }
+        TaskWork work = stages.work();
+        return new MappedRdd<>(
+                stages.replay(),
+                (tiles, context) -> new PieceRows(
+                        work.join(tiles, outcome -> {}, context),
+                        work.operands().layouts(),
+                        output));
+    }
+
+    @Override
+    public void close() {
+        timeline.close();
+    }
+
+    private KeyCensus census(KeyCensus.Request request) {
+        return KeyCensus.merge(passOverKeys(
+                "count",
+                (rows, layout) -> KeyCensus.take(request, rows.side(), layout.key(), layout.labels(), rows.batches())));
+    }
+
+    private <T> List<T> passOverKeys(String stage, KeyPass<T> pass) {
+        Both<SideLayout> layouts = operands.layouts().map(SideLayout::keysOnly);
+        Scans scans = Scans.of(spark, tables, layouts, spec.tuning().batchRows());
+        MappedRdd<Rows, T> tasks = new MappedRdd<>(scans.partitions(), (partition, context) -> {
+            Rows rows = partition.next();
+            return List.of(pass.over(rows, layouts.on(rows.side()))).iterator();
+        });
+        return supervisor.collect(stage, tasks, scans.demands(rowsByScanTask));
+    }
+
+    private <R extends Serializable> SparkStages<R> stages(SinkFactory<R> sinks) {
+        Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning().batchRows());
+        return new SparkStages<>(
+                spark,
+                supervisor,
+                new SparkStages.Setup<>(spec, operands, scans, scans.demands(rowsByScanTask), sinks));
+    }
+
+    private Planner planner(Profile profile) {
+        return new Planner(spec, Both.of(side -> rowBytes(side, profile.rows().on(side))));
+    }
+
+    private double rowBytes(Side side, long rows) {
+        double byTypes = operands.layouts().on(side).columns().stream()
+                .mapToInt(column -> Math.max(Long.BYTES, column.dataType().defaultSize()))
+                .sum();
+        return Math.max(byTypes, rows == 0 ? 0 : EXPANSION * tables.on(side).storedBytes() / rows);
+    }
+
+    private JoinReport report(SparkStages<?> stages) {
+        roster.refresh();
+        return new JoinReport(
+                ledger.counts(),
+                ledger.loads().report(roster.seen(), roster.throughout()),
+                ledger.hotKeys(),
+                timeline.spans(),
+                ledger.rounds(),
+                ledger.spilledBytes(),
+                stages.shuffledBytes());
+    }
+
+    private static final class Discard implements PieceSink<Boolean> {
+        @Override
+        public void accept(Piece piece) {}
+
+        @Override
+        public Boolean finish() {
+            return true;
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,68 @@
+package io.evenjoin.spark.run;
+
+import io.evenjoin.core.plan.Worker;
+import io.evenjoin.spark.rows.Expressions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.spark.SparkContext;
+import org.apache.spark.storage.BlockManagerId;
+
+/** Which workers a job can use, and which it has had. */
+final class Roster {
+    private static final Worker EMBEDDED = new Worker("driver", "localhost");
+
+    private final SparkContext spark;
+    private final Set<Worker> seen = new LinkedHashSet<>();
+    private final List<Worker> throughout;
+    private volatile List<Worker> usable;
+
+    Roster(SparkContext spark) {
+        this.spark = spark;
+        usable = ask();
+        seen.addAll(usable);
+        throughout = new ArrayList<>(usable);
+    }
+
+    /** As of the last {@link #refresh}. Safe to call from Spark's scheduler thread. */
+    List<Worker> usable() {
+        return usable;
+    }
+
+    List<Worker> seen() {
+        return List.copyOf(seen);
+    }
+
+    List<Worker> throughout() {
+        return List.copyOf(throughout);
+    }
+
+    /** Returns whether a worker was lost since the last call. */
+    boolean refresh() {
+        List<Worker> before = usable;
+        usable = ask();
+        Set<Worker> now = new HashSet<>(usable);
+        seen.addAll(usable);
+        throughout.retainAll(now);
+        return !now.containsAll(before);
+    }
+
+    /** The scheduler knows which executors take tasks, and the block manager knows their hosts. */
+    private List<Worker> ask() {
+        if (spark.isLocal()) {
+            return List.of(EMBEDDED);
+        }
+        Set<String> active = new HashSet<>(Expressions.list(spark.getExecutorIds()));
+        List<BlockManagerId> managers = Expressions.list(
+                spark.env().blockManager().master().getMemoryStatus().keys().toSeq());
+        return managers.stream()
+                .filter(manager -> active.contains(manager.executorId()))
+                .map(manager -> new Worker(manager.executorId(), manager.host()))
+                .sorted(Comparator.comparing((Worker worker) -> worker.id().length())
+                        .thenComparing(Worker::id))
+                .toList();
+    }
+}

@@ -1,0 +1,164 @@
+package io.evenjoin.spark.run;
+
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.Demand;
+import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.round.Stages;
+import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.SinkFactory;
+import io.evenjoin.spark.rows.Operands;
+import io.evenjoin.spark.run.TaskWork.Rows;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import scala.Option;
+import scala.Product2;
+
+/** Runs the stages of core's rounds as Spark jobs, and keeps the receipts of the attempts that won. */
+final class SparkStages<R extends Serializable> implements Stages {
+    private final SparkContext spark;
+    private final Supervisor supervisor;
+    private final Setup<R> setup;
+    private final List<ShuffleDependency<Integer, Block, Block>> shuffles = new ArrayList<>();
+    private final List<R> receipts = new ArrayList<>();
+    private final List<List<TilePlan>> replay = new ArrayList<>();
+    private long shuffledBytes;
+
+    record Setup<R>(JoinSpec spec, Operands operands, Scans scans, List<Demand> scanDemands, SinkFactory<R> sinks) {}
+
+    private record Attempt<R>(Finished finished, R receipt, long fetchedBytes) implements Serializable {}
+
+    SparkStages(SparkContext spark, Supervisor supervisor, Setup<R> setup) {
+        this.spark = spark;
+        this.supervisor = supervisor;
+        this.setup = setup;
+    }
+
+    @Override
+    public ShuffleCounts routeInput(Routes routes) {
+        return route(
+                routes,
+                new MappedRdd<>(
+                        setup.scans().partitions(),
+                        (rows, context) -> List.of(List.of(rows.next())).iterator()),
+                setup.scanDemands());
+    }
+
+    @Override
+    public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
+        TaskWork work = work();
+        RDD<Fetch> fetches = new WorkRdd<>(
+                spark,
+                shuffles,
+                sources.stream().map(source -> List.of(source.fetch())).toList());
+        return route(
+                routes,
+                new MappedRdd<>(
+                        fetches,
+                        (fetch, context) ->
+                                List.of(work.reread(fetch.next(), context)).iterator()),
+                sources.stream().map(Source::demand).toList());
+    }
+
+    @Override
+    public List<Finished> join(String stage, List<Task> tasks) {
+        TaskWork work = work();
+        SinkFactory<R> sinks = setup.sinks();
+        MappedRdd<TilePlan, Attempt<R>> attempts = new MappedRdd<>(
+                new WorkRdd<>(spark, shuffles, tasks.stream().map(Task::tiles).toList()),
+                (tiles, context) ->
+                        List.of(attempt(work, tiles, sinks, context)).iterator());
+        List<Attempt<R>> winners = supervisor.collect(
+                stage, attempts, tasks.stream().map(Task::demand).toList());
+        for (int task = 0; task < tasks.size(); task++) {
+            receipts.add(winners.get(task).receipt());
+            shuffledBytes += winners.get(task).fetchedBytes();
+            replay.add(
+                    frozen(tasks.get(task).tiles(), winners.get(task).finished().outcomes()));
+        }
+        return winners.stream().map(Attempt::finished).toList();
+    }
+
+    List<R> receipts() {
+        return receipts;
+    }
+
+    long shuffledBytes() {
+        return shuffledBytes;
+    }
+
+    /** The tiles of every round and stage as one RDD. Joining them again gives the same rows. */
+    RDD<TilePlan> replay() {
+        return new WorkRdd<>(spark, shuffles, replay);
+    }
+
+    TaskWork work() {
+        return new TaskWork(
+                setup.spec(),
+                setup.operands(),
+                new Shuffles(
+                        shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()));
+    }
+
+    /** Does not wait. Shuffle files that are gone early are never written back to the disk that the result needs. */
+    void removeShuffles() {
+        shuffles.forEach(shuffle -> spark.shuffleDriverComponents().removeShuffle(shuffle.shuffleId(), false));
+    }
+
+    private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<Demand> demands) {
+        ShuffleCounts counts = new ShuffleCounts(routes, demands.size());
+        MapReports reports = new MapReports(counts);
+        reports.register(spark, Option.empty(), false);
+        TaskWork work = work();
+        MappedRdd<List<Rows>, Product2<Integer, Block>> mappers =
+                new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
+        shuffles.add(Shuffles.of(mappers, routes.slots()));
+        supervisor.shuffle("route " + routes.round(), mappers, shuffles.get(shuffles.size() - 1), demands);
+        return counts;
+    }
+
+    private static <R> Attempt<R> attempt(
+            TaskWork work, Iterator<TilePlan> tiles, SinkFactory<R> sinks, TaskContext context) {
+        List<TileOutcome> outcomes = new ArrayList<>();
+        String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
+        try (PieceSink<R> sink = sinks.open(name)) {
+            Pieces pieces = work.join(tiles, outcomes::add, context);
+            for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
+                context.killTaskIfInterrupted();
+                sink.accept(piece);
+            }
+            return new Attempt<>(
+                    new Finished(SparkEnv.get().executorId(), outcomes),
+                    sink.finish(),
+                    context.taskMetrics().shuffleReadMetrics().totalBytesRead());
+        }
+    }
+
+    /** A bucket must pass on the very keys that it passed on the first time. */
+    private static List<TilePlan> frozen(List<TilePlan> tiles, List<TileOutcome> outcomes) {
+        List<TilePlan> frozen = new ArrayList<>(tiles);
+        for (int i = 0; i < tiles.size(); i++) {
+            if (tiles.get(i) instanceof TilePlan.Bucket bucket) {
+                List<Long> passedOn =
+                        outcomes.get(i).passedOn().stream().map(KeyCount::hash).toList();
+                frozen.set(i, new TilePlan.Bucket(bucket.fetch(), Double.POSITIVE_INFINITY, passedOn));
+            }
+        }
+        return frozen;
+    }
+}

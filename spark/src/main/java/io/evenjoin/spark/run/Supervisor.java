@@ -1,0 +1,133 @@
+package io.evenjoin.spark.run;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.plan.Demand;
+import io.evenjoin.core.round.Loads;
+import io.evenjoin.spark.rows.Expressions;
+import java.io.Serializable;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SimpleFutureAction;
+import org.apache.spark.SparkContext;
+import scala.collection.Iterator;
+import scala.concurrent.ExecutionContext;
+import scala.runtime.AbstractFunction1;
+import scala.runtime.BoxedUnit;
+
+/**
+ * Runs stages under our placement. Spark would hold a lost worker's tasks for it, so when one is lost the job is
+ * cancelled, and its unfinished tasks are placed and submitted again. Finished tasks stay finished, and of two results
+ * for one task the first wins.
+ */
+final class Supervisor {
+    private static final long POLL_MILLIS = 200;
+
+    private final SparkContext spark;
+    private final Roster roster;
+    private final Loads loads;
+    private final Timeline timeline;
+
+    Supervisor(SparkContext spark, Roster roster, Loads loads, Timeline timeline) {
+        this.spark = spark;
+        this.roster = roster;
+        this.loads = loads;
+        this.timeline = timeline;
+    }
+
+    /** The one value of each partition. */
+    <T> List<T> collect(String stage, MappedRdd<?, T> tasks, List<Demand> demands) {
+        AtomicReferenceArray<T> results = new AtomicReferenceArray<>(demands.size());
+        Supplier<List<Integer>> unfinished = () -> IntStream.range(0, demands.size())
+                .filter(task -> results.get(task) == null)
+                .boxed()
+                .toList();
+        run(stage, tasks, demands, unfinished, () -> {
+            List<Integer> submitted = unfinished.get();
+            return spark.submitJob(
+                    tasks,
+                    new OnlyValue<T>(),
+                    Expressions.<Object>seq(submitted),
+                    (index, result) -> {
+                        results.compareAndSet(submitted.get((Integer) index), null, result);
+                        return BoxedUnit.UNIT;
+                    },
+                    () -> BoxedUnit.UNIT);
+        });
+        return IntStream.range(0, demands.size()).mapToObj(results::get).toList();
+    }
+
+    void shuffle(String stage, MappedRdd<?, ?> mappers, ShuffleDependency<?, ?, ?> shuffle, List<Demand> demands) {
+        MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) spark.env().mapOutputTracker();
+        Supplier<List<Integer>> unfinished = () -> tracker.containsShuffle(shuffle.shuffleId())
+                ? Expressions.list(tracker.findMissingPartitions(shuffle.shuffleId())
+                                .get())
+                        .stream()
+                        .map(Integer.class::cast)
+                        .toList()
+                : IntStream.range(0, demands.size()).boxed().toList();
+        run(stage, mappers, demands, unfinished, () -> spark.submitMapStage(shuffle));
+    }
+
+    private void run(
+            String stage,
+            MappedRdd<?, ?> tasks,
+            List<Demand> demands,
+            Supplier<List<Integer>> unfinished,
+            Supplier<SimpleFutureAction<?>> submit) {
+        tasks.placeBy(new Placer(demands, unfinished, roster, loads));
+        timeline.begin(stage, demands.size());
+        boolean finished = demands.isEmpty();
+        while (!finished) {
+            roster.refresh();
+            finished =
+                    await(submit.get(), () -> timeline.advance(unfinished.get().size()));
+        }
+        timeline.end();
+    }
+
+    /** Returns false if the job was cancelled to be placed anew. Its failure is thrown as Spark would throw it. */
+    private boolean await(SimpleFutureAction<?> job, Runnable onPoll) {
+        CountDownLatch ended = new CountDownLatch(1);
+        job.onComplete(
+                outcome -> {
+                    ended.countDown();
+                    return BoxedUnit.UNIT;
+                },
+                ExecutionContext.global());
+        try {
+            while (!ended.await(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+                onPoll.run();
+                if (roster.refresh()) {
+                    job.cancel();
+                    ended.await();
+                    return false;
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
+        } finally {
+            if (!job.isCompleted()) {
+                job.cancel();
+            }
+        }
+        job.value().get().get();
+        return true;
+    }
+
+    private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, T> implements Serializable {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public T apply(Iterator<T> values) {
+            return values.next();
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.evenjoin.spark.run;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.join.PairFilter;
+import io.evenjoin.core.join.Spool;
+import io.evenjoin.core.join.TileJoin;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.join.Workspace;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Mapper;
+import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.rows.Operands;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import scala.Product2;
+import scala.Tuple2;
+
+/** What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle. */
+record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles) implements Serializable {
+    /** With less a task would only crawl, so it takes this much even if the memory manager has none to grant. */
+    private static final long MIN_WORKSPACE_BYTES = 4 << 20;
+
+    /** One side's rows for a mapper; see {@link Mapper.Input}. */
+    record Rows(Side side, Iterator<Batch> batches, boolean ordered) {}
+
+    Iterator<Product2<Integer, Block>> route(
+            Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
+        TaskMemory memory = TaskMemory.reserve(context, Mapper.memoryBytes(spec, routes));
+        List<Mapper> mappers = new ArrayList<>();
+        Iterator<Block> blocks = Iterators.flatMap(inputs.iterator(), rows -> {
+            Mapper.Input input = new Mapper.Input(
+                    rows.side(),
+                    rows.batches(),
+                    rows.ordered(),
+                    operands.layouts().on(rows.side()).labels());
+            mappers.add(new Mapper(spec, routes, context.partitionId(), input));
+            return mappers.get(mappers.size() - 1);
+        });
+        return Iterators.thenRun(
+                Iterators.map(blocks, block -> new Tuple2<>(block.header().slot(), block)), () -> {
+                    reports.add(new MapReports.Entry(
+                            SparkEnv.get().executorId(), Mapper.report(context.partitionId(), mappers)));
+                    memory.close();
+                });
+    }
+
+    /** Rows of an earlier round, in their stable order. The workspace lasts as long as the task. */
+    List<Rows> reread(Fetch fetch, TaskContext context) {
+        long bytes = Math.min(3 * fetch.bytes(), spec.tuning().taskMemoryBytes() / 3);
+        Workspace workspace = workspace(TaskMemory.reserve(context, bytes), context);
+        Both<Spool> spools = Spool.receive(spec, fetch, shuffles.read(fetch, context), workspace);
+        return List.of(
+                new Rows(Side.LEFT, spools.left().batches(), true),
+                new Rows(Side.RIGHT, spools.right().batches(), true));
+    }
+
+    /** The pieces of each tile in turn. A third of the task's memory is left for whatever takes them. */
+    Pieces join(Iterator<TilePlan> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
+        PairFilter filter = operands.filter();
+        return Pieces.ofEach(() -> tiles, tile -> {
+            long wanted = Workspace.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
+            TaskMemory memory =
+                    TaskMemory.reserve(context, Math.min(wanted, spec.tuning().taskMemoryBytes() * 2 / 3));
+            Workspace workspace = workspace(memory, context);
+            TileJoin join = new TileJoin(spec, filter, tile, workspace);
+            return join.join(shuffles.read(tile.fetch(), context)).thenRun(() -> {
+                outcomes.accept(join.outcome());
+                context.taskMetrics().incDiskBytesSpilled(workspace.spilledBytes());
+                workspace.close();
+                memory.close();
+            });
+        });
+    }
+
+    private Workspace workspace(TaskMemory memory, TaskContext context) {
+        long least = Math.min(MIN_WORKSPACE_BYTES, spec.tuning().taskMemoryBytes() / 3);
+        Workspace workspace = new Workspace(
+                Math.max(least, memory.getUsed()),
+                () -> SparkEnv.get()
+                        .blockManager()
+                        .diskBlockManager()
+                        .createTempLocalBlock()
+                        ._2());
+        context.addTaskCompletionListener(ended -> {
+            workspace.close();
+        });
+        return workspace;
+    }
+}

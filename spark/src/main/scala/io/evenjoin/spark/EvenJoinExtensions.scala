@@ -1,0 +1,10 @@
+package io.evenjoin.spark
+
+import io.evenjoin.spark.sql.EvenJoinStrategy
+import org.apache.spark.sql.SparkSessionExtensions
+
+/** The class to name in `spark.sql.extensions`. */
+class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
+  override def apply(extensions: SparkSessionExtensions): Unit =
+    extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
+}

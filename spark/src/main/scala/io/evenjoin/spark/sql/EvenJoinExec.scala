@@ -1,0 +1,42 @@
+package io.evenjoin.spark.sql
+
+import scala.jdk.CollectionConverters._
+
+import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.core.spec.JoinType
+import io.evenjoin.spark.JoinProgress
+import io.evenjoin.spark.rows.{Expressions, Operands}
+import io.evenjoin.spark.run.{JoinRun, Table}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+import org.apache.spark.sql.execution.{BinaryExecNode, SparkPlan}
+
+/**
+ * The operator. It asks Spark for no distribution and promises none: it shuffles by itself, and a hot key's rows end up
+ * in many partitions.
+ */
+case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPlan, right: SparkPlan)
+    extends BinaryExecNode {
+
+  override def output: Seq[Attribute] = EvenJoinNode.output(joinType, left.output, right.output)
+
+  @transient lazy val operands: Operands =
+    new OnClause(condition, new Both(Expressions.list(left.output), Expressions.list(right.output))).operands(joinType)
+
+  def newRun(progress: JoinProgress): JoinRun =
+    new JoinRun(sparkContext, conf, operands, new Both(table(left, Side.LEFT), table(right, Side.RIGHT)), progress)
+
+  override protected def doExecute(): RDD[InternalRow] = newRun(JoinProgress.NONE).rows(Expressions.list(output))
+
+  private def table(child: SparkPlan, side: Side): Table = {
+    val layout = operands.layouts.on(side)
+    val droppedIfNull =
+      if (joinType.keepsUnmatched(side)) Nil
+      else layout.key.parts.asScala.filterNot(_.nullsEqual).map(part => layout.columns.get(part.column)).toSeq
+    new PlanTable(child, droppedIfNull)
+  }
+
+  override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =
+    copy(left = newLeft, right = newRight)
+}

@@ -1,0 +1,51 @@
+package io.evenjoin.spark.sql
+
+import scala.annotation.tailrec
+
+import io.evenjoin.core.batch.Side
+import io.evenjoin.core.result.ResultColumn
+import io.evenjoin.spark.rows.Expressions
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, AttributeSet, NamedExpression}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, SubqueryAlias}
+import org.apache.spark.sql.execution.QueryExecution
+
+/** The operator for a query that is one join, and where each of the query's columns comes from. */
+final class ForcedJoin private (val operator: EvenJoinExec, val columns: java.util.List[ResultColumn])
+
+object ForcedJoin {
+  def of(query: QueryExecution): ForcedJoin = query.sparkSession.withActive {
+    val (join, selected) = peel(query.analyzed, query.analyzed.output)
+    val needed = AttributeSet(selected) ++ join.references
+    def pruned(side: LogicalPlan) = Project(side.output.filter(needed.contains), side)
+    val node = EvenJoinNode(EvenJoinNode.typeOf(join.joinType).get, join.condition.get, pruned(join.left), pruned(join.right))
+
+    // The optimizer keeps the order of a plan's columns, though not always their ids.
+    val optimized = query.sparkSession.sessionState.optimizer.execute(node)
+    val renamed = node.output.map(_.exprId).zip(optimized.output).toMap
+    val EvenJoinNode(joinType, condition, left, right) = optimized.collectFirst { case found: EvenJoinNode => found }.get
+    def physical(side: LogicalPlan) = QueryExecution.prepareExecutedPlan(query.sparkSession, side)
+    val operator = EvenJoinExec(joinType, condition, physical(left), physical(right))
+    new ForcedJoin(operator, Expressions.list(selected.map(column => locate(renamed(column.exprId), operator))))
+  }
+
+  @tailrec
+  private def peel(plan: LogicalPlan, selected: Seq[Attribute]): (Join, Seq[Attribute]) = plan match {
+    case join: Join if join.condition.nonEmpty && EvenJoinNode.typeOf(join.joinType).nonEmpty => (join, selected)
+    case SubqueryAlias(_, child) => peel(child, selected)
+    case Project(list, child) => peel(child, selected.map(column => source(list.find(_.exprId == column.exprId).get)))
+    case other => throw new IllegalArgumentException(s"Expected a join with a condition, found ${other.nodeName}")
+  }
+
+  @tailrec
+  private def source(column: NamedExpression): Attribute = column match {
+    case plain: Attribute => plain
+    case Alias(renamed: NamedExpression, _) => source(renamed)
+    case other => throw new IllegalArgumentException(s"Expected a plain column, found ${other.sql}")
+  }
+
+  private def locate(column: Attribute, operator: EvenJoinExec): ResultColumn =
+    operator.left.output.indexWhere(_.exprId == column.exprId) match {
+      case -1 => new ResultColumn(Side.RIGHT, operator.right.output.indexWhere(_.exprId == column.exprId))
+      case index => new ResultColumn(Side.LEFT, index)
+    }
+}

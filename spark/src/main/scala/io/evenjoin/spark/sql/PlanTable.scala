@@ -1,0 +1,59 @@
+package io.evenjoin.spark.sql
+
+import scala.jdk.CollectionConverters._
+
+import io.evenjoin.core.batch.Batch
+import io.evenjoin.spark.rows.{Expressions, RowBatcher}
+import io.evenjoin.spark.run.Table
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.types.StructType
+
+/**
+ * One child of the operator, read as batches.
+ *
+ * @param droppedIfNull keys whose null rows the join drops by itself
+ */
+final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends Table with PredicateHelper {
+  private val files = filesUnder(child)
+
+  override def scan(columns: java.util.List[Attribute], batchRows: Int): RDD[Batch] = {
+    val source = files.map(narrowed(_, AttributeSet(columns.asScala))).getOrElse(child)
+    val input = Expressions.list(source.output)
+    val fields = Expressions.list(columns.asScala.toSeq.map(Expressions.bind(_, input).asInstanceOf[BoundReference]))
+    val rows =
+      if (source.supportsColumnar) source.executeColumnar().flatMap(_.rowIterator.asScala) else source.execute()
+    rows.mapPartitions(each => new RowBatcher(fields, batchRows).batches(each.asJava).asScala)
+  }
+
+  override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
+
+  /** Looks through the wrappers that would turn a file scan's columns into rows and change nothing else. */
+  private def filesUnder(plan: SparkPlan): Option[FileSourceScanExec] = plan match {
+    case scan: FileSourceScanExec => Some(scan)
+    case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowExec => filesUnder(plan.children.head)
+    case ProjectExec(list, below) if list.forall(_.isInstanceOf[Attribute]) => filesUnder(below)
+    case FilterExec(condition, below) if splitConjunctivePredicates(condition).forall(isImplied) => filesUnder(below)
+    case _ => None
+  }
+
+  private def isImplied(conjunct: Expression): Boolean = conjunct match {
+    case IsNotNull(column) => droppedIfNull.exists(_.semanticEquals(column))
+    case _ => false
+  }
+
+  /** The profile reads only the keys. Partition and metadata columns cost nothing, and stay. */
+  private def narrowed(scan: FileSourceScanExec, wanted: AttributeSet): FileSourceScanExec = {
+    val (stored, free) = scan.output.splitAt(scan.requiredSchema.length)
+    if (stored.forall(wanted.contains)) {
+      scan
+    } else {
+      val kept = stored.indices.filter(index => wanted.contains(stored(index)))
+      scan.copy(
+        output = kept.map(stored) ++ free,
+        requiredSchema = StructType(kept.map(scan.requiredSchema.fields)),
+        dataFilters = scan.dataFilters.filter(_.references.subsetOf(wanted)))
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.evenjoin.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The operator under plain SQL, against Spark's own joins. */
+class OperatorTest {
+    private static final String TABLE = """
+            CREATE TEMP VIEW %s AS SELECT id, id %% 50 AS v, array(id, NULL) AS nested, repeat('x', int(id %% 20)) AS text,
+              CASE WHEN id %% 10 = 0 THEN 'both' WHEN id %% 10 = 1 THEN NULL WHEN id %% 10 < %d THEN '%s'
+                   WHEN id = 9 THEN '%s' ELSE string(id * %d %% 700) END AS k
+            FROM range(0, 1000, 1, 3)""";
+
+    private static SparkSession spark;
+
+    @BeforeAll
+    static void start() {
+        spark = SparkSession.builder()
+                .master("local[4]")
+                .config("spark.ui.enabled", "false")
+                .config("spark.sql.shuffle.partitions", "2")
+                .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
+                .getOrCreate();
+        spark.sparkContext().setLogLevel("WARN");
+        Map.of(
+                        Setting.BATCH_ROWS, 16,
+                        Setting.MIN_TASK_ROWS, 8,
+                        Setting.MAX_FAN_OUT, 2,
+                        Setting.SAMPLE_STRIDE, 64,
+                        Setting.TASK_MEMORY_BYTES, 6000)
+                .forEach((setting, value) -> spark.conf().set(setting.key(), (long) value));
+        spark.sql(TABLE.formatted("l", 5, "left", "right", 3));
+        spark.sql(TABLE.formatted("r", 4, "right", "left", 7));
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "INNER, l.k = r.k",
+        "FULL, l.k = r.k",
+        "FULL, l.k <=> r.k AND l.v < r.v - 30",
+        "LEFT, l.k = r.k AND l.v > 10 AND l.v <> r.v",
+        "RIGHT, l.k = r.k AND double(l.v) = r.v",
+        "SEMI, l.k = r.k",
+        "SEMI, l.k = r.k AND l.v > r.v + 20",
+        "ANTI, l.k = r.k",
+        "ANTI, l.k = r.k AND l.v > r.v + 20"
+    })
+    void givesSparksRows(String type, String on) {
+        Dataset<Row> ours = spark.sql("SELECT * FROM l " + type + " JOIN r ON " + on);
+        // A condition that hides its equality leaves the join to Spark.
+        Dataset<Row> theirs = spark.sql("SELECT * FROM l " + type + " JOIN r ON int(" + on + ") + 1 = 2");
+
+        assertThat(ours.queryExecution().executedPlan().toString()).contains("EvenJoin");
+        assertThat(theirs.queryExecution().executedPlan().toString()).doesNotContain("EvenJoin");
+        assertThat(sorted(ours)).isNotEmpty().isEqualTo(sorted(theirs));
+    }
+
+    private static List<String> sorted(Dataset<Row> rows) {
+        return rows.collectAsList().stream().map(Row::toString).sorted().toList();
+    }
+}
