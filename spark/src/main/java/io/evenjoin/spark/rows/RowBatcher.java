@@ -10,7 +10,7 @@ import org.apache.spark.sql.catalyst.expressions.BoundReference;
 /** Collects some fields of Spark's rows into batches. Each batch is valid until the next is begun. */
 public final class RowBatcher {
     /** Keeps a batch of fat rows small. */
-    private static final long MAX_BATCH_BYTES = 1 << 20;
+    public static final long MAX_BATCH_BYTES = 1 << 20;
 
     private final BatchBuilder builder;
     private final ColumnFiller[] fillers;

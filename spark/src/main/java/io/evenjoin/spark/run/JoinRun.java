@@ -120,7 +120,7 @@ public final class JoinRun implements AutoCloseable {
 
     private <T> List<T> passOverKeys(String stage, KeyPass<T> pass) {
         Both<SideLayout> layouts = operands.layouts().map(SideLayout::keysOnly);
-        Scans scans = Scans.of(spark, tables, layouts, spec.tuning().batchRows());
+        Scans scans = Scans.of(spark, tables, layouts, spec.tuning());
         MappedRdd<Rows, T> tasks = new MappedRdd<>(scans.partitions(), (partition, context) -> {
             Rows rows = partition.next();
             return List.of(pass.over(rows, layouts.on(rows.side()))).iterator();
@@ -129,7 +129,7 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private <R extends Serializable> SparkStages<R> stages(SinkFactory<R> sinks) {
-        Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning().batchRows());
+        Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning());
         return new SparkStages<>(
                 spark,
                 supervisor,

@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.plan.Demand;
+import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.TaskWork.Rows;
@@ -19,8 +20,8 @@ import org.apache.spark.rdd.UnionRDD;
 
 /** Both tables as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
 record Scans(RDD<Rows> partitions) {
-    static Scans of(SparkContext spark, Both<Table> tables, Both<SideLayout> layouts, int batchRows) {
-        Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), batchRows));
+    static Scans of(SparkContext spark, Both<Table> tables, Both<SideLayout> layouts, Tuning tuning) {
+        Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), tuning));
         return new Scans(
                 new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()));
     }
@@ -38,11 +39,11 @@ record Scans(RDD<Rows> partitions) {
         return demands;
     }
 
-    private static RDD<Rows> scan(Side side, Table table, SideLayout layout, int batchRows) {
-        RDD<Batch> scanned = table.scan(layout.scanned(), batchRows);
+    private static RDD<Rows> scan(Side side, Table table, SideLayout layout, Tuning tuning) {
+        RDD<Batch> scanned = table.scan(layout.scanned(), tuning);
         boolean ordered = scanned.outputDeterministicLevel().equals(DeterministicLevel.DETERMINATE());
         return new MappedRdd<>(scanned, (batches, context) -> {
-            UnaryOperator<Batch> completer = layout.completer(batchRows);
+            UnaryOperator<Batch> completer = layout.completer(tuning.batchRows());
             Iterator<Batch> completed = Iterators.map(batches, batch -> {
                 context.killTaskIfInterrupted();
                 return completer.apply(batch);

@@ -1,10 +1,13 @@
 package io.evenjoin.spark.sql
 
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 
 import io.evenjoin.core.batch.Batch
+import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.rows.{Expressions, RowBatcher}
 import io.evenjoin.spark.run.Table
+import io.evenjoin.spark.scan.ParquetScan
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
@@ -17,8 +20,14 @@ import org.apache.spark.sql.types.StructType
  */
 final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends Table with PredicateHelper {
   private val files = filesUnder(child)
+  private lazy val parquet = files.flatMap(ParquetScan.of(_).toScala)
 
-  override def scan(columns: java.util.List[Attribute], batchRows: Int): RDD[Batch] = {
+  override def scan(columns: java.util.List[Attribute], tuning: Tuning): RDD[Batch] =
+    parquet.map(_.batches(columns, tuning)).getOrElse(throughSpark(columns, tuning.batchRows))
+
+  override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
+
+  private def throughSpark(columns: java.util.List[Attribute], batchRows: Int): RDD[Batch] = {
     val source = files.map(narrowed(_, AttributeSet(columns.asScala))).getOrElse(child)
     val input = Expressions.list(source.output)
     val fields = Expressions.list(columns.asScala.toSeq.map(Expressions.bind(_, input).asInstanceOf[BoundReference]))
@@ -26,8 +35,6 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
       if (source.supportsColumnar) source.executeColumnar().flatMap(_.rowIterator.asScala) else source.execute()
     rows.mapPartitions(each => new RowBatcher(fields, batchRows).batches(each.asJava).asScala)
   }
-
-  override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
 
   /** Looks through the wrappers that would turn a file scan's columns into rows and change nothing else. */
   private def filesUnder(plan: SparkPlan): Option[FileSourceScanExec] = plan match {

@@ -1,0 +1,102 @@
+package io.evenjoin.spark.scan;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import io.evenjoin.storage.scan.Footer;
+import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.ParquetFile;
+import io.evenjoin.storage.scan.ScanColumn;
+import io.evenjoin.storage.scan.ScanColumn.Kind;
+import io.evenjoin.storage.scan.Splits.FileRows;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.catalyst.expressions.PlanExpression;
+import org.apache.spark.sql.catalyst.util.RebaseDateTime.RebaseSpec;
+import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.execution.datasources.DataSourceUtils;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructField;
+import scala.Function1;
+
+/** What must hold of a scan, and of each of its files, for our reader to give exactly Spark's rows. */
+record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String int96RebaseMode)
+        implements Serializable {
+    private static final Map<DataType, Kind> KINDS = Map.ofEntries(
+            Map.entry(DataTypes.BooleanType, Kind.BOOLEAN),
+            Map.entry(DataTypes.ByteType, Kind.TINYINT),
+            Map.entry(DataTypes.ShortType, Kind.SMALLINT),
+            Map.entry(DataTypes.IntegerType, Kind.INT),
+            Map.entry(DataTypes.LongType, Kind.BIGINT),
+            Map.entry(DataTypes.FloatType, Kind.FLOAT),
+            Map.entry(DataTypes.DoubleType, Kind.DOUBLE),
+            Map.entry(DataTypes.DateType, Kind.DATE),
+            Map.entry(DataTypes.TimestampType, Kind.TIMESTAMP),
+            Map.entry(DataTypes.TimestampNTZType, Kind.TIMESTAMP_NTZ),
+            Map.entry(DataTypes.BinaryType, Kind.BINARY));
+
+    static Optional<Eligibility> of(FileSourceScanExec scan) {
+        // Table formats such as Delta extend Spark's format, and read more into a file than it says.
+        if (scan.relation().fileFormat().getClass() != ParquetFileFormat.class) {
+            return Optional.empty();
+        }
+        SQLConf conf = scan.relation().sparkSession().sessionState().conf();
+        ParquetOptions options = new ParquetOptions(scan.relation().options(), conf);
+        List<ScanColumn> columns = asJava(scan.requiredSchema()).stream()
+                .flatMap(field -> column(field).stream())
+                .toList();
+        boolean plain = columns.size() + scan.relation().partitionSchema().size()
+                        == scan.output().size()
+                && scan.fileConstantMetadataColumns().isEmpty()
+                && !scan.partitionFilters().exists(filter -> filter.exists(PlanExpression.class::isInstance))
+                && scan.optionalBucketSet().isEmpty()
+                && !options.ignoreCorruptFiles()
+                && !options.ignoreMissingFiles()
+                && !conf.parquetFieldIdReadEnabled()
+                && !conf.isParquetINT96TimestampConversion();
+        return plain
+                ? Optional.of(
+                        new Eligibility(columns, options.datetimeRebaseModeInRead(), options.int96RebaseModeInRead()))
+                : Optional.empty();
+    }
+
+    Optional<FileRows> check(InputFile file, Configuration hadoop) {
+        return ParquetFile.inspect(
+                file,
+                hadoop,
+                footer -> Optional.of(new FileRows(file, footer.rowGroupRows()))
+                        .filter(rows -> columns.stream().allMatch(footer::offers) && !needsRebase(footer)));
+    }
+
+    /** Old writers count early days in the Julian calendar, which Spark converts or refuses. */
+    private boolean needsRebase(Footer footer) {
+        Function1<String, String> properties = key -> footer.property(key).orElse(null);
+        return (has(Kind.DATE, Kind.TIMESTAMP)
+                        && rebases(DataSourceUtils.datetimeRebaseSpec(properties, datetimeRebaseMode)))
+                || (has(Kind.TIMESTAMP) && rebases(DataSourceUtils.int96RebaseSpec(properties, int96RebaseMode)));
+    }
+
+    private boolean has(Kind... kinds) {
+        return columns.stream().map(ScanColumn::kind).anyMatch(List.of(kinds)::contains);
+    }
+
+    private static boolean rebases(RebaseSpec spec) {
+        return !spec.mode().toString().equals("CORRECTED");
+    }
+
+    private static Optional<ScanColumn> column(StructField field) {
+        if (field.dataType() instanceof DecimalType decimal) {
+            return Optional.of(new ScanColumn(field.name(), Kind.DECIMAL, decimal.precision(), decimal.scale()));
+        }
+        return Optional.ofNullable(field.dataType() instanceof StringType ? Kind.STRING : KINDS.get(field.dataType()))
+                .map(kind -> new ScanColumn(field.name(), kind));
+    }
+}

@@ -1,0 +1,114 @@
+package io.evenjoin.spark.scan;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.Splits;
+import io.evenjoin.storage.scan.Splits.FileRows;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.broadcast.Broadcast;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.util.SerializableConfiguration;
+import scala.Tuple2;
+import scala.collection.immutable.Seq;
+import scala.reflect.ClassTag;
+
+/**
+ * A Parquet table that we read ourselves, straight into batches and in tasks of equal numbers of rows. It stands in for
+ * Spark's scan only where the two are sure to give the same rows.
+ */
+public final class ParquetScan {
+    /** The driver reads up to this many footers itself. Past that, a job is quicker. */
+    static final int MAX_DRIVER_FOOTERS = 256;
+
+    private static final int FOOTERS_PER_TASK = 16;
+    private static final int MIN_TASKS_PER_CORE = 2;
+    /** Bounds what a failure repeats, and how long the last task keeps the others waiting. */
+    private static final long MAX_TASK_ROWS = 16_000_000;
+
+    private final FileSourceScanExec scan;
+    private final JavaSparkContext context;
+    private final Listing listing;
+    private final Eligibility eligibility;
+    private final Broadcast<SerializableConfiguration> hadoop;
+    private final List<FileRows> readableFiles;
+
+    private ParquetScan(FileSourceScanExec scan, Eligibility eligibility) {
+        this.scan = scan;
+        this.eligibility = eligibility;
+        context = JavaSparkContext.fromSparkContext(scan.sparkContext());
+        listing = new Listing(scan);
+        Configuration settings = scan.relation()
+                .sparkSession()
+                .sessionState()
+                .newHadoopConfWithOptions(scan.relation().options());
+        hadoop = context.broadcast(new SerializableConfiguration(settings));
+        readableFiles = readable(listing.files(), eligibility, context, hadoop);
+    }
+
+    /** Reads every footer, and is empty if any file needs Spark's reader. */
+    public static Optional<ParquetScan> of(FileSourceScanExec scan) {
+        return Eligibility.of(scan)
+                .map(eligibility -> new ParquetScan(scan, eligibility))
+                .filter(ours ->
+                        ours.readableFiles.size() == ours.listing.files().size());
+    }
+
+    /** Some of the scan's columns. Which task reads which rows does not depend on them. */
+    public RDD<Batch> batches(List<Attribute> columns, Tuning tuning) {
+        List<Attribute> output = Expressions.list(scan.output());
+        TaskReader reader = new TaskReader(
+                eligibility.columns(),
+                scan.relation().partitionSchema(),
+                columns.stream()
+                        .map(column -> SideLayout.indexOf(column, output))
+                        .toList(),
+                tuning.batchRows(),
+                hadoop);
+        List<Tuple2<List<Listing.Part>, Seq<String>>> tasks = Splits.even(readableFiles, tasks(tuning)).stream()
+                .map(split ->
+                        new Tuple2<>(split.stream().map(listing::part).toList(), Expressions.seq(listing.hosts(split))))
+                .toList();
+        return context.sc()
+                .makeRDD(Expressions.seq(tasks), ClassTag.apply(List.class))
+                .toJavaRDD()
+                .flatMap(reader::read)
+                .rdd();
+    }
+
+    private int tasks(Tuning tuning) {
+        long rows = readableFiles.stream().mapToLong(FileRows::rows).sum();
+        long largestGroupRows = readableFiles.stream()
+                .flatMapToLong(file -> Arrays.stream(file.rowGroupRows()))
+                .max()
+                .orElse(0);
+        // All tasks within a giant row group may have to decompress the same giant pages, so the fewer the better.
+        int fewestPerCore = largestGroupRows > rows / tuning.cores() ? 1 : MIN_TASKS_PER_CORE;
+        long perCore = Math.max(fewestPerCore, 1 + rows / tuning.cores() / MAX_TASK_ROWS);
+        return (int) Math.min(perCore * tuning.cores(), 1 + rows / tuning.minTaskRows());
+    }
+
+    private static List<FileRows> readable(
+            List<InputFile> files,
+            Eligibility eligibility,
+            JavaSparkContext context,
+            Broadcast<SerializableConfiguration> hadoop) {
+        if (files.size() <= MAX_DRIVER_FOOTERS) {
+            return files.parallelStream()
+                    .flatMap(file -> eligibility.check(file, hadoop.value().value()).stream())
+                    .toList();
+        }
+        return context.parallelize(files, Math.min(files.size() / FOOTERS_PER_TASK, context.defaultParallelism()))
+                .flatMap(file ->
+                        eligibility.check(file, hadoop.value().value()).stream().iterator())
+                .collect();
+    }
+}

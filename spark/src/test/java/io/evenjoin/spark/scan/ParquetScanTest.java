@@ -1,0 +1,347 @@
+package io.evenjoin.spark.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.rows.Expressions;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.types.Decimal;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.unsafe.types.UTF8String;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Our reader against Spark's, value by value, on files from three writers. */
+class ParquetScanTest {
+    private static final List<String> SPARK_VALUES = List.of(
+            "h % 3 = 0",
+            "tinyint(h % 128)",
+            "smallint(h % 32768)",
+            "int(h % 2147483648)",
+            "h",
+            "id div 700",
+            "float(h / 7)",
+            "element_at(array(double('NaN'), -0.0D, h / 7D), int(pmod(h, 3)) + 1)",
+            "cast(h % 99999 / 100 AS DECIMAL(5, 2))",
+            "cast(h % 1000000000000000000 AS DECIMAL(18, 0))",
+            "cast(shiftright(h, int(id % 64)) AS DECIMAL(38, 0)) * cast(id AS DECIMAL(4, 0))",
+            "date_from_unix_date(int(h % 700000))",
+            "timestamp_micros(h % 60000000000000000)",
+            "cast(timestamp_micros(h % 60000000000000000) AS TIMESTAMP_NTZ)",
+            "concat('device-', h)",
+            "repeat('é', int(pmod(h, 40)))",
+            "unhex(hex(shiftright(h, int(id % 64))))",
+            "cast(NULL AS STRING)",
+            "cast(NULL AS INT)");
+    private static final List<String> DUCKDB_VALUES = List.of(
+            "h % 3 = 0",
+            "(h % 128)::TINYINT",
+            "(abs(h) % 256)::UTINYINT",
+            "(abs(h) % 65536)::USMALLINT",
+            "(abs(h) % 4294967296)::UINTEGER",
+            "(h % 2147483648)::INTEGER",
+            "h",
+            "id // 700",
+            "(h / 7)::FLOAT",
+            "h / 7",
+            "(h % 9999 / 100)::DECIMAL(4, 2)",
+            "(h % 1000000000000)::DECIMAL(18, 3)",
+            "(h >> id % 64)::DECIMAL(30, 4)",
+            "DATE '1970-01-01' + (h % 700000)::INTEGER",
+            "make_timestamp(h % 60000000000000000)",
+            "make_timestamp(h % 60000000000000 * 1000)::TIMESTAMP_MS",
+            "make_timestamptz(h % 60000000000000000)",
+            "'device-' || h",
+            "repeat('é', abs(h) % 40)",
+            "h::VARCHAR::BLOB",
+            "NULL::VARCHAR");
+
+    private static SparkSession root;
+
+    private SparkSession spark;
+
+    @TempDir
+    Path scratch;
+
+    @BeforeAll
+    static void startSpark() {
+        root = SparkSession.builder()
+                .master("local[2]")
+                .config("spark.ui.enabled", false)
+                .config("spark.driver.port", 7460)
+                .config("spark.blockManager.port", 7480)
+                .getOrCreate();
+    }
+
+    @AfterAll
+    static void stopSpark() {
+        root.stop();
+    }
+
+    @BeforeEach
+    void isolateSettings() {
+        spark = root.newSession();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "v1, true,  false, snappy,  INT96,            false",
+        "v1, false, false, zstd,    TIMESTAMP_MICROS, true",
+        "v1, false, true,  gzip,    TIMESTAMP_MILLIS, false",
+        "v2, true,  false, lz4_raw, INT96,            true",
+        "v2, false, false, zstd,    TIMESTAMP_MICROS, false",
+        "v2, false, true,  none,    TIMESTAMP_MILLIS, true",
+        "v2, true,  true,  lz4,     TIMESTAMP_MICROS, false"
+    })
+    void readsSparksFiles(
+            String version,
+            boolean dictionary,
+            boolean byteStreams,
+            String codec,
+            String timestamps,
+            boolean legacyDecimals) {
+        spark.conf().set("spark.sql.parquet.outputTimestampType", timestamps);
+        spark.conf().set("spark.sql.parquet.writeLegacyFormat", legacyDecimals);
+        // Spark's vectorised reader misreads wide decimals in the version 2 pages of this one case.
+        spark.conf().set("spark.sql.parquet.enableVectorizedReader", !codec.equals("none"));
+        spark.sql("SELECT " + withNulls(SPARK_VALUES)
+                        + " FROM (SELECT id, xxhash64(id) AS h FROM range(0, 3000, 1, 2))")
+                .write()
+                .option("compression", codec)
+                .option("parquet.writer.version", version)
+                .option("parquet.enable.dictionary", dictionary)
+                .option("parquet.enable.bytestreamsplit", byteStreams)
+                .option("parquet.block.size", 200_000)
+                .option("parquet.page.size", 3000)
+                .option("parquet.dictionary.page.size", 3000)
+                .parquet(table());
+        assertSameRows(spark.read().parquet(table()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COMPRESSION zstd, ROW_GROUP_SIZE 2048",
+                "PARQUET_VERSION v2",
+                "PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0"
+            })
+    void readsDuckDbsFiles(String options) throws SQLException {
+        String rows = "(SELECT id, (hash(id)::HUGEINT - 9223372036854775807)::BIGINT AS h FROM range(1, 5000) t(id))";
+        writeInDuckDb("SELECT " + withNulls(DUCKDB_VALUES) + " FROM " + rows, options);
+        assertSameRows(spark.read().parquet(table()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsParquetJavasFiles(boolean dictionary) throws IOException {
+        MessageType schema = MessageTypeParser.parseMessageType("""
+                message m {
+                  required group skipped { optional int32 a; repeated group b { optional int64 c; } }
+                  required int32 id;
+                  optional binary narrow (DECIMAL(12, 2));
+                  required binary wide (DECIMAL(30, 2));
+                  required fixed_len_byte_array(3) fixed;
+                  required binary choice (ENUM);
+                }""");
+        Random random = new Random(1);
+        try (ParquetWriter<Group> writer = ExampleParquetWriter.builder(new LocalOutputFile(Path.of(table())))
+                .withType(schema)
+                .withDictionaryEncoding(dictionary)
+                .withPageRowCountLimit(300)
+                .build()) {
+            for (int id = 0; id < 2000; id++) {
+                Group row = new SimpleGroup(schema).append("id", id).append("choice", "c" + id % 3);
+                row.addGroup("skipped").append("a", id);
+                row.append("narrow", bytesOf(BigInteger.valueOf(random.nextInt(70_000) - 35_000)));
+                row.append("wide", bytesOf(new BigInteger(id % 90, random).negate()));
+                writer.write(row.append("fixed", bytesOf(BigInteger.valueOf(100_000 + id % 50))));
+            }
+        }
+        // Spark's vectorised reader fails on a narrow decimal that is stored as binary.
+        spark.conf().set("spark.sql.parquet.enableVectorizedReader", false);
+        assertSameRows(spark.read().parquet(table()).drop("skipped"));
+    }
+
+    @Test
+    void readsManyFootersInAJob() throws SQLException {
+        int files = ParquetScan.MAX_DRIVER_FOOTERS + 1;
+        writeInDuckDb("SELECT id % " + files + " AS part, id FROM range(600) t(id)", "PARTITION_BY part");
+        assertSameRows(spark.read().option("recursiveFileLookup", true).parquet(table()));
+    }
+
+    @Test
+    void readsPartitionColumnsFromFolderNames() {
+        spark.sql(
+                        "SELECT id, nullif(id % 3, 0) AS hour, concat('site ', id % 2, '%') AS site, -id AS n FROM range(900)")
+                .write()
+                .partitionBy("hour", "site")
+                .parquet(table());
+        Dataset<Row> table = spark.read().parquet(table());
+        assertSameRows(table.select("site", "n", "hour", "id"));
+        assertSameRows(table.select("hour"));
+        assertSameRows(table.where("hour = 2"));
+        assertThat(scanOf(table.select("id", "_metadata.file_name"))).isEmpty();
+    }
+
+    @Test
+    void readsAnEmptyTable() throws SQLException {
+        writeInDuckDb("FROM range(0)", "FORMAT parquet");
+        assertSameRows(spark.read().parquet(table()));
+    }
+
+    @Test
+    void leavesToSparkWhatItMightReadOtherwise() {
+        spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", "LEGACY");
+        spark.sql("SELECT 1 AS n, 1.5F AS x, array(1) AS list, DATE '1000-01-01' AS day")
+                .write()
+                .parquet(table());
+
+        assertThat(scanOf(spark.read().schema("n INT").parquet(table()))).isPresent();
+        assertThat(scanOf(spark.read()
+                        .schema("n INT")
+                        .option("ignoreCorruptFiles", true)
+                        .parquet(table())))
+                .isEmpty();
+        assertThat(scanOf(spark.read().parquet(table()).select("n", "_metadata.row_index")))
+                .isEmpty();
+        for (String schema : List.of("day DATE", "list ARRAY<INT>", "x DOUBLE", "N INT", "missing INT", "n STRING")) {
+            assertThat(scanOf(spark.read().schema(schema).parquet(table())))
+                    .as(schema)
+                    .isEmpty();
+        }
+    }
+
+    private void assertSameRows(Dataset<Row> table) {
+        StructType schema = table.schema();
+        List<String> expected = table.queryExecution()
+                .toRdd()
+                .toJavaRDD()
+                .map(row -> text(row, schema))
+                .collect();
+        ParquetScan scan = scanOf(table).orElseThrow();
+        List<Attribute> columns =
+                Expressions.list(table.queryExecution().sparkPlan().output());
+        for (Tuning tuning : List.of(tuning(1, 4096), tuning(7, 100), tuning(2, 1))) {
+            List<String> actual = scan.batches(columns, tuning)
+                    .toJavaRDD()
+                    .flatMap(batch -> text(batch).iterator())
+                    .collect();
+            assertThat(actual.stream().sorted().toList())
+                    .isEqualTo(expected.stream().sorted().toList());
+        }
+    }
+
+    private static Tuning tuning(int cores, int batchRows) {
+        return new Tuning(cores, 1 << 20, batchRows, 1, 2, 1);
+    }
+
+    private static Optional<ParquetScan> scanOf(Dataset<Row> table) {
+        return ParquetScan.of((FileSourceScanExec)
+                table.queryExecution().sparkPlan().collectLeaves().head());
+    }
+
+    /** Each value as it is, with scattered nulls, and with long runs of nulls. */
+    private static String withNulls(List<String> values) {
+        List<String> columns = new ArrayList<>();
+        for (String value : values) {
+            for (String present : List.of("true", "h % 5 <> 0", "id % 1500 > 900")) {
+                columns.add("CASE WHEN " + present + " THEN " + value + " END AS c" + columns.size());
+            }
+        }
+        return String.join(", ", columns);
+    }
+
+    private static String text(InternalRow row, StructType schema) {
+        List<Object> values = new ArrayList<>();
+        for (int i = 0; i < schema.size(); i++) {
+            values.add(row.isNullAt(i) ? null : asInABatch(row.get(i, schema.fields()[i].dataType())));
+        }
+        return values.toString();
+    }
+
+    private static Object asInABatch(Object value) {
+        if (value instanceof Decimal decimal) {
+            BigInteger unscaled = decimal.toJavaBigDecimal().unscaledValue();
+            return decimal.precision() > 18 ? asInABatch(unscaled.toByteArray()) : unscaled;
+        } else if (value instanceof UTF8String string) {
+            return asInABatch(string.getBytes());
+        } else if (value instanceof byte[] bytes) {
+            return HexFormat.of().formatHex(bytes);
+        } else if (value instanceof Boolean flag) {
+            return flag ? 1 : 0;
+        } else if (value instanceof Float single) {
+            return Float.floatToRawIntBits(single);
+        }
+        return value instanceof Double number ? Double.doubleToRawLongBits(number) : value;
+    }
+
+    private static List<String> text(Batch batch) {
+        return IntStream.range(0, batch.rows())
+                .mapToObj(row -> batch.columns().stream()
+                        .map(column -> text(column, row))
+                        .toList()
+                        .toString())
+                .toList();
+    }
+
+    private static String text(Column column, int row) {
+        String value = column instanceof BytesColumn bytes
+                ? HexFormat.of().formatHex(bytes.bytes(), bytes.offsets()[row], bytes.offsets()[row + 1])
+                : Long.toString(((LongColumn) column).values()[row]);
+        if (column.isNull(row)) {
+            assertThat(value).isIn("", "0");
+        }
+        return column.isNull(row) ? "null" : value;
+    }
+
+    private static Binary bytesOf(BigInteger number) {
+        return Binary.fromConstantByteArray(number.toByteArray());
+    }
+
+    private void writeInDuckDb(String query, String options) throws SQLException {
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("COPY (" + query + ") TO '" + table() + "' (" + options + ")");
+        }
+    }
+
+    private String table() {
+        return scratch.resolve("table.parquet").toString();
+    }
+}

@@ -1,0 +1,88 @@
+package io.evenjoin.storage.scan;
+
+import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
+
+import java.io.InputStream;
+
+/** One column chunk's bytes, fetched in large reads. It is a stream for the sake of the page headers' parser. */
+@SuppressWarnings("InputStreamSlowMultibyteRead") // Headers are a few bytes long.
+final class ChunkInput extends InputStream {
+    private static final int READ_AHEAD_BYTES = 1 << 20;
+    /** After a skipped page, the next is likely to be skipped too, and only its header is wanted. */
+    private static final int HEADER_BYTES = 8 << 10;
+
+    private ParquetFile file;
+    private long nextFilePosition;
+    private long unfetchedBytes;
+    private int readAheadBytes;
+    private byte[] buffer = new byte[0];
+    private int position;
+    private int limit;
+
+    void open(ParquetFile file, long start, long length) {
+        Malformed.unless(start >= 0 && length >= 0 && length <= file.lengthBytes() - start, "a column lies outside it");
+        this.file = file;
+        nextFilePosition = start;
+        unfetchedBytes = length;
+        readAheadBytes = READ_AHEAD_BYTES;
+        position = 0;
+        limit = 0;
+    }
+
+    @Override
+    public int read() {
+        fetch(1);
+        return buffer[position++] & 0xff;
+    }
+
+    /** The next bytes, which are valid until this is used again. */
+    Cursor take(int length) {
+        readAheadBytes = READ_AHEAD_BYTES;
+        fetch(length);
+        position += length;
+        Cursor taken = new Cursor(buffer, position - length, position);
+        if (buffer.length > Pages.GIANT_BYTES) {
+            seek(position - limit);
+            buffer = new byte[0];
+        }
+        return taken;
+    }
+
+    void pass(int length) {
+        requireLeft(length);
+        if (length <= limit - position) {
+            position += length;
+        } else {
+            seek(length - (limit - position));
+            readAheadBytes = HEADER_BYTES;
+        }
+    }
+
+    /** Drops what is buffered, and moves the place to fetch from. */
+    private void seek(int distance) {
+        nextFilePosition += distance;
+        unfetchedBytes -= distance;
+        position = 0;
+        limit = 0;
+    }
+
+    private void fetch(int length) {
+        requireLeft(length);
+        int buffered = limit - position;
+        if (buffered < length) {
+            int more = (int) Math.min(unfetchedBytes, Math.max(readAheadBytes, length - buffered + HEADER_BYTES));
+            int needed = buffered + more + SLACK_BYTES;
+            byte[] target = needed <= buffer.length ? buffer : new byte[Pages.roomFor(needed)];
+            System.arraycopy(buffer, position, target, 0, buffered);
+            file.read(nextFilePosition, target, buffered, more);
+            seek(more);
+            buffer = target;
+            limit = buffered + more;
+        }
+    }
+
+    private void requireLeft(int length) {
+        Malformed.unless(
+                length >= 0 && length <= limit - position + unfetchedBytes, "a column ends before its rows do");
+    }
+}

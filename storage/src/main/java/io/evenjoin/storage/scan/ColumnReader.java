@@ -1,0 +1,149 @@
+package io.evenjoin.storage.scan;
+
+import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
+
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Words;
+import org.apache.parquet.format.RowGroup;
+
+/**
+ * Reads one column a window at a time. A window lies within one page and takes a long for each row, however fat its
+ * values are. Bytes are copied only when part of it is {@linkplain #take taken}.
+ */
+final class ColumnReader {
+    private final boolean holdsBytes;
+    private final Pages pages;
+    private final long[] window;
+    private final long[] levelWindow;
+    private final boolean[] nulls;
+    private final int[] offsets;
+    private byte[] bytes = new byte[SLACK_BYTES];
+    private boolean windowHasNulls;
+
+    private Conversion conversion;
+    private RunDecoder levels;
+    private Decoder values;
+    private int leftInPage;
+
+    ColumnReader(ScanColumn column, int windowRows, Decompressor decompressor) {
+        holdsBytes = column.holdsBytes();
+        pages = new Pages(decompressor);
+        window = new long[windowRows];
+        levelWindow = new long[windowRows];
+        nulls = new boolean[windowRows];
+        offsets = new int[holdsBytes ? windowRows + 1 : 0];
+    }
+
+    /** Prepares to read some of a row group's rows. */
+    void open(ParquetFile file, Footer.Source source, RowGroup group, long firstRow, long rows) {
+        conversion = source.conversion();
+        pages.open(
+                file,
+                source.element(),
+                group.getColumns().get(source.chunkIndex()).getMeta_data());
+        turnPage(firstRow, rows);
+    }
+
+    /** The most rows that the next window can have, when so many are still wanted from the row group. */
+    int nextWindowRows(long rowsWanted) {
+        if (leftInPage == 0) {
+            turnPage(0, rowsWanted);
+        }
+        return values.limit(Math.min(leftInPage, window.length));
+    }
+
+    void decode(int rows) {
+        int present = levels == null || levels.skipIfAll(1, rows) ? rows : decodeNulls(rows);
+        values.read(window, present);
+        conversion.apply(window, present, values);
+        windowHasNulls = present < rows;
+        if (windowHasNulls) {
+            spread(window, present, levelWindow, rows);
+        }
+        leftInPage -= rows;
+    }
+
+    /** The bytes of the values in the window's rows {@code [from, to)}, unless they are numbers. */
+    long valueBytes(int from, int to) {
+        long total = 0;
+        for (int row = from; holdsBytes && row < to; row++) {
+            total += Span.length(window[row]);
+        }
+        return total;
+    }
+
+    /** The window's rows {@code [from, to)}. Taking them spoils those before. */
+    Column take(int from, int to) {
+        int rows = to - from;
+        if (from > 0) {
+            System.arraycopy(window, from, window, 0, rows);
+            System.arraycopy(nulls, from, nulls, 0, rows);
+        }
+        if (!holdsBytes) {
+            return new LongColumn(window, windowHasNulls ? nulls : null);
+        }
+        int needed = Math.toIntExact(valueBytes(0, rows) + SLACK_BYTES);
+        if (needed > bytes.length) {
+            bytes = new byte[Pages.roomFor(needed)];
+        }
+        copyValues(values.bytes(), window, rows, bytes, offsets);
+        return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null);
+    }
+
+    private void turnPage(long rowsAhead, long rowsWanted) {
+        Pages.Page page = pages.next(rowsAhead);
+        levels = page.levels();
+        values = page.values();
+        leftInPage = page.rows();
+        int rowsAfterSkip = (int) (page.rowsPassed() + page.rows() - rowsAhead);
+        while (leftInPage > rowsAfterSkip) {
+            decode(values.limit(Math.min(leftInPage - rowsAfterSkip, window.length)));
+        }
+        int rowsKept = (int) Math.min(rowsWanted, leftInPage);
+        if (page.giant() && rowsKept < page.rows()) {
+            values = values.keepOnly(rowsKept);
+        }
+    }
+
+    private int decodeNulls(int rows) {
+        levels.read(levelWindow, rows);
+        int present = 0;
+        long levelBits = 0;
+        for (int row = 0; row < rows; row++) {
+            nulls[row] = levelWindow[row] == 0;
+            present += (int) levelWindow[row];
+            levelBits |= levelWindow[row];
+        }
+        Malformed.unless(levelBits <= 1, "a flat column has a nested level");
+        return present;
+    }
+
+    /** Moves the values to their rows, from the last, and zeroes the nulls. It has no branch to mispredict. */
+    private static void spread(long[] window, int present, long[] levels, int rows) {
+        int source = present;
+        for (int row = rows - 1; row >= 0; row--) {
+            source -= (int) levels[row];
+            window[row] = window[source] & -levels[row];
+        }
+    }
+
+    private static void copyValues(byte[] source, long[] spans, int rows, byte[] target, int[] offsets) {
+        int end = 0;
+        for (int row = 0; row < rows; row++) {
+            int start = Span.start(spans[row]);
+            int length = Span.length(spans[row]);
+            if (length <= 3 * Long.BYTES) {
+                // What this copies too much, the next value overwrites.
+                Words.put(target, end, Words.get(source, start));
+                Words.put(target, end + Long.BYTES, Words.get(source, start + Long.BYTES));
+                Words.put(target, end + 2 * Long.BYTES, Words.get(source, start + 2 * Long.BYTES));
+            } else {
+                System.arraycopy(source, start, target, end, length);
+            }
+            end += length;
+            offsets[row + 1] = end;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.core.batch.Words;
+
+/** From a decoded value to what a batch holds. */
+enum Conversion {
+    NONE,
+    UNSIGNED_INT,
+    MILLIS_TO_MICROS,
+    /** Eight bytes of nanoseconds in the day, then four of the Julian day. */
+    INT96_TO_MICROS,
+    BIG_ENDIAN_TO_LONG,
+    /** Drops the leading bytes that only repeat the sign. */
+    BIG_ENDIAN_TO_SHORTEST;
+
+    private static final long JULIAN_DAY_OF_1970 = 2_440_588;
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
+
+    void apply(long[] values, int count, Decoder source) {
+        if (this != NONE) {
+            for (int i = 0; i < count; i++) {
+                values[i] = convert(values[i], source);
+            }
+        }
+    }
+
+    private long convert(long value, Decoder source) {
+        return switch (this) {
+            case NONE -> value;
+            case UNSIGNED_INT -> value & 0xffffffffL;
+            case MILLIS_TO_MICROS -> Math.multiplyExact(value, 1000);
+            case INT96_TO_MICROS -> micros(source.bytes(), Span.start(value));
+            case BIG_ENDIAN_TO_LONG -> bigEndian(source.bytes(), shortest(source.bytes(), value));
+            case BIG_ENDIAN_TO_SHORTEST -> shortest(source.bytes(), value);
+        };
+    }
+
+    private static long micros(byte[] bytes, int at) {
+        int julianDay = (int) Words.get(bytes, at + Long.BYTES);
+        return (julianDay - JULIAN_DAY_OF_1970) * MICROS_PER_DAY + Words.get(bytes, at) / 1000;
+    }
+
+    private static long bigEndian(byte[] bytes, long span) {
+        Malformed.unless(Span.length(span) <= Long.BYTES, "a decimal has more digits than its type");
+        return Long.reverseBytes(Words.get(bytes, Span.start(span))) >> (Long.SIZE - Byte.SIZE * Span.length(span));
+    }
+
+    private static long shortest(byte[] bytes, long span) {
+        Malformed.unless(Span.length(span) > 0, "a decimal has no bytes");
+        int start = Span.start(span);
+        int end = start + Span.length(span);
+        while (end - start > 1 && bytes[start] == bytes[start + 1] >> 7) {
+            start++;
+        }
+        return Span.of(start, end - start);
+    }
+}

@@ -1,0 +1,40 @@
+package io.evenjoin.storage.scan;
+
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+
+/** One page's values that are not null, in order. */
+interface Decoder {
+    static Decoder of(Encoding encoding, SchemaElement column, Cursor page, Dictionary dictionary) {
+        return switch (encoding) {
+            case PLAIN -> new PlainDecoder(column, page);
+            case PLAIN_DICTIONARY, RLE_DICTIONARY -> dictionary.decoder(page);
+            case RLE -> new RunDecoder(page.copy(page.readInt()), 1);
+            case BYTE_STREAM_SPLIT -> PlainDecoder.ofByteStreams(column, page);
+            case DELTA_BINARY_PACKED ->
+                new DeltaDecoder(page, column.getType() == Type.INT32 ? Integer.SIZE : Long.SIZE);
+            case DELTA_LENGTH_BYTE_ARRAY -> new DeltaLengthDecoder(page);
+            case DELTA_BYTE_ARRAY -> new PrefixDecoder(page);
+            default -> throw new Malformed("values are encoded as " + encoding);
+        };
+    }
+
+    /** Fills the start of the array with numbers, or with spans of {@link #bytes()}. */
+    void read(long[] values, int count);
+
+    /** What the spans of the latest {@link #read} point into. */
+    default byte[] bytes() {
+        throw new Malformed("a column of bytes is encoded as numbers");
+    }
+
+    /** How many of that many values one {@link #read} can take in bounded memory; at least one. */
+    default int limit(int count) {
+        return count;
+    }
+
+    /** A decoder for no more than the next values, which may let go of the rest of the page. */
+    default Decoder keepOnly(int count) {
+        return this;
+    }
+}

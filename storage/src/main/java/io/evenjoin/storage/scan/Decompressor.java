@@ -1,0 +1,79 @@
+package io.evenjoin.storage.scan;
+
+import com.github.luben.zstd.ZstdDecompressCtx;
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.hadoop.CodecFactory;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.xerial.snappy.Snappy;
+
+/** One task's codecs. The two common ones work from array to array, with no stream in between. */
+final class Decompressor implements AutoCloseable {
+    private final Configuration hadoop;
+    private ZstdDecompressCtx zstd;
+    private CodecFactory otherCodecs;
+
+    Decompressor(Configuration hadoop) {
+        this.hadoop = hadoop;
+    }
+
+    void decompress(CompressionCodec codec, Cursor source, byte[] target, int length) {
+        try {
+            int actual = length == 0
+                    ? 0
+                    : decompress(codec, source.bytes(), source.position(), source.remaining(), target, length);
+            Malformed.unless(actual == length, "a page is not as long as its header says");
+        } catch (IOException failure) {
+            throw new Malformed("a page cannot be decompressed", failure);
+        }
+    }
+
+    private int decompress(
+            CompressionCodec codec, byte[] source, int start, int sourceLength, byte[] target, int length)
+            throws IOException {
+        return switch (codec) {
+            case UNCOMPRESSED -> {
+                System.arraycopy(source, start, target, 0, sourceLength);
+                yield sourceLength;
+            }
+            case ZSTD -> zstd().decompressByteArray(target, 0, length, source, start, sourceLength);
+            // The native code trusts the length that the data states, and would write past the array.
+            case SNAPPY ->
+                Snappy.uncompressedLength(source, start, sourceLength) == length
+                        ? Snappy.uncompress(source, start, sourceLength, target, 0)
+                        : -1;
+            default ->
+                otherCodecs()
+                        .getDecompressor(CompressionCodecName.fromParquet(codec))
+                        .decompress(BytesInput.from(source, start, sourceLength), length)
+                        .toInputStream()
+                        .readNBytes(target, 0, length);
+        };
+    }
+
+    private ZstdDecompressCtx zstd() {
+        if (zstd == null) {
+            zstd = new ZstdDecompressCtx();
+        }
+        return zstd;
+    }
+
+    private CodecFactory otherCodecs() {
+        if (otherCodecs == null) {
+            otherCodecs = new CodecFactory(hadoop, 0);
+        }
+        return otherCodecs;
+    }
+
+    @Override
+    public void close() {
+        if (zstd != null) {
+            zstd.close();
+        }
+        if (otherCodecs != null) {
+            otherCodecs.release();
+        }
+    }
+}

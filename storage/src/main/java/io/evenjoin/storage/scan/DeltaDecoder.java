@@ -1,0 +1,102 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.core.batch.Words;
+
+/**
+ * Numbers as the differences between neighbours.
+ *
+ * <pre>
+ *   header:  values in a block, miniblocks in a block, values in all, first value
+ *   block:   least difference, a width for each miniblock, the miniblocks' packed (difference - least difference)
+ * </pre>
+ */
+final class DeltaDecoder implements Decoder {
+    private final Cursor input;
+    private final int unusedBits;
+    private final int miniblocks;
+    private final int miniblockValues;
+    private final int total;
+    private int valuesRead;
+    private long value;
+    private long leastDelta;
+    private int widthsAt;
+    private int miniblocksLeft;
+    private int leftInMiniblock;
+    private int widthBits;
+    private long nextBit;
+
+    /** Sums wrap around in the column's own number of bits. */
+    DeltaDecoder(Cursor input, int valueBits) {
+        this.input = input;
+        unusedBits = Long.SIZE - valueBits;
+        int blockValues = Math.toIntExact(input.readVarint());
+        miniblocks = Math.toIntExact(input.readVarint());
+        Malformed.unless(miniblocks > 0 && blockValues >= miniblocks, "a block of differences is empty");
+        miniblockValues = blockValues / miniblocks;
+        total = Math.toIntExact(input.readVarint());
+        value = input.readZigZag();
+    }
+
+    /** Moves the cursor past a whole sequence of 32-bit numbers, and returns a decoder for them. */
+    static DeltaDecoder take(Cursor input) {
+        Cursor start = input.fork();
+        DeltaDecoder skipper = new DeltaDecoder(input, Integer.SIZE);
+        for (long left = skipper.total - 1L; left > 0; left -= skipper.miniblockValues) {
+            skipper.startMiniblock(left);
+        }
+        return new DeltaDecoder(start, Integer.SIZE);
+    }
+
+    @Override
+    public void read(long[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            values[i] = next();
+        }
+    }
+
+    /** Reads all that is left. */
+    long largest() {
+        long largest = 0;
+        while (valuesRead < total) {
+            largest = Math.max(largest, next());
+        }
+        return largest;
+    }
+
+    long next() {
+        Malformed.unless(valuesRead < total, "a page has too few differences");
+        if (valuesRead > 0) {
+            if (leftInMiniblock == 0) {
+                startMiniblock(total - valuesRead);
+            }
+            value += leastDelta + nextPacked();
+            leftInMiniblock--;
+        }
+        valuesRead++;
+        return value << unusedBits >> unusedBits;
+    }
+
+    private void startMiniblock(long valuesLeft) {
+        if (miniblocksLeft == 0) {
+            leastDelta = input.readZigZag();
+            widthsAt = input.advance(miniblocks);
+            miniblocksLeft = miniblocks;
+        }
+        widthBits = input.bytes()[widthsAt + miniblocks - miniblocksLeft--];
+        Malformed.unless(widthBits >= 0 && widthBits <= Long.SIZE, "differences are wider than 64 bits");
+        // Some writers leave out the padding of a page's last miniblock.
+        long usedBytes = (Math.min(valuesLeft, miniblockValues) * widthBits + 7) / Byte.SIZE;
+        long paddedBytes = (long) miniblockValues * widthBits / Byte.SIZE;
+        nextBit = (long) input.advance(Math.max(usedBytes, Math.min(paddedBytes, input.remaining()))) * Byte.SIZE;
+        leftInMiniblock = miniblockValues;
+    }
+
+    private long nextPacked() {
+        int at = (int) (nextBit >>> 3);
+        int shift = (int) (nextBit & 7);
+        nextBit += widthBits;
+        long word =
+                Words.get(input.bytes(), at) >>> shift | Words.get(input.bytes(), at + Long.BYTES) << 1 << (63 - shift);
+        return widthBits == 0 ? 0 : word & (-1L >>> (Long.SIZE - widthBits));
+    }
+}

@@ -1,0 +1,29 @@
+package io.evenjoin.storage.scan;
+
+/** All values' lengths as differences, then all their bytes. */
+final class DeltaLengthDecoder implements Decoder {
+    private final DeltaDecoder lengths;
+    private final Cursor page;
+
+    DeltaLengthDecoder(Cursor page) {
+        lengths = DeltaDecoder.take(page);
+        this.page = page;
+    }
+
+    @Override
+    public void read(long[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            values[i] = next();
+        }
+    }
+
+    long next() {
+        int length = (int) lengths.next();
+        return Span.of(page.advance(length), length);
+    }
+
+    @Override
+    public byte[] bytes() {
+        return page.bytes();
+    }
+}

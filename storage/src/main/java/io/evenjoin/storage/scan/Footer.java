@@ -1,0 +1,101 @@
+package io.evenjoin.storage.scan;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+
+/** What a file says about itself. */
+public final class Footer {
+    private final FileMetaData metadata;
+    private final Map<String, List<Field>> fieldsByFoldedName = new HashMap<>();
+
+    /** A top-level field, and the index of its first column chunk in each row group. */
+    private record Field(SchemaElement element, int chunkIndex) {}
+
+    /** Where a wanted column is in this file, and how to read it. */
+    record Source(SchemaElement element, int chunkIndex, Conversion conversion) {}
+
+    Footer(FileMetaData metadata) {
+        this.metadata = metadata;
+        Malformed.unless(
+                metadata.getRow_groups().stream().allMatch(group -> group.getNum_rows() >= 0),
+                "a row group has a negative number of rows");
+        int leaves = 0;
+        int descendantsLeft = 0;
+        for (SchemaElement element : metadata.getSchema().subList(1, metadata.getSchemaSize())) {
+            if (descendantsLeft == 0) {
+                fieldsByFoldedName
+                        .computeIfAbsent(fold(element.getName()), unused -> new ArrayList<>())
+                        .add(new Field(element, leaves));
+            } else {
+                descendantsLeft--;
+            }
+            descendantsLeft += element.getNum_children();
+            leaves += element.isSetType() ? 1 : 0;
+        }
+    }
+
+    public long[] rowGroupRows() {
+        return rowGroups().stream().mapToLong(RowGroup::getNum_rows).toArray();
+    }
+
+    /** The writer's value for a key. */
+    public Optional<String> property(String key) {
+        List<KeyValue> properties = metadata.isSetKey_value_metadata() ? metadata.getKey_value_metadata() : List.of();
+        return properties.stream()
+                .filter(each -> each.getKey().equals(key))
+                .findFirst()
+                .map(KeyValue::getValue);
+    }
+
+    /** Whether a {@link SplitReader} can read this column of this file. */
+    public boolean offers(ScanColumn column) {
+        return source(column)
+                .filter(source -> rowGroups().stream()
+                        .allMatch(group -> isReadable(group, group.getColumns().get(source.chunkIndex()))))
+                .isPresent();
+    }
+
+    List<RowGroup> rowGroups() {
+        return metadata.getRow_groups();
+    }
+
+    /** Names that differ only in case are left to a reader that knows the session's rules. */
+    Optional<Source> source(ScanColumn column) {
+        List<Field> namesakes = fieldsByFoldedName.getOrDefault(fold(column.name()), List.of());
+        if (namesakes.size() != 1) {
+            return Optional.empty();
+        }
+        SchemaElement element = namesakes.get(0).element();
+        if (!element.getName().equals(column.name())
+                || !element.isSetType()
+                || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
+            return Optional.empty();
+        }
+        return column.conversionFrom(element)
+                .map(conversion -> new Source(element, namesakes.get(0).chunkIndex(), conversion));
+    }
+
+    private static boolean isReadable(RowGroup group, ColumnChunk chunk) {
+        if (!chunk.isSetMeta_data() || chunk.isSetCrypto_metadata()) {
+            return false;
+        }
+        // The footer has no checksum, and a count that is too small would drop rows unnoticed.
+        Malformed.unless(chunk.getMeta_data().getNum_values() == group.getNum_rows(), "its footer's counts disagree");
+        // An encoding newer than the library is parsed as null.
+        return !chunk.getMeta_data().getEncodings().contains(null);
+    }
+
+    private static String fold(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+}

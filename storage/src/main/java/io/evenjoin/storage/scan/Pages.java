@@ -1,0 +1,160 @@
+package io.evenjoin.storage.scan;
+
+import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
+
+import java.io.IOException;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+
+/** The data pages of one column, a chunk at a time, in buffers that are used again for the next page. */
+final class Pages {
+    /** No buffer larger than this is kept: some writers make pages of 100 MB, and a table may have many columns. */
+    static final int GIANT_BYTES = 8 << 20;
+
+    private final Decompressor decompressor;
+    private final ChunkInput input = new ChunkInput();
+    private SchemaElement column;
+    private ColumnMetaData chunk;
+    private Dictionary dictionary;
+    private byte[] buffer = new byte[0];
+
+    /**
+     * @param rowsPassed the rows of the pages before this one that were not read
+     * @param levels 1 for each value and 0 for each null, or {@code null} in a column that allows no nulls
+     */
+    record Page(long rowsPassed, int rows, RunDecoder levels, Decoder values, boolean giant) {}
+
+    Pages(Decompressor decompressor) {
+        this.decompressor = decompressor;
+    }
+
+    static int roomFor(int bytes) {
+        return bytes > GIANT_BYTES ? bytes : Math.min(GIANT_BYTES, bytes + bytes / 8);
+    }
+
+    void open(ParquetFile file, SchemaElement column, ColumnMetaData chunk) {
+        this.column = column;
+        this.chunk = chunk;
+        dictionary = Dictionary.NONE;
+        long dictionaryAt = chunk.getDictionary_page_offset();
+        long dataAt = chunk.getData_page_offset();
+        input.open(
+                file,
+                dictionaryAt > 0 && dictionaryAt < dataAt ? dictionaryAt : dataAt,
+                chunk.getTotal_compressed_size());
+    }
+
+    /** Returns the page that holds the row this many rows ahead. Those before it are not even fetched. */
+    Page next(long rowsAhead) {
+        long rowsPassed = 0;
+        while (true) {
+            PageHeader header = nextHeader();
+            int rows = rows(header);
+            Malformed.unless(rows >= 0, "a page has a negative number of values");
+            if (header.getType() == PageType.DICTIONARY_PAGE) {
+                readDictionary(header);
+            } else if (rowsPassed + rows <= rowsAhead) {
+                input.pass(header.getCompressed_page_size());
+                rowsPassed += rows;
+            } else {
+                return header.getType() == PageType.DATA_PAGE
+                        ? version1(header, rowsPassed)
+                        : version2(header, rowsPassed);
+            }
+        }
+    }
+
+    private PageHeader nextHeader() {
+        try {
+            PageHeader header = Util.readPageHeader(input);
+            int length = header.getUncompressed_page_size();
+            Malformed.unless(
+                    length >= 0 && length <= Math.max(GIANT_BYTES, chunk.getTotal_uncompressed_size()),
+                    "a page is larger than its column");
+            return header;
+        } catch (IOException unparsable) {
+            throw new Malformed("a page's header cannot be parsed", unparsable);
+        }
+    }
+
+    private static int rows(PageHeader header) {
+        return switch (header.getType()) {
+            case DATA_PAGE -> header.getData_page_header().getNum_values();
+            case DATA_PAGE_V2 -> header.getData_page_header_v2().getNum_values();
+            case DICTIONARY_PAGE, INDEX_PAGE -> 0;
+        };
+    }
+
+    private void readDictionary(PageHeader header) {
+        Cursor page = Cursor.allocate(header.getUncompressed_page_size());
+        decompressor.decompress(chunk.getCodec(), body(header), page.bytes(), page.remaining());
+        dictionary =
+                Dictionary.read(column, page, header.getDictionary_page_header().getNum_values());
+    }
+
+    /** The levels are compressed together with the values, and start with their length. */
+    private Page version1(PageHeader header, long rowsPassed) {
+        DataPageHeader data = header.getData_page_header();
+        Cursor page = decompress(chunk.getCodec(), body(header), header.getUncompressed_page_size());
+        Malformed.unless(
+                !allowsNulls() || data.getDefinition_level_encoding() == Encoding.RLE, "its levels are not runs");
+        Cursor levels = page.copy(allowsNulls() ? page.readInt() : 0);
+        return page(header, rowsPassed, levels, data.getEncoding(), page);
+    }
+
+    /** The levels come first, uncompressed. */
+    private Page version2(PageHeader header, long rowsPassed) {
+        DataPageHeaderV2 data = header.getData_page_header_v2();
+        Cursor body = body(header);
+        body.advance(data.getRepetition_levels_byte_length());
+        Cursor levels = body.copy(data.getDefinition_levels_byte_length());
+        int length = header.getUncompressed_page_size() - data.getRepetition_levels_byte_length() - levels.remaining();
+        Cursor values =
+                decompress(data.isIs_compressed() ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED, body, length);
+        return page(header, rowsPassed, levels, data.getEncoding(), values);
+    }
+
+    private Page page(PageHeader header, long rowsPassed, Cursor levels, Encoding encoding, Cursor values) {
+        return new Page(
+                rowsPassed,
+                rows(header),
+                allowsNulls() ? new RunDecoder(levels, 1) : null,
+                // A page of nothing but nulls may leave out even its encoding's header.
+                values.remaining() == 0
+                        ? new PlainDecoder(column, values)
+                        : Decoder.of(encoding, column, values, dictionary),
+                values.bytes().length > GIANT_BYTES);
+    }
+
+    private Cursor body(PageHeader header) {
+        Cursor body = input.take(header.getCompressed_page_size());
+        if (header.isSetCrc()) {
+            CRC32 crc = new CRC32();
+            crc.update(body.bytes(), body.position(), body.remaining());
+            Malformed.unless((int) crc.getValue() == header.getCrc(), "a page does not match its checksum");
+        }
+        return body;
+    }
+
+    private Cursor decompress(CompressionCodec codec, Cursor source, int length) {
+        byte[] target = length + SLACK_BYTES <= buffer.length ? buffer : new byte[roomFor(length + SLACK_BYTES)];
+        if (target.length <= GIANT_BYTES) {
+            buffer = target;
+        }
+        decompressor.decompress(codec, source, target, length);
+        return new Cursor(target, 0, length);
+    }
+
+    private boolean allowsNulls() {
+        return column.getRepetition_type() == FieldRepetitionType.OPTIONAL;
+    }
+}

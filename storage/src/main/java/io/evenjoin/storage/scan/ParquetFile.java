@@ -1,0 +1,122 @@
+package io.evenjoin.storage.scan;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.Path;
+import org.apache.parquet.format.Util;
+
+/**
+ * An open input file. A failure to get its bytes is an {@link UncheckedIOException}, and may pass if tried again. Any
+ * other failure means that the bytes are wrong.
+ */
+public final class ParquetFile implements AutoCloseable {
+    private static final String MAGIC = "PAR1";
+    private static final String ENCRYPTED_MAGIC = "PARE";
+    private static final int TAIL_BYTES = Integer.BYTES + MAGIC.length();
+
+    private final InputFile file;
+    private final Path path;
+    private final FSDataInputStream stream;
+
+    ParquetFile(InputFile file, Configuration hadoop) {
+        this.file = file;
+        path = new Path(file.path());
+        try {
+            stream = path.getFileSystem(hadoop).open(path);
+        } catch (FileNotFoundException gone) {
+            throw changed(gone);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    /** Asks something of a file's footer. There is no answer if the footer is encrypted. */
+    public static <T> Optional<T> inspect(
+            InputFile file, Configuration hadoop, Function<Footer, Optional<T>> question) {
+        try (ParquetFile open = new ParquetFile(file, hadoop)) {
+            try {
+                return open.footer().flatMap(question);
+            } catch (RuntimeException failure) {
+                throw open.explain(failure);
+            }
+        }
+    }
+
+    Optional<Footer> footer() {
+        Malformed.unless(file.lengthBytes() >= MAGIC.length() + TAIL_BYTES, "it is too short to be Parquet");
+        Cursor tail = Cursor.allocate(TAIL_BYTES);
+        read(file.lengthBytes() - TAIL_BYTES, tail.bytes(), 0, TAIL_BYTES);
+        int length = tail.readInt();
+        String magic = new String(tail.bytes(), tail.position(), MAGIC.length(), US_ASCII);
+        if (magic.equals(ENCRYPTED_MAGIC)) {
+            return Optional.empty();
+        }
+        Malformed.unless(magic.equals(MAGIC), "it does not end as Parquet files do");
+        Malformed.unless(length > 0 && length <= file.lengthBytes() - TAIL_BYTES, "its footer is longer than it is");
+        byte[] footer = new byte[length];
+        read(file.lengthBytes() - TAIL_BYTES - length, footer, 0, length);
+        try {
+            return Optional.of(new Footer(Util.readFileMetaData(new ByteArrayInputStream(footer))));
+        } catch (IOException unparsable) {
+            throw new Malformed("its footer cannot be parsed", unparsable);
+        }
+    }
+
+    long lengthBytes() {
+        return file.lengthBytes();
+    }
+
+    void read(long position, byte[] target, int offset, int length) {
+        try {
+            stream.seek(position);
+            stream.readFully(target, offset, length);
+        } catch (EOFException truncated) {
+            throw new Malformed("it is shorter than it was listed", truncated);
+        } catch (ChecksumException mismatch) {
+            throw new Malformed("it does not match the file system's checksum", mismatch);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    RuntimeException explain(RuntimeException failure) {
+        if (failure instanceof UncheckedIOException || failure instanceof EvenJoinException) {
+            return failure;
+        }
+        String reason = failure instanceof Malformed ? failure.getMessage() : "its content cannot be decoded";
+        return new EvenJoinException(
+                ErrorCode.CORRUPT_INPUT,
+                path + " is truncated or corrupt: " + reason + ".",
+                "Write the file again, or move it out of the table.",
+                failure);
+    }
+
+    EvenJoinException changed(Throwable cause) {
+        return new EvenJoinException(
+                ErrorCode.INPUT_CHANGED,
+                path + " changed or went away after the job had listed it.",
+                "Run the job again once nothing writes to its input.",
+                cause);
+    }
+
+    @Override
+    public void close() {
+        try {
+            stream.close();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.core.batch.Words;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+
+/** Values one after another: little-endian numbers, bits, or bytes with a fixed or a leading length. */
+final class PlainDecoder implements Decoder {
+    private static final int INT96_BYTES = 12;
+
+    private final SchemaElement column;
+    private final Cursor page;
+    private long bitsRead;
+
+    PlainDecoder(SchemaElement column, Cursor page) {
+        this.column = column;
+        this.page = page;
+    }
+
+    /** A page that holds all values' first bytes, then all their second bytes, and so on. */
+    static PlainDecoder ofByteStreams(SchemaElement column, Cursor streams) {
+        int width = widthBytes(column);
+        int count = streams.remaining() / width;
+        Cursor plain = Cursor.allocate(streams.remaining());
+        for (int stream = 0; stream < width; stream++) {
+            int start = streams.advance(count);
+            for (int i = 0; i < count; i++) {
+                plain.bytes()[i * width + stream] = streams.bytes()[start + i];
+            }
+        }
+        return new PlainDecoder(column, plain);
+    }
+
+    @Override
+    public void read(long[] values, int count) {
+        switch (column.getType()) {
+            case BOOLEAN -> readBits(values, count);
+            case INT32, FLOAT -> readInts(page.bytes(), page.advance((long) count * Integer.BYTES), values, count);
+            case INT64, DOUBLE -> readLongs(page.bytes(), page.advance((long) count * Long.BYTES), values, count);
+            case INT96, FIXED_LEN_BYTE_ARRAY -> readFixedSpans(values, count);
+            case BYTE_ARRAY -> readSpans(values, count);
+        }
+    }
+
+    @Override
+    public byte[] bytes() {
+        return page.bytes();
+    }
+
+    @Override
+    public Decoder keepOnly(int count) {
+        if (column.getType() == Type.BOOLEAN) {
+            return this;
+        }
+        Cursor kept = page.fork();
+        for (int i = 0; i < count && page.remaining() > 0; i++) {
+            page.advance(column.getType() == Type.BYTE_ARRAY ? page.readInt() : widthBytes(column));
+        }
+        return new PlainDecoder(column, kept.copy(page.position() - kept.position()));
+    }
+
+    private void readBits(long[] values, int count) {
+        Malformed.unless(bitsRead + count <= (long) page.remaining() * Byte.SIZE, "a page has too few booleans");
+        RunDecoder.unpack(page.bytes(), (long) page.position() * Byte.SIZE + bitsRead, 1, values, 0, count);
+        bitsRead += count;
+    }
+
+    private static void readInts(byte[] bytes, int start, long[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            values[i] = (int) Words.get(bytes, start + i * Integer.BYTES);
+        }
+    }
+
+    private static void readLongs(byte[] bytes, int start, long[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            values[i] = Words.get(bytes, start + i * Long.BYTES);
+        }
+    }
+
+    private void readFixedSpans(long[] values, int count) {
+        int width = widthBytes(column);
+        int start = page.advance((long) count * width);
+        for (int i = 0; i < count; i++) {
+            values[i] = Span.of(start + i * width, width);
+        }
+    }
+
+    private void readSpans(long[] values, int count) {
+        byte[] bytes = page.bytes();
+        int at = page.position();
+        int lengthBits = 0;
+        for (int i = 0; i < count; i++) {
+            int length = (int) Words.get(bytes, at);
+            at += Integer.BYTES;
+            values[i] = Span.of(at, length);
+            at += length;
+            lengthBits |= length;
+        }
+        Malformed.unless(lengthBits >= 0, "a value has a negative length");
+        page.advance(at - page.position());
+    }
+
+    private static int widthBytes(SchemaElement column) {
+        return switch (column.getType()) {
+            case INT32, FLOAT -> Integer.BYTES;
+            case INT64, DOUBLE -> Long.BYTES;
+            case INT96 -> INT96_BYTES;
+            case FIXED_LEN_BYTE_ARRAY -> column.getType_length();
+            case BOOLEAN, BYTE_ARRAY -> throw new Malformed("a column's encoding does not fit its type");
+        };
+    }
+}

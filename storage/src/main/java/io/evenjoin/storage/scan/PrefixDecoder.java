@@ -1,0 +1,52 @@
+package io.evenjoin.storage.scan;
+
+import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
+
+import java.util.Arrays;
+
+/** Each value as the length of the prefix that it shares with the one before, and the rest of its bytes. */
+final class PrefixDecoder implements Decoder {
+    /** A small page can stand for many copies of one huge prefix. */
+    private static final int MAX_PREFIX_BYTES_AT_ONCE = 16 << 20;
+
+    private final DeltaDecoder prefixLengths;
+    private final DeltaLengthDecoder suffixes;
+    private final long longestPrefixBytes;
+    private byte[] bytes = new byte[SLACK_BYTES];
+    private long previous;
+
+    PrefixDecoder(Cursor page) {
+        longestPrefixBytes = new DeltaDecoder(page.fork(), Integer.SIZE).largest();
+        prefixLengths = DeltaDecoder.take(page);
+        suffixes = new DeltaLengthDecoder(page);
+    }
+
+    @Override
+    public void read(long[] values, int count) {
+        int end = 0;
+        for (int i = 0; i < count; i++) {
+            int prefix = (int) prefixLengths.next();
+            long suffix = suffixes.next();
+            Malformed.unless(prefix <= Span.length(previous), "a prefix is longer than the value before it");
+            int length = prefix + Span.length(suffix);
+            if (end + length + SLACK_BYTES > bytes.length) {
+                bytes = Arrays.copyOf(bytes, Math.max(end + length + SLACK_BYTES, bytes.length + bytes.length / 2));
+            }
+            System.arraycopy(bytes, Span.start(previous), bytes, end, prefix);
+            System.arraycopy(suffixes.bytes(), Span.start(suffix), bytes, end + prefix, Span.length(suffix));
+            previous = Span.of(end, length);
+            values[i] = previous;
+            end += length;
+        }
+    }
+
+    @Override
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    @Override
+    public int limit(int count) {
+        return (int) Math.min(count, 1 + MAX_PREFIX_BYTES_AT_ONCE / (1 + longestPrefixBytes));
+    }
+}

@@ -1,0 +1,121 @@
+package io.evenjoin.storage.scan;
+
+import static org.apache.parquet.format.ConvertedType.INT_16;
+import static org.apache.parquet.format.ConvertedType.INT_32;
+import static org.apache.parquet.format.ConvertedType.INT_64;
+import static org.apache.parquet.format.ConvertedType.INT_8;
+import static org.apache.parquet.format.ConvertedType.UINT_16;
+import static org.apache.parquet.format.ConvertedType.UINT_32;
+import static org.apache.parquet.format.ConvertedType.UINT_8;
+
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.Optional;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.Type;
+
+/** A top-level column to read, and the SQL type to read it as. Only a decimal has a precision and a scale. */
+public record ScanColumn(String name, Kind kind, int precision, int scale) implements Serializable {
+    private static final int MAX_LONG_DIGITS = 18;
+
+    public enum Kind {
+        BOOLEAN,
+        TINYINT,
+        SMALLINT,
+        INT,
+        BIGINT,
+        FLOAT,
+        DOUBLE,
+        DECIMAL,
+        DATE,
+        TIMESTAMP,
+        TIMESTAMP_NTZ,
+        STRING,
+        BINARY
+    }
+
+    public ScanColumn(String name, Kind kind) {
+        this(name, kind, 0, 0);
+    }
+
+    boolean holdsBytes() {
+        return kind == Kind.STRING || kind == Kind.BINARY || precision > MAX_LONG_DIGITS;
+    }
+
+    /** How to get this type from a file's column. Empty for all but the plain cases, which leave no doubt. */
+    Optional<Conversion> conversionFrom(SchemaElement stored) {
+        return switch (kind) {
+            case BOOLEAN -> asStoredIf(isBare(stored, Type.BOOLEAN));
+            case TINYINT -> asStoredIf(is(stored, Type.INT32, INT_8));
+            case SMALLINT -> asStoredIf(is(stored, Type.INT32, INT_8, UINT_8, INT_16));
+            case INT -> asStoredIf(fitsInt(stored));
+            case BIGINT ->
+                is(stored, Type.INT32, UINT_32)
+                        ? Optional.of(Conversion.UNSIGNED_INT)
+                        : asStoredIf(fitsInt(stored) || isBare(stored, Type.INT64) || is(stored, Type.INT64, INT_64));
+            case FLOAT -> asStoredIf(isBare(stored, Type.FLOAT));
+            case DOUBLE -> asStoredIf(isBare(stored, Type.DOUBLE));
+            case DECIMAL -> decimalFrom(stored);
+            case DATE -> asStoredIf(is(stored, Type.INT32, ConvertedType.DATE));
+            case TIMESTAMP, TIMESTAMP_NTZ -> timestampFrom(stored);
+            case STRING -> asStoredIf(isText(stored));
+            case BINARY -> asStoredIf(isText(stored) || isBare(stored, Type.FIXED_LEN_BYTE_ARRAY));
+        };
+    }
+
+    private Optional<Conversion> decimalFrom(SchemaElement stored) {
+        if (stored.getConverted_type() != ConvertedType.DECIMAL
+                || stored.getPrecision() != precision
+                || stored.getScale() != scale) {
+            return Optional.empty();
+        }
+        return switch (stored.getType()) {
+            case INT32, INT64 -> asStoredIf(!holdsBytes());
+            case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
+                Optional.of(holdsBytes() ? Conversion.BIG_ENDIAN_TO_SHORTEST : Conversion.BIG_ENDIAN_TO_LONG);
+            default -> Optional.empty();
+        };
+    }
+
+    private Optional<Conversion> timestampFrom(SchemaElement stored) {
+        boolean wantsInstant = kind == Kind.TIMESTAMP;
+        if (isBare(stored, Type.INT96) && wantsInstant) {
+            return Optional.of(Conversion.INT96_TO_MICROS);
+        }
+        if (stored.getType() != Type.INT64
+                || !stored.isSetLogicalType()
+                || !stored.getLogicalType().isSetTIMESTAMP()) {
+            return Optional.empty();
+        }
+        TimestampType timestamp = stored.getLogicalType().getTIMESTAMP();
+        if (timestamp.isIsAdjustedToUTC() != wantsInstant) {
+            return Optional.empty();
+        }
+        return timestamp.getUnit().isSetMILLIS()
+                ? Optional.of(Conversion.MILLIS_TO_MICROS)
+                : asStoredIf(timestamp.getUnit().isSetMICROS());
+    }
+
+    private static boolean fitsInt(SchemaElement stored) {
+        return isBare(stored, Type.INT32) || is(stored, Type.INT32, INT_8, UINT_8, INT_16, UINT_16, INT_32);
+    }
+
+    private static boolean isText(SchemaElement stored) {
+        return isBare(stored, Type.BYTE_ARRAY)
+                || is(stored, Type.BYTE_ARRAY, ConvertedType.UTF8, ConvertedType.ENUM, ConvertedType.JSON);
+    }
+
+    private static boolean isBare(SchemaElement stored, Type type) {
+        return stored.getType() == type && !stored.isSetConverted_type() && !stored.isSetLogicalType();
+    }
+
+    private static boolean is(SchemaElement stored, Type type, ConvertedType... meanings) {
+        return stored.getType() == type && Arrays.asList(meanings).contains(stored.getConverted_type());
+    }
+
+    private static Optional<Conversion> asStoredIf(boolean condition) {
+        return condition ? Optional.of(Conversion.NONE) : Optional.empty();
+    }
+}

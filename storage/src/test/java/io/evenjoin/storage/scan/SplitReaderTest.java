@@ -1,0 +1,183 @@
+package io.evenjoin.storage.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.scan.ScanColumn.Kind;
+import io.evenjoin.storage.scan.Splits.FileRows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Bounds and damage. The spark module compares types and encodings with Spark's reader. */
+class SplitReaderTest {
+    private static final MessageType SCHEMA =
+            MessageTypeParser.parseMessageType("message m { required int64 id; optional binary text (STRING); }");
+    private static final List<ScanColumn> COLUMNS =
+            List.of(new ScanColumn("id", Kind.BIGINT), new ScanColumn("text", Kind.STRING));
+    private static final SplitReader.Limits LIMITS = new SplitReader.Limits(4096, 1 << 20);
+
+    private final Configuration hadoop = new Configuration();
+
+    @TempDir
+    Path scratch;
+
+    @ParameterizedTest
+    @EnumSource
+    void boundsTheBatchesOfFatValues(WriterVersion version) throws IOException {
+        IntFunction<String> text = id -> id % 50 == 7 ? "x".repeat(3 << 20) + id : "thin";
+        for (boolean dictionary : new boolean[] {false, true}) {
+            write(
+                    400,
+                    text,
+                    builder -> builder.withWriterVersion(version)
+                            .withDictionaryEncoding(dictionary)
+                            .withDictionaryPageSize(1 << 26));
+            assertThat(read(3)).isEqualTo(rows(400, text));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNCOMPRESSED", "ZSTD"})
+    void startsAndEndsInsideGiantPages(CompressionCodecName codec) throws IOException {
+        IntFunction<String> text = id -> id % 9 == 0 ? null : "row " + id;
+        write(
+                1_200_000,
+                text,
+                builder -> builder.withCompressionCodec(codec)
+                        .withDictionaryEncoding(false)
+                        .withPageSize(1 << 28)
+                        .withPageRowCountLimit(1_100_000));
+        assertThat(read(5).equals(rows(1_200_000, text))).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noDamagedByteGivesWrongValuesOrARawError(WriterVersion version) throws IOException {
+        IntFunction<String> text = id -> id % 9 == 0 ? null : "text " + id % 20;
+        write(
+                100,
+                text,
+                builder -> builder.withWriterVersion(version).withCompressionCodec(CompressionCodecName.SNAPPY));
+        byte[] intact = Files.readAllBytes(file());
+        int refused = 0;
+        for (int at = 0; at < intact.length; at++) {
+            byte[] damaged = intact.clone();
+            damaged[at] ^= 0x55;
+            Files.write(file(), damaged);
+            try {
+                // There are no rows if the damage makes it a file that this reader declines.
+                assertThat(read(2)).as("byte " + at).isIn(rows(100, text), List.of());
+            } catch (EvenJoinException error) {
+                assertThat(error.code()).isEqualTo(ErrorCode.CORRUPT_INPUT);
+                assertThat(error.problem()).contains(file().toString());
+                refused++;
+            }
+        }
+        assertThat(refused).isGreaterThan(intact.length / 2);
+    }
+
+    @Test
+    void namesATruncatedFile() throws IOException {
+        write(100, id -> "text", builder -> builder);
+        byte[] intact = Files.readAllBytes(file());
+        for (int length : new int[] {3, 100, intact.length - 1}) {
+            Files.write(file(), Arrays.copyOf(intact, length));
+            assertThatThrownBy(() -> read(1)).hasMessageContainingAll("CORRUPT_INPUT", file().toString());
+        }
+    }
+
+    @Test
+    void noticesAFileThatChangedAfterPlanning() throws IOException {
+        write(100, id -> "text", builder -> builder);
+        List<Slice> planned = List.of(new Slice(input(), 99, 0, 99));
+        assertThatThrownBy(() -> read(planned)).hasMessageContaining("INPUT_CHANGED");
+        Files.delete(file());
+        assertThatThrownBy(() -> read(planned)).hasMessageContaining("INPUT_CHANGED");
+    }
+
+    private List<String> read(int tasks) throws IOException {
+        InputFile input = input();
+        Optional<FileRows> file = ParquetFile.inspect(
+                input,
+                hadoop,
+                footer -> Optional.of(new FileRows(input, footer.rowGroupRows()))
+                        .filter(rows -> COLUMNS.stream().allMatch(footer::offers)));
+        return Splits.even(file.stream().toList(), tasks).stream()
+                .flatMap(split -> read(split).stream())
+                .toList();
+    }
+
+    private List<String> read(List<Slice> split) {
+        List<String> rows = new ArrayList<>();
+        try (SplitReader reader = new SplitReader(split, COLUMNS, LIMITS, hadoop)) {
+            while (reader.hasNext()) {
+                Batch batch = reader.next();
+                long[] ids = ((LongColumn) batch.column(0)).values();
+                BytesColumn text = (BytesColumn) batch.column(1);
+                assertThat(batch.rows() == 1 || text.offsets()[batch.rows()] <= LIMITS.bytes())
+                        .isTrue();
+                for (int row = 0; row < batch.rows(); row++) {
+                    String value = new String(text.bytes(), text.offsets()[row], text.length(row), UTF_8);
+                    rows.add(ids[row] + " " + (text.isNull(row) ? null : value));
+                }
+            }
+        }
+        return rows;
+    }
+
+    private static List<String> rows(int count, IntFunction<String> text) {
+        return IntStream.range(0, count)
+                .mapToObj(id -> id + " " + text.apply(id))
+                .toList();
+    }
+
+    private void write(int count, IntFunction<String> text, UnaryOperator<ExampleParquetWriter.Builder> options)
+            throws IOException {
+        try (ParquetWriter<Group> writer = options.apply(ExampleParquetWriter.builder(new LocalOutputFile(file())))
+                .withType(SCHEMA)
+                .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
+                .build()) {
+            for (int id = 0; id < count; id++) {
+                Group row = new SimpleGroup(SCHEMA).append("id", (long) id);
+                writer.write(text.apply(id) == null ? row : row.append("text", text.apply(id)));
+            }
+        }
+    }
+
+    private InputFile input() throws IOException {
+        return new InputFile(file().toUri(), Files.size(file()));
+    }
+
+    private Path file() {
+        return scratch.resolve("table.parquet");
+    }
+}

@@ -1,0 +1,60 @@
+package io.evenjoin.storage.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.storage.scan.Splits.FileRows;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SplitsTest {
+    @Test
+    void givesEveryRowToOneTaskAndEveryTaskAnEvenShare() {
+        Random random = new Random(1);
+        for (int round = 0; round < 500; round++) {
+            List<FileRows> files = new ArrayList<>();
+            for (int file = random.nextInt(6); file > 0; file--) {
+                files.add(file(
+                        "f" + file,
+                        random.longs(random.nextInt(5), 0, 1 << random.nextInt(10))
+                                .toArray()));
+            }
+            int tasks = 1 + random.nextInt(20);
+            long rows = files.stream().mapToLong(FileRows::rows).sum();
+
+            List<List<Slice>> splits = Splits.even(files, tasks);
+
+            assertThat(splits).hasSize((int) Math.min(tasks, rows));
+            assertThat(splits.stream()
+                            .flatMap(List::stream)
+                            .flatMap(slice -> names(slice.file(), slice.fromRow(), slice.toRow()).stream()))
+                    .isEqualTo(files.stream()
+                            .flatMap(file -> names(file.file(), 0, file.rows()).stream())
+                            .toList());
+            assertThat(splits)
+                    .allSatisfy(split -> assertThat(
+                                    split.stream().mapToLong(Slice::rows).sum())
+                            .isBetween(1L, rows / tasks * 9 / 8 + 2));
+        }
+    }
+
+    @Test
+    void cutsAtARowGroupsEdgeOnlyIfItIsNear() {
+        assertThat(Splits.even(List.of(file("a", 103, 197)), 3).stream()
+                        .map(split -> split.get(0).toRow()))
+                .containsExactly(103L, 200L, 300L);
+    }
+
+    private static FileRows file(String name, long... rowGroupRows) {
+        return new FileRows(new InputFile(URI.create(name), 0), rowGroupRows);
+    }
+
+    private static List<String> names(InputFile file, long fromRow, long toRow) {
+        return LongStream.range(fromRow, toRow)
+                .mapToObj(row -> file.path() + ":" + row)
+                .toList();
+    }
+}
