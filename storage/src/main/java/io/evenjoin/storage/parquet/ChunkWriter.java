@@ -14,7 +14,7 @@ import org.apache.parquet.format.Type;
 final class ChunkWriter {
     private final Leaf leaf;
     private final PageEncoder pageEncoder;
-    private final int pageBytes;
+    private final ChunkShape shape;
     private final ChunkStatistics statistics;
     private final List<Page> pages = new ArrayList<>();
     private final Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
@@ -22,10 +22,10 @@ final class ChunkWriter {
     private long entries;
     private long dataBytes;
 
-    ChunkWriter(Leaf leaf, PageEncoder pageEncoder, int pageBytes) {
+    ChunkWriter(Leaf leaf, PageEncoder pageEncoder, ChunkShape shape) {
         this.leaf = leaf;
         this.pageEncoder = pageEncoder;
-        this.pageBytes = pageBytes;
+        this.shape = shape;
         this.statistics = new ChunkStatistics(leaf.values().type());
     }
 
@@ -33,7 +33,7 @@ final class ChunkWriter {
     boolean suits(List<Span> spans) {
         return encoder.isEmpty()
                 || encoder.get().hasRuns()
-                || !EncodingTrial.needsRuns(leaf.values(), leaf.stretches(spans), pageBytes);
+                || !EncodingTrial.needsRunsAtOnce(leaf.values(), leaf.stretches(spans), shape);
     }
 
     long heldBytes() {
@@ -54,14 +54,14 @@ final class ChunkWriter {
 
     private List<Page> encode(List<Stretch> stretches) {
         if (encoder.isEmpty() && leaf.values().count() > 0) {
-            EncodingTrial.Choice choice = new EncodingTrial(leaf, stretches, pageEncoder, pageBytes).choose();
+            EncodingTrial.Choice choice = new EncodingTrial(leaf, stretches, pageEncoder, shape).choose();
             encoder = Optional.of(choice.encoder());
             encodings.add(choice.encoder().encoding());
             return choice.pages();
         }
         ValueEncoder current = encoder.orElseGet(PlainEncoder::new);
         encodings.add(current.encoding());
-        return pageEncoder.dataPages(leaf, stretches, current, pageBytes);
+        return pageEncoder.dataPages(leaf, stretches, current, shape.pageBytes());
     }
 
     ColumnChunk finish(int ordinal) {
@@ -77,8 +77,7 @@ final class ChunkWriter {
                 .setEncodings(List.copyOf(encodings))
                 .setCodec(CompressionCodec.ZSTD)
                 .setNum_values(entries)
-                .setTotal_uncompressed_size(
-                        all.stream().mapToLong(Page::rawBytes).sum())
+                .setTotal_uncompressed_size(Page.rawBytesOf(all))
                 .setTotal_compressed_size(Page.bytesOf(all))
                 .setStatistics(statistics.toFooter());
         return new ColumnChunk(ordinal, metadata, dictionaryPage, pages);

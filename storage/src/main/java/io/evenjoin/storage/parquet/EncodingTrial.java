@@ -5,59 +5,99 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /**
  * Chooses a column chunk's encoding by trying the candidates on its first stage. What zstd makes of an encoding is too
- * hard to foresee, and a chunk has some twenty stages, so the trial costs little.
+ * hard to foresee, and a chunk has many stages, so the trial costs little.
  */
 final class EncodingTrial {
     /** Values that repeat this often are not expanded even for a trial. */
     private static final int MAX_EXPANSION = 32;
 
-    private static final int STAGES_PER_CHUNK = 16;
+    /** With fewer distinct values, their own ids are cheaper than a {@link DeBruijnDictionary} of all rows. */
+    private static final int MIN_DE_BRUIJN_VALUES = 256;
 
-    /** An encoder, with its pages of the first stage and what they cost. */
-    record Choice(ValueEncoder encoder, List<Page> pages, double bytes) {}
+    /** Compressing a byte takes about as long as storing this share of one. */
+    private static final double RAW_BYTE_COST = 0.03;
 
-    private final Leaf leaf;
-    private final List<Stretch> stretches;
-    private final PageEncoder pageEncoder;
-    private final int pageBytes;
-
-    EncodingTrial(Leaf leaf, List<Stretch> stretches, PageEncoder pageEncoder, int pageBytes) {
-        this.leaf = leaf;
-        this.stretches = stretches;
-        this.pageEncoder = pageEncoder;
-        this.pageBytes = pageBytes;
+    /** An encoder, with its pages of the first stage and what a stage costs, in bytes. */
+    record Choice(ValueEncoder encoder, List<Page> pages, double cost) {
+        Choice orCheaper(Choice other) {
+            return other.cost < cost ? other : this;
+        }
     }
 
-    /** Whether the values repeat so much, and to so many bytes, that only an encoding with runs will do. */
-    static boolean needsRuns(Values values, List<Stretch> stretches, int pageBytes) {
-        long expandedBytes = 0;
-        for (Stretch stretch : stretches) {
-            expandedBytes += (long) values.bytesOf(stretch) * stretch.repeats();
-        }
-        return expandedBytes > Math.max(pageBytes, (long) MAX_EXPANSION * values.offset(values.count()));
+    private final Leaf leaf;
+    private final Values values;
+    private final List<Stretch> stretches;
+    private final PageEncoder pageEncoder;
+    private final ChunkShape shape;
+
+    EncodingTrial(Leaf leaf, List<Stretch> stretches, PageEncoder pageEncoder, ChunkShape shape) {
+        this.leaf = leaf;
+        this.values = leaf.values();
+        this.stretches = stretches;
+        this.pageEncoder = pageEncoder;
+        this.shape = shape;
+    }
+
+    /** Whether the values repeat so much that only an encoding with runs will do. */
+    static boolean needsRuns(Values values, List<Stretch> stretches) {
+        return expandedBytes(values, stretches) > (long) MAX_EXPANSION * values.offset(values.count());
+    }
+
+    /** Whether expanding the values is so costly that it is better to start a new row group. */
+    static boolean needsRunsAtOnce(Values values, List<Stretch> stretches, ChunkShape shape) {
+        return needsRuns(values, stretches) && expandedBytes(values, stretches) > shape.pageBytes();
     }
 
     Choice choose() {
-        if (leaf.values().type().getPrimitiveTypeName() == PrimitiveTypeName.BOOLEAN) {
+        PrimitiveTypeName type = values.type().getPrimitiveTypeName();
+        if (type == PrimitiveTypeName.BOOLEAN) {
             return attempt(new BooleanEncoder(pageEncoder.ids()));
         }
-        HashDictionary dictionary = new HashDictionary(leaf.values().type());
-        Choice ids = attempt(new DictionaryEncoder(dictionary, pageEncoder.ids()));
-        if (needsRuns(leaf.values(), stretches, pageBytes)) {
-            return ids;
+        HashDictionary dictionary = new HashDictionary(values.type());
+        DictionaryEncoder ids = new DictionaryEncoder(dictionary, pageEncoder.ids());
+        if (needsRuns(values, stretches)) {
+            return attempt(suitsDeBruijn(ids) ? deBruijnEncoder() : ids);
         }
-        Choice plain = attempt(new PlainEncoder());
-        return ids.bytes() + bytesPerStage(dictionary) <= plain.bytes() ? ids : plain;
+        Choice best = withDictionaryCost(attempt(ids), dictionary).orCheaper(attempt(new PlainEncoder()));
+        boolean integers = type == PrimitiveTypeName.INT32 || type == PrimitiveTypeName.INT64;
+        // Deltas are worked out anew for every repeat, where the others copy bytes.
+        boolean repeats = expandedBytes(values, stretches) > 2L * values.offset(values.count());
+        return integers && !repeats ? best.orCheaper(attempt(new DeltaEncoder())) : best;
+    }
+
+    private boolean suitsDeBruijn(DictionaryEncoder ids) {
+        if (shape.stages() > 1 || stretches.size() > 1 || !values.areNumbers()) {
+            return false;
+        }
+        ids.load(values);
+        return ids.dictionary().orElseThrow().entries().count() > MIN_DE_BRUIJN_VALUES;
+    }
+
+    private ValueEncoder deBruijnEncoder() {
+        return new DictionaryEncoder(new DeBruijnDictionary(values.type()), pageEncoder.ids());
     }
 
     /** A dictionary that has seen most of the column's values is paid for once, and one that has not, in every stage. */
-    private double bytesPerStage(HashDictionary dictionary) {
-        int bytes = pageEncoder.dictionaryPage(dictionary).bytes().length;
-        return bytes / Math.max(1, dictionary.coverage() * STAGES_PER_CHUNK);
+    private Choice withDictionaryCost(Choice ids, Dictionary dictionary) {
+        double coverage = HashDictionary.coverage(pageEncoder.ids().array(), values.count());
+        double cost = costOf(List.of(pageEncoder.dictionaryPage(dictionary)));
+        return new Choice(ids.encoder(), ids.pages(), ids.cost() + cost / Math.max(1, coverage * shape.stages()));
     }
 
     private Choice attempt(ValueEncoder encoder) {
-        List<Page> pages = pageEncoder.dataPages(leaf, stretches, encoder, pageBytes);
-        return new Choice(encoder, pages, Page.bytesOf(pages));
+        List<Page> pages = pageEncoder.dataPages(leaf, stretches, encoder, shape.pageBytes());
+        return new Choice(encoder, pages, costOf(pages));
+    }
+
+    private static double costOf(List<Page> pages) {
+        return (double) Page.bytesOf(pages) + RAW_BYTE_COST * (double) Page.rawBytesOf(pages);
+    }
+
+    private static long expandedBytes(Values values, List<Stretch> stretches) {
+        long bytes = 0;
+        for (Stretch stretch : stretches) {
+            bytes += (long) values.bytesOf(stretch) * stretch.repeats();
+        }
+        return bytes;
     }
 }

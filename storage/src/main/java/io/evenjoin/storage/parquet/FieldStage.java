@@ -12,10 +12,11 @@ import org.apache.parquet.schema.MessageType;
 sealed interface FieldStage {
     List<Leaf> leaves();
 
-    void add(Column column, Selection selection);
+    /** {@code rows} tells which of the selected rows are not padding. */
+    void add(Column column, Selection selection, Presence rows);
 
     /** The schema has this one field. */
-    static FieldStage of(ResultField field, MessageType schema, IntSink scratch) {
+    static FieldStage of(ResultField field, MessageType schema, Presence scratch) {
         List<Leaf> leaves = schema.getColumns().stream().map(Leaf::new).toList();
         if (field instanceof ResultField.Shredded shredded) {
             RecordConsumer consumer = new ColumnIOFactory().getColumnIO(schema).getRecordWriter(new LeafStore(leaves));
@@ -24,17 +25,22 @@ sealed interface FieldStage {
         return new Flat(leaves, scratch);
     }
 
-    record Flat(List<Leaf> leaves, IntSink scratch) implements FieldStage {
+    record Flat(List<Leaf> leaves, Presence scratch) implements FieldStage {
         @Override
-        public void add(Column column, Selection selection) {
-            leaves.get(0).gather(column, selection, scratch.scratch(selection.rows()));
+        public void add(Column column, Selection selection, Presence rows) {
+            if (column.nulls() == null) {
+                leaves.get(0).gather(column, rows);
+            } else {
+                scratch.findValues(rows, column.nulls());
+                leaves.get(0).gather(column, scratch);
+            }
         }
     }
 
     /** A row at a time; but once shredded, a nested row repeats as cheaply as any other. */
     record Shredded(List<Leaf> leaves, RecordConsumer consumer, ObjIntConsumer<Column> writer) implements FieldStage {
         @Override
-        public void add(Column column, Selection selection) {
+        public void add(Column column, Selection selection, Presence rows) {
             for (int i = selection.from(); i < selection.to(); i++) {
                 int position = selection.positions()[i];
                 if (position == Pairs.PADDING || column.isNull(position)) {

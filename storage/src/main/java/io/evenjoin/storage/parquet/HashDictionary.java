@@ -5,26 +5,41 @@ import static io.evenjoin.storage.parquet.ByteSink.LONG;
 import java.util.Arrays;
 import org.apache.parquet.schema.PrimitiveType;
 
-/** Each distinct value once, in the order of arrival. Open addressing, at most half full. */
+/**
+ * Each distinct value once, in the order of arrival. A value is looked up by a key of 64 bits. A number is its own key,
+ * and so is a binary of up to seven bytes; a longer one's key is a negative hash, and only then are bytes compared.
+ */
 final class HashDictionary implements Dictionary {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
     private static final int INITIAL_ENTRIES = 16;
+
+    /** A sparse table is faster for its fewer mispredicted probes. */
+    private static final int SLOTS_PER_ENTRY = 4;
 
     /** An entry this new was most likely just seen in another row of the same key. */
     private static final int RECENT_ENTRIES = 16;
 
     private final Values entries;
     private final boolean numbers;
-    private long[] hashes = new long[INITIAL_ENTRIES];
+    private long[] keys = new long[INITIAL_ENTRIES];
 
     /** An id plus one, or zero when free. */
-    private int[] slots = new int[2 * INITIAL_ENTRIES];
-
-    private long distantHits;
+    private int[] slots = new int[SLOTS_PER_ENTRY * INITIAL_ENTRIES];
 
     HashDictionary(PrimitiveType type) {
         entries = new Values(type);
         numbers = entries.areNumbers();
+    }
+
+    /** The share of a column's distinct values that are among these ids, judged by how often old ones came back. */
+    static double coverage(int[] ids, int count) {
+        int distinct = 0;
+        int comebacks = 0;
+        for (int i = 0; i < count; i++) {
+            comebacks += (ids[i] + RECENT_ENTRIES - distinct) >>> 31;
+            distinct = Math.max(distinct, ids[i] + 1);
+        }
+        return (double) comebacks / (comebacks + distinct);
     }
 
     @Override
@@ -34,51 +49,44 @@ final class HashDictionary implements Dictionary {
 
     @Override
     public long heldBytes() {
-        return entries.heldBytes() + (long) Long.BYTES * hashes.length + (long) Integer.BYTES * slots.length;
-    }
-
-    /** The share of the column's distinct values that has been seen, judged by how often old ones came back. */
-    double coverage() {
-        return (double) distantHits / (distantHits + entries.count());
+        return entries.heldBytes() + (long) Long.BYTES * keys.length + (long) Integer.BYTES * slots.length;
     }
 
     @Override
     public void lookUp(Values values, int[] ids) {
         for (int i = 0; i < values.count(); i++) {
-            ids[i] = idOf(values, i);
+            ids[i] = idOf(values, i, numbers ? values.number(i) : keyOf(values, i));
         }
     }
 
-    private int idOf(Values values, int index) {
-        long hash = numbers ? mix(values.number(index)) : hash(values, index);
-        int slot = slotOf(hash);
+    private int idOf(Values values, int index, long key) {
+        int slot = slotOf(key);
         for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
             int id = slots[slot] - 1;
-            if (hashes[id] == hash && (numbers || holds(id, values, index))) {
-                distantHits += id < entries.count() - RECENT_ENTRIES ? 1 : 0;
+            if (keys[id] == key && (numbers || key >= 0 || holds(id, values, index))) {
                 return id;
             }
         }
-        return add(values, index, hash, slot);
+        return add(values, index, key, slot);
     }
 
-    private int add(Values values, int index, long hash, int slot) {
+    private int add(Values values, int index, long key, int slot) {
         int id = entries.count();
         int from = values.contentOffset(index);
         entries.addBytes(values.array(), from, values.offset(index + 1) - from);
-        hashes[id] = hash;
+        keys[id] = key;
         slots[slot] = id + 1;
-        if (entries.count() == hashes.length) {
+        if (entries.count() == keys.length) {
             grow();
         }
         return id;
     }
 
     private void grow() {
-        hashes = Arrays.copyOf(hashes, 2 * hashes.length);
-        slots = new int[2 * hashes.length];
+        keys = Arrays.copyOf(keys, 2 * keys.length);
+        slots = new int[SLOTS_PER_ENTRY * keys.length];
         for (int id = 0; id < entries.count(); id++) {
-            int slot = slotOf(hashes[id]);
+            int slot = slotOf(keys[id]);
             while (slots[slot] != 0) {
                 slot = (slot + 1) & (slots.length - 1);
             }
@@ -86,8 +94,8 @@ final class HashDictionary implements Dictionary {
         }
     }
 
-    private int slotOf(long hash) {
-        return (int) (hash >>> Long.numberOfLeadingZeros(slots.length - 1));
+    private int slotOf(long key) {
+        return (int) (mix(mix(key)) >>> Long.numberOfLeadingZeros(slots.length - 1));
     }
 
     private boolean holds(int id, Values values, int index) {
@@ -100,20 +108,22 @@ final class HashDictionary implements Dictionary {
                 values.offset(index + 1));
     }
 
-    private static long hash(Values values, int index) {
+    private static long keyOf(Values values, int index) {
         byte[] bytes = values.array();
-        int at = values.offset(index);
-        int end = values.offset(index + 1);
-        long hash = 0;
-        for (; at + Long.BYTES < end; at += Long.BYTES) {
+        int from = values.contentOffset(index);
+        int length = values.offset(index + 1) - from;
+        if (length < Long.BYTES) {
+            return (long) length << 56 | ((long) LONG.get(bytes, from) & ((1L << (Byte.SIZE * length)) - 1));
+        }
+        int lastWord = from + length - Long.BYTES;
+        long hash = length;
+        for (int at = from; at < lastWord; at += Long.BYTES) {
             hash = mix(hash ^ (long) LONG.get(bytes, at));
         }
-        return mix(hash ^ ((long) LONG.get(bytes, at) & (-1L >>> (Byte.SIZE * (at + Long.BYTES - end)))));
+        return mix(hash ^ (long) LONG.get(bytes, lastWord)) | Long.MIN_VALUE;
     }
 
-    /** One to one, so numbers with equal hashes are equal. */
     private static long mix(long word) {
-        long product = word * GOLDEN_RATIO;
-        return (product ^ (product >>> 32)) * GOLDEN_RATIO;
+        return (word ^ (word >>> 32)) * GOLDEN_RATIO;
     }
 }

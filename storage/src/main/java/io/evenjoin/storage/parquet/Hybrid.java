@@ -82,7 +82,28 @@ final class Hybrid {
         int groups = (to - from) / GROUP;
         out.writeVarint((long) groups << 1 | 1);
         int at = out.extend((long) groups * bitWidth);
+        if (bitWidth <= Byte.SIZE) {
+            packNarrow(values, from, to, at);
+        } else {
+            packWide(values, from, to, at);
+        }
+    }
+
+    /** A whole group fits one word. */
+    private void packNarrow(int[] values, int from, int to, int start) {
         byte[] target = out.array();
+        for (int group = from, at = start; group < to; group += GROUP, at += bitWidth) {
+            long word = 0;
+            for (int i = 0; i < GROUP; i++) {
+                word |= (long) values[group + i] << (i * bitWidth);
+            }
+            LONG.set(target, at, word);
+        }
+    }
+
+    private void packWide(int[] values, int from, int to, int start) {
+        byte[] target = out.array();
+        int at = start;
         long pending = 0;
         int pendingBits = 0;
         for (int i = from; i < to; i++) {

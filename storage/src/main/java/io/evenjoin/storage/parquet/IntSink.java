@@ -31,6 +31,11 @@ final class IntSink {
         array[at] = value;
     }
 
+    void addAll(IntSink other) {
+        int at = extend(other.size);
+        System.arraycopy(other.array, 0, array, at, other.size);
+    }
+
     void truncate(int newSize) {
         size = newSize;
     }

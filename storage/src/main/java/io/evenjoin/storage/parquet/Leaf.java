@@ -1,7 +1,6 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Column;
-import io.evenjoin.core.result.Pairs;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -62,21 +61,10 @@ final class Leaf {
         definitions.add(definition);
     }
 
-    /** Adds rows to a top-level leaf. {@code present} is scratch space, as long as the selection. */
-    void gather(Column column, Selection selection, int[] present) {
-        int first = definitions.extend(selection.rows());
-        int[] levels = definitions.array();
-        int[] positions = selection.positions();
-        boolean[] nulls = column.nulls();
-        int count = 0;
-        for (int i = 0; i < selection.rows(); i++) {
-            int position = positions[selection.from() + i];
-            int level = position == Pairs.PADDING || (nulls != null && nulls[position]) ? 0 : 1;
-            levels[first + i] = level;
-            present[count] = position;
-            count += level;
-        }
-        values.gather(column, present, count);
+    /** Adds rows to a top-level leaf. */
+    void gather(Column column, Presence presence) {
+        definitions.addAll(presence.levels());
+        values.gather(column, presence.positions().array(), presence.positions().size());
     }
 
     /** Translates the spans, which cover all staged rows, into this leaf's entries and values. */
@@ -86,7 +74,8 @@ final class Leaf {
         int value = 0;
         for (Span span : spans) {
             int entries = isRepeated() ? entriesOfRows(entry, span.rows()) : span.rows();
-            int defined = hasNulls() ? valuesAmong(entry, entries) : entries;
+            boolean last = entry + entries == definitions.size();
+            int defined = last ? values.count() - value : hasNulls() ? valuesAmong(entry, entries) : entries;
             stretches.add(new Stretch(entry, entries, value, defined, span.repeats()));
             entry += entries;
             value += defined;
@@ -110,7 +99,7 @@ final class Leaf {
         int defined = descriptor.getMaxDefinitionLevel();
         int count = 0;
         for (int entry = first; entry < first + entries; entry++) {
-            count += levels[entry] == defined ? 1 : 0;
+            count += (defined - 1 - levels[entry]) >>> 31;
         }
         return count;
     }

@@ -23,12 +23,19 @@ record Limits(
     private static final int MIB = 1 << 20;
     private static final int GROUPS_PER_ATTEMPT = 16;
     private static final int GROUPS_PER_FILE = 4;
+    private static final int TYPICAL_STAGES_PER_GROUP = 32;
 
-    /** A very wide table gets more memory, or its pages would hold a handful of rows; a reader holds a page a leaf. */
+    /** A wide table gets more memory, or its pages would hold a handful of rows; a reader holds a page a leaf. */
     static Limits forLeaves(int leaves) {
-        int stageBytes = Math.max(4 * MIB, leaves * 2 * KIB);
-        int tilePageBytes = Math.max(MIB, Math.min(8 * MIB, 128 * MIB / Math.max(1, leaves)));
-        return new Limits(stageBytes, MIB, tilePageBytes, 4 * stageBytes, 1 << 20, 1 << 26, 512L * MIB);
+        int stageBytes = (int) Math.max(clamp(leaves * 64L * KIB, MIB, 4 * MIB), leaves * 2L * KIB);
+        int tilePageBytes = clamp(128 * MIB / Math.max(1, leaves), MIB, 8 * MIB);
+        int groupBytes = Math.max(16 * MIB, 4 * stageBytes);
+        return new Limits(stageBytes, MIB, tilePageBytes, groupBytes, 1 << 20, 1 << 26, 512L * MIB);
+    }
+
+    /** The raw values of one side of a tile's block. */
+    int blockBytes() {
+        return groupBytes / 4;
     }
 
     /**
@@ -37,15 +44,27 @@ record Limits(
      * group, the less a tile's row costs, so the bound grows with the attempt.
      */
     int groupRows(long attemptRows) {
-        return (int) Math.max(minGroupRows, Math.min(maxGroupRows, attemptRows / GROUPS_PER_ATTEMPT));
+        return clamp(attemptRows / GROUPS_PER_ATTEMPT, minGroupRows, maxGroupRows);
+    }
+
+    ChunkShape sharedChunk() {
+        return new ChunkShape(TYPICAL_STAGES_PER_GROUP, pageBytes);
+    }
+
+    ChunkShape blockChunk() {
+        return new ChunkShape(1, tilePageBytes);
     }
 
     long fileRows(long attemptRows) {
         return (long) GROUPS_PER_FILE * groupRows(attemptRows);
     }
 
-    /** Three stages (pairs, small tiles, one large block) and a page, in arrays that double; and two row groups. */
+    /** Two row groups, of pairs and of small tiles; and, in arrays that double, their stages, a block and a page. */
     long memoryBytes() {
-        return 2 * (3L * stageBytes + tilePageBytes) + 2L * groupBytes;
+        return 2L * groupBytes + 2 * (2L * stageBytes + 2L * blockBytes() + tilePageBytes);
+    }
+
+    private static int clamp(long value, int min, int max) {
+        return (int) Math.max(min, Math.min(max, value));
     }
 }

@@ -11,4 +11,8 @@ record Page(byte[] bytes, int rawBytes) {
         }
         return bytes;
     }
+
+    static long rawBytesOf(List<Page> pages) {
+        return pages.stream().mapToLong(Page::rawBytes).sum();
+    }
 }

@@ -26,6 +26,11 @@ import org.apache.parquet.schema.MessageType;
  * </pre>
  */
 public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
+    /** A shorter run of one row is cheaper to copy than to describe, unless the rows are fat. */
+    private static final int MIN_RUN_ROWS = 32;
+
+    private static final int MIN_FAT_RUN_ROWS = 2;
+
     private final Limits limits;
     private final PageEncoder pageEncoder = new PageEncoder();
     private final ResultFiles files;
@@ -44,8 +49,8 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         // Pairs and small tiles want different encodings, so each have their own row groups.
         this.pairs = rowGroupWriter(stage);
         this.tiles = new TileWriter(
-                new SideWriter(stage.apply(LEFT), pageEncoder, limits.tilePageBytes()),
-                new SideWriter(stage.apply(RIGHT), pageEncoder, limits.tilePageBytes()),
+                new SideWriter(stage.apply(LEFT), pageEncoder, limits.blockChunk()),
+                new SideWriter(stage.apply(RIGHT), pageEncoder, limits.blockChunk()),
                 rowGroupWriter(stage),
                 limits,
                 files);
@@ -69,7 +74,7 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         if (piece instanceof Tile tile) {
             tiles.write(tile);
         } else {
-            write((Pairs) piece, 0, (int) piece.rows());
+            write((Pairs) piece, 0, (int) piece.rows(), MIN_RUN_ROWS);
         }
     }
 
@@ -87,25 +92,27 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         files.close();
     }
 
-    /** Halves the rows until they fit a stage, however fat they are. */
-    private void write(Pairs piece, int from, int to) {
-        Slice left = Slice.listed(piece.left(), piece.leftRows(), from, to);
-        Slice right = Slice.listed(piece.right(), piece.rightRows(), from, to);
-        long bytes =
-                pairs.stage(LEFT).bytesOf(left.selection()) + pairs.stage(RIGHT).bytesOf(right.selection());
+    /** Halves the rows until each side fits a stage or is a single row. */
+    private void write(Pairs piece, int from, int to, int minRunRows) {
+        Slice left = Slice.listed(new Selection(piece.left(), piece.leftRows(), from, to), minRunRows);
+        Slice right = Slice.listed(new Selection(piece.right(), piece.rightRows(), from, to), minRunRows);
         int rows = to - from;
-        if (rows == 1 || (bytes <= limits.stageBytes() && rows <= limits.minGroupRows())) {
+        if (rows <= limits.minGroupRows() && fits(LEFT, left) && fits(RIGHT, right)) {
             pairs.add(left, right, rows);
         } else {
-            write(piece, from, from + rows / 2);
-            write(piece, from + rows / 2, to);
+            write(piece, from, from + rows / 2, MIN_FAT_RUN_ROWS);
+            write(piece, from + rows / 2, to, MIN_FAT_RUN_ROWS);
         }
+    }
+
+    private boolean fits(Side side, Slice slice) {
+        return slice.selection().rows() == 1 || pairs.stage(side).bytesOf(slice.selection()) <= limits.stageBytes();
     }
 
     private RowGroupWriter rowGroupWriter(Function<Side, SideStage> stage) {
         return new RowGroupWriter(
-                new SideWriter(stage.apply(LEFT), pageEncoder, limits.pageBytes()),
-                new SideWriter(stage.apply(RIGHT), pageEncoder, limits.pageBytes()),
+                new SideWriter(stage.apply(LEFT), pageEncoder, limits.sharedChunk()),
+                new SideWriter(stage.apply(RIGHT), pageEncoder, limits.sharedChunk()),
                 limits,
                 files);
     }

@@ -27,10 +27,13 @@ record Selection(Batch batch, int[] positions, int from, int to) {
         return true;
     }
 
+    /** Padding counts as the empty range at row 0, with no branch: a misprediction would stall the cache misses. */
     long bytesIn(BytesColumn column) {
+        int[] offsets = column.offsets();
         long bytes = 0;
         for (int i = from; i < to; i++) {
-            bytes += positions[i] == Pairs.PADDING ? 0 : column.length(positions[i]);
+            int position = positions[i];
+            bytes += (long) offsets[position + 1] - offsets[position & ~(position >> 31)];
         }
         return bytes;
     }

@@ -25,9 +25,10 @@ final class SideStage {
     private final List<Leaf> leaves = new ArrayList<>();
     private final List<Integer> leafOrdinals = new ArrayList<>();
     private final List<Span> spans = new ArrayList<>();
+    private final Presence rows = new Presence();
 
     SideStage(Side side, MessageType schema, List<ResultField> resultFields) {
-        IntSink scratch = new IntSink();
+        Presence scratch = new Presence();
         int ordinal = 0;
         for (int i = 0; i < resultFields.size(); i++) {
             ResultField field = resultFields.get(i);
@@ -90,9 +91,10 @@ final class SideStage {
 
     void add(Slice slice) {
         Selection selection = slice.selection();
-        boolean padding = selection.isAllPadding();
+        rows.findRows(selection);
+        boolean padding = rows.positions().size() == 0;
         for (Field field : fields) {
-            field.stage().add(padding ? NO_COLUMN : selection.batch().column(field.column()), selection);
+            field.stage().add(padding ? NO_COLUMN : selection.batch().column(field.column()), selection, rows);
         }
         for (Span span : slice.spans()) {
             addSpan(span);

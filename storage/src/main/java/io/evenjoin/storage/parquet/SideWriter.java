@@ -7,13 +7,13 @@ import java.util.List;
 final class SideWriter {
     private final SideStage stage;
     private final PageEncoder pageEncoder;
-    private final int pageBytes;
+    private final ChunkShape shape;
     private final List<ChunkWriter> chunks = new ArrayList<>();
 
-    SideWriter(SideStage stage, PageEncoder pageEncoder, int pageBytes) {
+    SideWriter(SideStage stage, PageEncoder pageEncoder, ChunkShape shape) {
         this.stage = stage;
         this.pageEncoder = pageEncoder;
-        this.pageBytes = pageBytes;
+        this.shape = shape;
         startChunks();
     }
 
@@ -49,7 +49,7 @@ final class SideWriter {
     private void startChunks() {
         chunks.clear();
         for (Leaf leaf : stage.leaves()) {
-            chunks.add(new ChunkWriter(leaf, pageEncoder, pageBytes));
+            chunks.add(new ChunkWriter(leaf, pageEncoder, shape));
         }
     }
 }

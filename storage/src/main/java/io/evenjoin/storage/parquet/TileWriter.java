@@ -42,7 +42,7 @@ final class TileWriter {
     void write(Tile tile) {
         Side innerSide = tile.left().rows() >= tile.right().rows() ? Side.LEFT : Side.RIGHT;
         Selection outer = selection(tile.chunk(innerSide.other()));
-        for (Selection inner : cut(innerSide, selection(tile.chunk(innerSide)), stripRows(), limits.stageBytes())) {
+        for (Selection inner : cut(innerSide, selection(tile.chunk(innerSide)), stripRows())) {
             writeStrip(innerSide, inner, outer);
         }
     }
@@ -61,7 +61,7 @@ final class TileWriter {
         int blocks = (allOuter.rows() - 1) / (files.groupRows() / inner.rows()) + 1;
         int blockRows = (allOuter.rows() - 1) / blocks + 1;
         Map<Integer, List<ColumnChunk>> innerByRepeats = new HashMap<>();
-        for (Selection outer : cut(innerSide.other(), allOuter, blockRows, limits.stageBytes())) {
+        for (Selection outer : cut(innerSide.other(), allOuter, blockRows)) {
             int rows = outer.rows() * inner.rows();
             if (rows < limits.minGroupRows() / 2) {
                 share(innerSide, inner, outer);
@@ -90,11 +90,11 @@ final class TileWriter {
         }
     }
 
-    private List<Selection> cut(Side side, Selection all, int maxRows, long maxBytes) {
+    private List<Selection> cut(Side side, Selection all, int maxRows) {
         List<Selection> parts = new ArrayList<>();
         Selection rest = all;
         while (rest.rows() > 0) {
-            Selection part = shared.stage(side).firstWithin(rest.first(maxRows), maxBytes);
+            Selection part = shared.stage(side).firstWithin(rest.first(maxRows), limits.blockBytes());
             parts.add(part);
             rest = rest.after(part.rows());
         }

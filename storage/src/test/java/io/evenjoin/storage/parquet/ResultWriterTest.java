@@ -1,0 +1,187 @@
+package io.evenjoin.storage.parquet;
+
+import static io.evenjoin.core.batch.Side.LEFT;
+import static io.evenjoin.core.batch.Side.RIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.core.batch.Side;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the writer promises about sizes and shapes, under its real limits. */
+class ResultWriterTest {
+    private static final int MIB = 1 << 20;
+
+    private final Random random = new Random(1);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aGiantTileCostsItsChunksAndIsDealtIntoBoundedFiles() throws IOException {
+        Sample sample = distinct(50_000, Kind.LONG, Kind.INT, Kind.DOUBLE);
+        sample.addTile(100_000, 30_000, random);
+
+        ReadBack result = write(sample);
+
+        assertThat(result.files().stream().mapToLong(DataFile::rows).sum()).isEqualTo(3_000_000_000L);
+        assertThat(result.files()).hasSizeLessThan(20).allMatch(file -> file.rows() <= 1 << 28);
+        assertThat(result.rowGroups()).allMatch(group -> group.getRowCount() <= 1 << 26);
+        assertThat(result.bytes()).isLessThan(32L * MIB);
+    }
+
+    @Test
+    void aLargeBlockOfEveryKindReadsBack() throws Exception {
+        List<Sample.Field> fields = new ArrayList<>();
+        for (Kind kind : Kind.values()) {
+            fields.add(Sample.distinct(kind, LEFT, 700));
+            fields.add(Sample.distinct(kind, RIGHT, 700));
+        }
+        Sample sample = new Sample(fields);
+        sample.addTile(600, 80, random);
+        Limits limits = new Limits(MIB, 4096, 8192, 4 * MIB, 1 << 16, 1 << 16, 1 << 30);
+
+        ReadBack result = new ReadBack(sample, folder, sample.write(folder, limits));
+
+        assertThat(result.rowGroups()).extracting(BlockMetaData::getRowCount).containsExactly(512L * 80, 88L * 80);
+        result.assertExact();
+    }
+
+    @Test
+    void smallTilesShareRowGroups() throws IOException {
+        Sample sample = distinct(1000, Kind.LONG, Kind.STRING);
+        for (int i = 0; i < 100; i++) {
+            sample.addTile(100, 100, random);
+        }
+
+        assertThat(write(sample).rowGroups()).hasSize(1);
+    }
+
+    @Test
+    void eachColumnGetsTheEncodingThatSuitsIt() throws Exception {
+        int rows = 20_000;
+        Sample sample = new Sample(List.of(
+                field(
+                        Kind.LONG,
+                        IntStream.range(0, rows).mapToObj(row -> "" + row * 7L).toList()),
+                field(
+                        Kind.STRING,
+                        random.ints(rows, 0, 50).mapToObj(n -> "country " + n).toList()),
+                Sample.distinct(Kind.DOUBLE, LEFT, rows)));
+        sample.addPairs(IntStream.range(0, rows).toArray(), new int[rows]);
+
+        ReadBack result = write(sample);
+
+        assertThat(result.rowGroups().get(0).getColumns())
+                .satisfiesExactly(
+                        rising -> assertThat(rising.getEncodings()).contains(Encoding.DELTA_BINARY_PACKED),
+                        few -> assertThat(few.getEncodings()).contains(Encoding.RLE_DICTIONARY),
+                        noise -> assertThat(noise.getEncodings()).containsOnly(Encoding.PLAIN, Encoding.RLE));
+        result.assertExact();
+    }
+
+    @Test
+    void valuesOfSeveralMegabytesReadBack() throws Exception {
+        Sample sample = fat(3, 5 * MIB);
+        sample.addPairs(new int[] {0, 1, 1, -1, 2}, new int[] {0, 1, 2, 2, -1});
+        sample.addTile(2, 2, random);
+
+        write(sample).assertExact();
+    }
+
+    @Test
+    void aFatPartnerOfAHotKeyIsNotStoredForEachRow() throws IOException {
+        Sample sample = fat(2, MIB);
+        sample.addPairs(new int[] {0, 1}, new int[] {0, 1});
+        for (int piece = 0; piece < 4; piece++) {
+            sample.addPairs(new int[64], random.ints(64, 0, 2).toArray());
+        }
+
+        assertThat(write(sample).bytes()).isLessThan(5L * MIB);
+    }
+
+    @Test
+    void thousandsOfColumnsReadBack() throws Exception {
+        Kind[] kinds = new Kind[1000];
+        Arrays.setAll(kinds, i -> Kind.values()[i % Kind.values().length]);
+        Sample sample = distinct(20, kinds);
+        sample.addPairs(
+                random.ints(30, -1, 20).toArray(), random.ints(30, -1, 20).toArray());
+        sample.addTile(3, 4, random);
+
+        write(sample).assertExact();
+    }
+
+    @Test
+    void noPieceMakesNoFileButAnEmptyResultCanHaveOne() throws Exception {
+        Sample sample = distinct(1, Kind.values());
+        assertThat(write(sample).files()).isEmpty();
+        assertThat(folder).isEmptyDirectory();
+
+        DataFile empty = ResultWriter.writeEmpty(sample.layout(), Sample.filesIn(folder));
+
+        new ReadBack(sample, folder, List.of(empty)).assertExact();
+    }
+
+    @Test
+    void aFileThatCannotBeMadeDurableFailsTheAttempt() {
+        Sample sample = distinct(10, Kind.LONG);
+        sample.addTile(2, 2, random);
+        OutputStream failing = new OutputStream() {
+            @Override
+            public void write(int value) {}
+
+            @Override
+            public void close() throws IOException {
+                throw new IOException("No space left on device");
+            }
+        };
+
+        assertThatThrownBy(() -> {
+                    try (ResultWriter writer = new ResultWriter(sample.layout(), () -> new NewFile("a", failing))) {
+                        sample.pieces.forEach(writer::accept);
+                        writer.finish();
+                    }
+                })
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("No space left");
+    }
+
+    private ReadBack write(Sample sample) throws IOException {
+        return new ReadBack(sample, folder, sample.write(folder, sample.layout().limits()));
+    }
+
+    /** Each kind on both sides. */
+    private static Sample distinct(int rows, Kind... kinds) {
+        return new Sample(Arrays.stream(Side.values())
+                .flatMap(side -> Arrays.stream(kinds).map(kind -> Sample.distinct(kind, side, rows)))
+                .toList());
+    }
+
+    private Sample fat(int rows, int valueBytes) {
+        List<String> values = new ArrayList<>();
+        byte[] value = new byte[valueBytes];
+        for (int row = 0; row < rows; row++) {
+            random.nextBytes(value);
+            values.add(HexFormat.of().formatHex(value));
+        }
+        return new Sample(List.of(field(Kind.BINARY, values), Sample.distinct(Kind.INT, RIGHT, rows)));
+    }
+
+    private static Sample.Field field(Kind kind, List<String> values) {
+        return new Sample.Field(kind, LEFT, values);
+    }
+}
