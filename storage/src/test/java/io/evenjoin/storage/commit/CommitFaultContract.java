@@ -1,0 +1,235 @@
+package io.evenjoin.storage.commit;
+
+import static io.evenjoin.storage.commit.IfExists.KEEP;
+import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
+import static io.evenjoin.storage.commit.Site.NOTHING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.Tripwire.Fault;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Crashes, errors and rivals at each call that a job makes to its file system. */
+abstract class CommitFaultContract {
+    private enum Outcome {
+        COMMITTED,
+        NOT_COMMITTED,
+        UNKNOWN,
+        CRASHED
+    }
+
+    /** An empty site whose root does not exist yet. */
+    abstract Site newSite();
+
+    @ParameterizedTest
+    @CsvSource({
+        "CRASH, KEEP", "CRASH, OVERWRITE", "DISK_FULL, KEEP", "DISK_FULL, OVERWRITE",
+        "ANSWER_LOST, KEEP", "ANSWER_LOST, OVERWRITE", "CONTACT_LOST, KEEP", "CONTACT_LOST, OVERWRITE"
+    })
+    void theOutcomeIsTrueAndTheSameCommandSettlesIt(Fault fault, IfExists ifExists) throws IOException {
+        Set<String> seen = new HashSet<>();
+        for (int call = 0; ; call++) {
+            Site site = siteFor(ifExists);
+            String before = site.read();
+            Tripwire wire = Tripwire.failing(call, fault);
+            Outcome outcome = run(site, wire, "new", ifExists);
+            if (!wire.tripped()) {
+                break;
+            }
+            assertThat(site.read()).isIn(before, "new", NOTHING);
+            String settled = settle(site);
+            switch (outcome) {
+                case COMMITTED -> assertThat(settled).as("%s", wire.calls()).isEqualTo("new");
+                case NOT_COMMITTED -> assertThat(settled).as("%s", wire.calls()).isEqualTo(before);
+                case UNKNOWN, CRASHED ->
+                    assertThat(settled).as("%s", wire.calls()).isIn(before, "new");
+            }
+            seen.add(settled);
+            site.run("new", ifExists);
+            assertThat(site.read()).isEqualTo("new");
+            assertThat(site.names()).containsExactly("out");
+        }
+        assertThat(seen).as("faults before and after the commit").hasSize(2);
+    }
+
+    @Test
+    void nothingIsCleanedUpAfterAnUnknownOutcome() throws IOException {
+        int publish = indexOfCall("rename.*/result, out]");
+        Site site = siteFor(OVERWRITE);
+        Tripwire wire = Tripwire.failing(publish + 1, Fault.DISK_FULL);
+
+        assertThat(run(site, wire, "new", OVERWRITE)).isEqualTo(Outcome.UNKNOWN);
+        assertThat(wire.calls()).hasSize(publish + 2);
+    }
+
+    @Test
+    void aCrashWhileSettlingACrashLosesNothingEither() throws IOException {
+        int publish = indexOfCall("rename.*/result, out]");
+        for (int call = 0; ; call++) {
+            Site site = siteFor(OVERWRITE);
+            run(site, Tripwire.failing(publish, Fault.CRASH), "new", OVERWRITE);
+            assertThat(site.read()).isEqualTo(NOTHING);
+            Tripwire wire = Tripwire.failing(call, Fault.CRASH);
+            run(site, wire, "old", KEEP);
+
+            assertThat(settle(site)).as("%s", wire.calls()).isEqualTo("old");
+            if (!wire.tripped()) {
+                break;
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void ofTwoRacingJobsOneWinsWhereverTheOtherIsPaused(IfExists ifExists) throws IOException {
+        Set<String> winners = new HashSet<>();
+        for (int call = indexOfCall("makeRoot"); ; call++) {
+            Site site = siteFor(ifExists);
+            List<Outcome> outcomes = new ArrayList<>();
+            Commit rival = site.begin("rival", ifExists);
+            Tripwire wire = Tripwire.pausing(call, () -> outcomes.add(finish(site, rival)));
+            outcomes.add(run(site, wire, "new", ifExists));
+            if (!wire.tripped()) {
+                rival.close();
+                break;
+            }
+            assertThat(outcomes)
+                    .as("%s", wire.calls())
+                    .containsExactlyInAnyOrder(Outcome.COMMITTED, Outcome.NOT_COMMITTED);
+            assertThat(site.read()).isEqualTo(outcomes.get(0) == Outcome.COMMITTED ? "rival" : "new");
+            assertThat(site.names()).containsExactly("out");
+            winners.add(site.read());
+        }
+        assertThat(winners).hasSize(2);
+    }
+
+    @Test
+    void aPausedJobThatIsTakenForDeadCanDoNoHarmWhenItWakes() throws IOException {
+        for (int call = 0; ; call++) {
+            Site site = siteFor(OVERWRITE);
+            List<Tripwire> wire = new ArrayList<>();
+            wire.add(Tripwire.pausing(call, () -> takeForDead(site, wire.get(0))));
+            Outcome outcome = run(site, wire.get(0), "new", OVERWRITE);
+
+            assertThat(site.read()).isEqualTo(outcome == Outcome.COMMITTED ? "new" : "old");
+            assertThat(site.names()).containsExactly("out");
+            if (!wire.get(0).tripped()) {
+                break;
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void ofManyRunsOfOneJobAtOnceOneCommitsAndAllSucceed(IfExists ifExists) throws Exception {
+        int runs = 6;
+        Site site = siteFor(ifExists);
+        CyclicBarrier begun = new CyclicBarrier(runs);
+        Callable<Committed> run = () -> {
+            try (Commit commit = site.begin("new", ifExists)) {
+                begun.await();
+                return site.finish(commit, "new");
+            }
+        };
+        ExecutorService threads = Executors.newFixedThreadPool(runs);
+        List<Committed> results = new ArrayList<>();
+        for (Future<Committed> result : threads.invokeAll(Collections.nCopies(runs, run))) {
+            results.add(result.get());
+        }
+        threads.shutdown();
+
+        assertThat(results).filteredOn(result -> !result.alreadyThere()).hasSize(1);
+        assertThat(results).extracting(Committed::manifest).containsOnly(Manifest.read(site.hadoop(), site.out()));
+    }
+
+    @Test
+    void theOldResultIsDeletedOnlyAfterTheNewIsDurable() throws IOException {
+        int publish = indexOfCall("rename.*/result, out]");
+
+        assertThat(indexOfCall("listDurable.*")).isLessThan(indexOfCall("rename\\[out, .*"));
+        assertThat(callsOfAnOverwrite().get(publish + 1)).isEqualTo("force[]");
+        assertThat(indexOfCall("delete.*")).isGreaterThan(publish + 1);
+    }
+
+    private Site siteFor(IfExists ifExists) {
+        Site site = newSite();
+        if (ifExists == OVERWRITE) {
+            site.run("old", KEEP);
+        }
+        return site;
+    }
+
+    private List<String> callsOfAnOverwrite() throws IOException {
+        Tripwire wire = Tripwire.failing(Integer.MAX_VALUE, Fault.NONE);
+        run(siteFor(OVERWRITE), wire, "new", OVERWRITE);
+        return wire.calls();
+    }
+
+    private int indexOfCall(String pattern) throws IOException {
+        List<String> calls = callsOfAnOverwrite();
+        return IntStream.range(0, calls.size())
+                .filter(call -> calls.get(call).matches(pattern))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** What a reader sees once the next job, whatever it is, has looked at the folder. */
+    private static String settle(Site site) throws IOException {
+        new Sweeper(site.destination().store()).settle("out");
+        return site.read();
+    }
+
+    private static void takeForDead(Site site, Tripwire wire) {
+        try {
+            wire.dropLeases();
+            settle(site);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Outcome run(Site site, Tripwire wire, String word, IfExists ifExists) throws IOException {
+        Throwable failure = catchThrowable(() -> site.run(site.destination().through(wire::around), word, ifExists));
+        wire.dropLeases();
+        return outcome(failure);
+    }
+
+    private static Outcome finish(Site site, Commit rival) {
+        try (rival) {
+            return outcome(catchThrowable(() -> site.finish(rival, "rival")));
+        }
+    }
+
+    private static Outcome outcome(Throwable failure) {
+        if (failure == null) {
+            return Outcome.COMMITTED;
+        }
+        if (failure instanceof Tripwire.Crash) {
+            return Outcome.CRASHED;
+        }
+        if (failure instanceof EvenJoinException e && e.code() == ErrorCode.COMMIT_UNKNOWN) {
+            return Outcome.UNKNOWN;
+        }
+        // The latter is how a toy task fails.
+        assertThat(failure).isInstanceOfAny(EvenJoinException.class, UncheckedIOException.class);
+        return Outcome.NOT_COMMITTED;
+    }
+}

@@ -1,0 +1,122 @@
+package io.evenjoin.storage.commit;
+
+import static io.evenjoin.storage.commit.IfExists.KEEP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.storage.parquet.DataFile;
+import java.io.File;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.datanode.metrics.DataNodeMetrics;
+import org.apache.hadoop.metrics2.lib.MutableCounterLong;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HdfsCommitTest extends CommitContract {
+    private static final int BLOCK_BYTES = 1 << 20;
+    private static final int DATA_NODES = 3;
+
+    private static MiniDFSCluster cluster;
+    private static Configuration hadoop;
+
+    @BeforeAll
+    static void startHdfs(@TempDir File scratch) throws IOException {
+        hadoop = new Configuration();
+        hadoop.setInt("dfs.blocksize", BLOCK_BYTES);
+        hadoop.setInt("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 2);
+        hadoop.setInt("dfs.client.block.write.locateFollowingBlock.retries", 15);
+        hadoop.setBoolean("dfs.namenode.redundancy.considerLoad", false);
+        cluster = new MiniDFSCluster.Builder(hadoop, scratch)
+                .numDataNodes(DATA_NODES)
+                .build();
+        cluster.waitActive();
+    }
+
+    @AfterAll
+    static void stopHdfs() {
+        cluster.close();
+    }
+
+    @Override
+    Site newSite() {
+        return new Site(hadoop, new Path(cluster.getURI() + "/" + UUID.randomUUID() + "/a b%20c"));
+    }
+
+    @Test
+    void forcesEveryBlockOnEveryDataNode() throws ReflectiveOperationException {
+        int blocks = 4;
+        try (Commit commit = site.begin("big", KEEP)) {
+            long before = syncs();
+            site.write(commit, "a", "x".repeat(blocks * BLOCK_BYTES));
+
+            // Once to count the pipeline, and once when the block is finished.
+            assertThat(syncs() - before).isGreaterThanOrEqualTo(2L * blocks * DATA_NODES);
+        }
+    }
+
+    @Test
+    void aWriteFailsOnTooFewDataNodes() {
+        Configuration demanding = new Configuration(hadoop);
+        demanding.setInt(Copies.SETTING, DATA_NODES + 1);
+        Site small = new Site(demanding, site.root());
+
+        assertFails(ErrorCode.TOO_FEW_MACHINES, "on 3 of the 4 data nodes", () -> small.run("first", KEEP));
+    }
+
+    @Test
+    void commitsNothingIfCopiesWereLostSinceTheyWereWritten() throws IOException {
+        DistributedFileSystem hdfs = cluster.getFileSystem();
+        try (Commit commit = site.begin("first", KEEP)) {
+            DataFile file = site.write(commit, "a", "first");
+            Path staged = new Path(site.root(), commit.staging().folder() + "/" + file.name());
+            LocatedBlock block = hdfs.getClient()
+                    .getLocatedBlocks(staged.toUri().getPath(), 0)
+                    .get(0);
+            cluster.corruptBlockOnDataNodes(block.getBlock());
+            hdfs.getClient().reportBadBlocks(new LocatedBlock[] {block});
+
+            assertFails(
+                    ErrorCode.TOO_FEW_MACHINES,
+                    file.name(),
+                    () -> commit.publish(List.of(file), Site.report(1), step -> {}));
+        }
+        assertThat(site.names()).isEmpty();
+    }
+
+    @Test
+    void aLeaseFromAnotherMachineHoldsUntilTheNameNodeLetsItLapse() throws IOException {
+        Path lease = new Path(site.root(), "lease");
+        DistributedFileSystem hdfs = cluster.getFileSystem();
+        cluster.getNewFileSystemInstance(0).create(lease);
+
+        assertThat(HdfsLease.reap(hdfs, lease)).isFalse();
+        cluster.setLeasePeriod(-1, Long.MAX_VALUE);
+        try {
+            assertThat(HdfsLease.reap(hdfs, lease)).isTrue();
+        } finally {
+            cluster.setLeasePeriod(60_000, Long.MAX_VALUE);
+        }
+    }
+
+    private static long syncs() throws ReflectiveOperationException {
+        // Hadoop's published metrics lag by ten seconds.
+        Field counter = DataNodeMetrics.class.getDeclaredField("fsyncCount");
+        counter.setAccessible(true);
+        long syncs = 0;
+        for (DataNode node : cluster.getDataNodes()) {
+            syncs += ((MutableCounterLong) counter.get(node.getMetrics())).value();
+        }
+        return syncs;
+    }
+}

@@ -1,0 +1,107 @@
+package io.evenjoin.storage.commit;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lets something happen at the n-th call that a job makes to its store, so that a test can try every n. */
+final class Tripwire {
+    /** The job's process is gone: no handler of its own can catch this and clean up. */
+    static final class Crash extends Error {
+        private static final long serialVersionUID = 1;
+    }
+
+    enum Fault {
+        /** The call is never made, nor any after it. */
+        CRASH,
+        /** The call fails, and has no effect. */
+        DISK_FULL,
+        /** The call has its effect, but seems to fail. */
+        ANSWER_LOST,
+        /** Likewise, and all later calls fail. */
+        CONTACT_LOST,
+        NONE
+    }
+
+    private final int fatalCall;
+    private final Fault fault;
+    private final Runnable meanwhile;
+    private final List<String> calls = new ArrayList<>();
+    private final List<Closeable> leases = new ArrayList<>();
+
+    private Tripwire(int fatalCall, Fault fault, Runnable meanwhile) {
+        this.fatalCall = fatalCall;
+        this.fault = fault;
+        this.meanwhile = meanwhile;
+    }
+
+    static Tripwire failing(int call, Fault fault) {
+        return new Tripwire(call, fault, () -> {});
+    }
+
+    static Tripwire pausing(int call, Runnable meanwhile) {
+        return new Tripwire(call, Fault.NONE, meanwhile);
+    }
+
+    boolean tripped() {
+        return calls.size() > fatalCall;
+    }
+
+    List<String> calls() {
+        return calls;
+    }
+
+    /** As when the job's process ends, or is silent for too long. */
+    void dropLeases() throws IOException {
+        for (Closeable lease : leases) {
+            lease.close();
+        }
+    }
+
+    Store around(Store store) {
+        InvocationHandler handler = (proxy, method, arguments) ->
+                method.getDeclaringClass() == Object.class || method.getName().equals("root")
+                        ? method.invoke(store, arguments)
+                        : call(store, method, arguments);
+        return (Store) Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
+    }
+
+    private Object call(Store store, Method method, Object[] arguments) throws Throwable {
+        boolean now = calls.size() == fatalCall;
+        calls.add(method.getName() + (arguments == null ? "" : List.of(arguments)));
+        if (now) {
+            meanwhile.run();
+        }
+        if (fault == Fault.CRASH && tripped()) {
+            throw new Crash();
+        }
+        if (fault == Fault.DISK_FULL && now) {
+            throw new IOException("No space left on device");
+        }
+        if (fault == Fault.CONTACT_LOST && tripped() && !now) {
+            throw new IOException("Connection refused");
+        }
+        Object answer = invoke(store, method, arguments);
+        if (now && fault != Fault.NONE) {
+            throw new IOException("Connection reset");
+        }
+        return answer;
+    }
+
+    private Object invoke(Store store, Method method, Object[] arguments) throws Throwable {
+        try {
+            Object answer = method.invoke(store, arguments);
+            if (method.getName().equals("lease")) {
+                leases.add((Closeable) answer);
+            }
+            return answer;
+        } catch (InvocationTargetException e) {
+            throw e.getCause();
+        }
+    }
+}
