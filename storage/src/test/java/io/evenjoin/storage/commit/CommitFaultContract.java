@@ -16,11 +16,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CyclicBarrier;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,7 +98,7 @@ abstract class CommitFaultContract {
     @EnumSource
     void ofTwoRacingJobsOneWinsWhereverTheOtherIsPaused(IfExists ifExists) throws IOException {
         Set<String> winners = new HashSet<>();
-        for (int call = indexOfCall("makeRoot"); ; call++) {
+        for (int call = 0; ; call++) {
             Site site = siteFor(ifExists);
             List<Outcome> outcomes = new ArrayList<>();
             Commit rival = site.begin("rival", ifExists);
@@ -110,6 +107,12 @@ abstract class CommitFaultContract {
             if (!wire.tripped()) {
                 rival.close();
                 break;
+            }
+            if (call < wire.calls().indexOf("makeRoot")) {
+                // No race: the rival had committed before this job first looked.
+                assertThat(outcomes).containsExactly(Outcome.COMMITTED, Outcome.COMMITTED);
+                assertThat(site.read()).isEqualTo("new");
+                continue;
             }
             assertThat(outcomes)
                     .as("%s", wire.calls())
@@ -139,22 +142,14 @@ abstract class CommitFaultContract {
 
     @ParameterizedTest
     @EnumSource
-    void ofManyRunsOfOneJobAtOnceOneCommitsAndAllSucceed(IfExists ifExists) throws Exception {
-        int runs = 6;
+    void ofManyRunsOfOneJobAtOnceOneCommitsAndAllSucceed(IfExists ifExists) {
         Site site = siteFor(ifExists);
-        CyclicBarrier begun = new CyclicBarrier(runs);
-        Callable<Committed> run = () -> {
-            try (Commit commit = site.begin("new", ifExists)) {
-                begun.await();
+        List<Commit> runs = atOnce(Collections.nCopies(6, "new"), word -> site.begin(word, ifExists));
+        List<Committed> results = atOnce(runs, commit -> {
+            try (commit) {
                 return site.finish(commit, "new");
             }
-        };
-        ExecutorService threads = Executors.newFixedThreadPool(runs);
-        List<Committed> results = new ArrayList<>();
-        for (Future<Committed> result : threads.invokeAll(Collections.nCopies(runs, run))) {
-            results.add(result.get());
-        }
-        threads.shutdown();
+        });
 
         assertThat(results).filteredOn(result -> !result.alreadyThere()).hasSize(1);
         assertThat(results).extracting(Committed::manifest).containsOnly(Manifest.read(site.hadoop(), site.out()));
@@ -167,6 +162,13 @@ abstract class CommitFaultContract {
         assertThat(indexOfCall("listDurable.*")).isLessThan(indexOfCall("rename\\[out, .*"));
         assertThat(callsOfAnOverwrite().get(publish + 1)).isEqualTo("force[]");
         assertThat(indexOfCall("delete.*")).isGreaterThan(publish + 1);
+    }
+
+    private static <T, R> List<R> atOnce(List<T> items, Function<T, R> work) {
+        List<CompletableFuture<R>> started = items.stream()
+                .map(item -> CompletableFuture.supplyAsync(() -> work.apply(item), task -> new Thread(task).start()))
+                .toList();
+        return started.stream().map(CompletableFuture::join).toList();
     }
 
     private Site siteFor(IfExists ifExists) {
