@@ -10,6 +10,10 @@ public enum Setting {
     MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
     MAX_FAN_OUT("maxFanOut", "64", "The most lanes that one task deals a hot key's side into in one round."),
     SAMPLE_STRIDE("sampleStride", "16", "The profile looks at one row in this many."),
+    MIN_WORKERS(
+            "minWorkers", "0", "The fewest workers that a committed join goes on with; 0 is a majority of its own."),
+    PATIENCE_SECONDS(
+            "patienceSeconds", "60", "How long a committed join waits for missing workers, input or name node."),
     CORES("cores", "0", "How many tasks at once to plan for; 0 asks the cluster."),
     TASK_MEMORY_BYTES(
             "taskMemoryBytes", "0", "The memory that one task may use; 0 is its core's share of the executor's.");

@@ -91,9 +91,10 @@ public final class Commit implements Admission, AutoCloseable {
         }
     }
 
-    /** Cleans up, unless the outcome is unknown. May be called from any thread, to stop a commit not yet made. */
+    /** Cleans up, even in an interrupted thread, unless the outcome is unknown. */
     @Override
-    public synchronized void close() {
+    public void close() {
+        boolean interrupted = Thread.interrupted();
         State before = state;
         state = State.CLOSED;
         try {
@@ -107,6 +108,10 @@ public final class Commit implements Admission, AutoCloseable {
             }
         } catch (IOException e) {
             System.getLogger(Commit.class.getName()).log(Level.WARNING, "The next job removes " + folder.staging(), e);
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
         }
     }
 
@@ -150,10 +155,7 @@ public final class Commit implements Admission, AutoCloseable {
         return Occupant.of(store, folder.previous()).equals(replaced);
     }
 
-    private synchronized boolean moveIntoPlace() throws IOException {
-        if (state != State.OPEN) {
-            throw new IOException("the job was stopped");
-        }
+    private boolean moveIntoPlace() {
         state = State.UNKNOWN;
         try {
             boolean published = renameResult() || wasPublishedAfterAll();

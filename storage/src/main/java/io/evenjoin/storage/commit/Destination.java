@@ -71,6 +71,16 @@ public final class Destination {
         }
     }
 
+    /** Whether the file system answers at all. May block for as long as its client retries. */
+    public boolean answers() {
+        try {
+            store.exists(name());
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     @Override
     public String toString() {
         return location.toString();

@@ -25,12 +25,12 @@ public final class StorageFailure {
                 .limit(MAX_CAUSES);
     }
 
-    public static Optional<EvenJoinException> diskFull(Throwable failure, Object out) {
+    public static Optional<EvenJoinException> diskFull(Throwable failure) {
         return find(failure, FULL)
                 .map(reason -> new EvenJoinException(
                         ErrorCode.DISK_FULL,
-                        "A disk filled up while joining into " + out + " (" + reason + ").",
-                        "Free some space there and under spark.local.dir, then run the same command again.",
+                        "A disk is full (" + reason + ").",
+                        "Free some space for --out and for spark.local.dir, then run the same command again.",
                         failure));
     }
 
@@ -46,7 +46,7 @@ public final class StorageFailure {
     }
 
     static EvenJoinException committing(Object out, Exception failure) {
-        return diskFull(failure, out)
+        return diskFull(failure)
                 .orElseGet(() -> new EvenJoinException(
                         ErrorCode.JOB_FAILED,
                         "Nothing was committed to " + out + " (" + firstLine(failure) + ").",
@@ -62,7 +62,7 @@ public final class StorageFailure {
                 failure);
     }
 
-    public static String firstLine(Throwable failure) {
+    private static String firstLine(Throwable failure) {
         String message =
                 String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
         return failure.getClass().getSimpleName() + ": " + message;

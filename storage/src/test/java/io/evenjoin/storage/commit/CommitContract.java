@@ -172,17 +172,20 @@ abstract class CommitContract extends CommitFaultContract {
     @ValueSource(strings = {"STAGED", "CHECKED", "SET_ASIDE"})
     void aJobThatIsStoppedKeepsTheOldResult(CommitStep stop) throws IOException {
         site.run("old", KEEP);
-        Commit commit = site.begin("new", OVERWRITE);
-        List<DataFile> files = List.of(site.write(commit, "a", "new"));
+        try (Commit commit = site.begin("new", OVERWRITE)) {
+            List<DataFile> files = List.of(site.write(commit, "a", "new"));
 
-        assertFails(
-                ErrorCode.JOB_FAILED,
-                "Nothing was committed",
-                () -> commit.publish(files, Site.report(1), step -> {
-                    if (step == stop) {
-                        commit.close();
-                    }
-                }));
+            assertFails(
+                    ErrorCode.INTERRUPTED,
+                    "Stop",
+                    () -> commit.publish(files, Site.report(1), step -> {
+                        if (step == stop) {
+                            Thread.currentThread().interrupt();
+                            throw new EvenJoinException(ErrorCode.INTERRUPTED, "Stop.", "");
+                        }
+                    }));
+        }
+        assertThat(Thread.interrupted()).isTrue();
         assertThat(site.read()).isEqualTo("old");
         assertThat(site.names()).containsExactly("out");
     }

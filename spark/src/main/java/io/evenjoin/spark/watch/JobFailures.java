@@ -1,0 +1,114 @@
+package io.evenjoin.spark.watch;
+
+import static io.evenjoin.storage.commit.StorageFailure.chain;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.StorageFailure;
+import java.io.FileNotFoundException;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
+import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.spark.SparkThrowable;
+
+/** Turns whatever Spark or Hadoop threw into an error with a code, a problem and a remedy. */
+public final class JobFailures {
+    private static final String SQL_DATA_EXCEPTION = "22";
+
+    private JobFailures() {}
+
+    public static EvenJoinException of(Throwable failure) {
+        return EvenJoinException.within(failure)
+                .or(() ->
+                        chain(failure).flatMap(cause -> ofSpark(cause).stream()).findFirst())
+                .orElseGet(() -> ofUnexpected(failure));
+    }
+
+    /** Blames the file only if nothing points elsewhere. */
+    public static EvenJoinException ofReading(String file, Throwable failure) {
+        if (has(failure, BlockMissingException.class)) {
+            return new EvenJoinException(
+                    ErrorCode.TOO_FEW_MACHINES,
+                    "No copy of some part of " + file + " can be reached.",
+                    "Bring back the data nodes that hold it, and run the same command again.",
+                    failure);
+        }
+        if (has(failure, FileNotFoundException.class)) {
+            return new EvenJoinException(
+                    ErrorCode.MISSING_INPUT,
+                    file + " was listed, but cannot be opened: " + gist(rootCause(failure)),
+                    "Make sure that every worker may read it, and that nothing changes the table during the job.",
+                    failure);
+        }
+        if (pointsAtMachines(failure)
+                || has(failure, ClosedChannelException.class)
+                || has(failure, VirtualMachineError.class)) {
+            return ofUnexpected(failure);
+        }
+        return new EvenJoinException(
+                ErrorCode.CORRUPT_INPUT,
+                file + " is truncated, corrupt or not Parquet: " + gist(rootCause(failure)),
+                "Restore the file, or move it out of the table's folder.",
+                failure);
+    }
+
+    /** The first line of a message, without the codes that Spark puts around it. */
+    public static String gist(Throwable failure) {
+        String message = Optional.ofNullable(failure.getMessage()).orElseGet(failure::toString);
+        return message.strip().lines().findFirst().orElse("").replaceAll("^\\[[A-Z_.]+] | SQLSTATE: .*", "");
+    }
+
+    static Optional<EvenJoinException> unreachableInput(Throwable failure) {
+        return has(failure, BlockMissingException.class) ? Optional.of(of(failure)) : Optional.empty();
+    }
+
+    static boolean pointsAtMachines(Throwable failure) {
+        return chain(failure)
+                .anyMatch(cause -> cause instanceof SocketException
+                        || cause instanceof UnknownHostException
+                        || cause instanceof InterruptedIOException
+                        || Stream.of(cause.getStackTrace())
+                                .limit(1)
+                                .anyMatch(frame ->
+                                        frame.getClassName().matches("org\\.apache\\.hadoop\\.(hdfs|ipc|net)\\..*")));
+    }
+
+    private static Optional<EvenJoinException> ofSpark(Throwable failure) {
+        if (!(failure instanceof SparkThrowable error) || error.getCondition() == null) {
+            return Optional.empty();
+        }
+        if (error.getCondition().startsWith("FAILED_READ_FILE")) {
+            return Optional.of(ofReading(error.getMessageParameters().get("path"), failure));
+        }
+        if (error.getSqlState() != null && error.getSqlState().startsWith(SQL_DATA_EXCEPTION)) {
+            return Optional.of(new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "The condition failed on some row: " + gist(failure),
+                    "Guard against such rows in --where, as with try_cast or try_divide.",
+                    failure));
+        }
+        return Optional.empty();
+    }
+
+    private static EvenJoinException ofUnexpected(Throwable failure) {
+        String reason = rootCause(failure).toString().lines().findFirst().orElse("");
+        String remedy = has(failure, OutOfMemoryError.class)
+                ? "Give it more memory, as in EVENJOIN_HEAP=8g."
+                : "Run it again. With EVENJOIN_LOG=warn it shows the stack trace and Spark's log.";
+        return StorageFailure.diskFull(failure)
+                .orElseGet(() ->
+                        new EvenJoinException(ErrorCode.JOB_FAILED, "The command failed: " + reason, remedy, failure));
+    }
+
+    private static boolean has(Throwable failure, Class<? extends Throwable> cause) {
+        return chain(failure).anyMatch(cause::isInstance);
+    }
+
+    private static Throwable rootCause(Throwable failure) {
+        return chain(failure).reduce(failure, (outer, inner) -> inner);
+    }
+}

@@ -1,0 +1,33 @@
+package io.evenjoin.spark.watch;
+
+import java.time.Duration;
+
+/** Times how long something has been missing. Time during which this process was itself paused does not count. */
+final class Outage {
+    private static final long LONGEST_STEP_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final Duration patience;
+    private long lastLookNanos = System.nanoTime();
+    private long lastedNanos;
+
+    Outage(Duration patience) {
+        this.patience = patience;
+    }
+
+    synchronized void end() {
+        lastedNanos = 0;
+        lastLookNanos = System.nanoTime();
+    }
+
+    synchronized boolean hasOutlastedPatience() {
+        long now = System.nanoTime();
+        lastedNanos += Math.min(now - lastLookNanos, LONGEST_STEP_NANOS);
+        lastLookNanos = now;
+        return lastedNanos >= patience.toNanos();
+    }
+
+    @Override
+    public String toString() {
+        return patience.toSeconds() + " s";
+    }
+}

@@ -1,0 +1,70 @@
+package io.evenjoin.spark.watch;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.JoinProgress;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.SparkSession;
+
+/** Starts a whole job over where Spark gives up: a few times in any case, and for a patience if machines are missing. */
+public final class Retries {
+    private static final int ATTEMPTS = 3;
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    private final SparkContext spark;
+    private final Duration patience;
+    private final JoinProgress progress;
+
+    public Retries(SparkSession session, JoinProgress progress) {
+        this.spark = session.sparkContext();
+        this.patience = Watchdog.patience(session);
+        this.progress = progress;
+    }
+
+    public <T> T run(Gate gate, Supplier<T> job) {
+        long firstFailureNanos = 0;
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return job.get();
+            } catch (Exception thrown) { // Scala throws checked exceptions without declaring them.
+                firstFailureNanos = attempt == 1 ? System.nanoTime() : firstFailureNanos;
+                EvenJoinException failure = JobFailures.of(thrown);
+                boolean patient = System.nanoTime() - firstFailureNanos < patience.toNanos();
+                if (spark.isStopped() || gate.isShut() || !isWorthRetrying(failure, attempt, patient)) {
+                    throw failure;
+                }
+                System.getLogger(Retries.class.getName()).log(Level.WARNING, "Starting the job over", failure);
+                pause(failure.code() == ErrorCode.INPUT_CHANGED ? Duration.ZERO : PAUSE);
+                progress.update("start over after " + failure.code(), 0);
+            }
+        }
+    }
+
+    static void pause(Duration time) {
+        try {
+            Thread.sleep(time.toMillis());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw interrupted(e);
+        }
+    }
+
+    static EvenJoinException interrupted(InterruptedException cause) {
+        return new EvenJoinException(
+                ErrorCode.INTERRUPTED, "The job was interrupted, and committed nothing.", "Run it again.", cause);
+    }
+
+    /** One process has no other machine to try. */
+    private boolean isWorthRetrying(EvenJoinException failure, int attempt, boolean patient) {
+        return switch (failure.code()) {
+            case INPUT_CHANGED -> attempt < ATTEMPTS;
+            case TOO_FEW_MACHINES -> attempt < ATTEMPTS || patient;
+            case JOB_FAILED, COUNTS_DISAGREE ->
+                (attempt < ATTEMPTS && !spark.isLocal()) || (patient && JobFailures.pointsAtMachines(failure));
+            default -> false;
+        };
+    }
+}

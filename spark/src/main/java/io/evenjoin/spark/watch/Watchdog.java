@@ -1,0 +1,127 @@
+package io.evenjoin.spark.watch;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.Setting;
+import io.evenjoin.storage.commit.Committed;
+import io.evenjoin.storage.commit.Daemons;
+import io.evenjoin.storage.commit.Destination;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.SparkSession;
+
+/**
+ * Makes sure that a job ends. Spark waits for workers for ever and HDFS for many minutes, and neither can always be
+ * interrupted; so the job runs on a thread of its own, which is left behind if it has to be.
+ */
+public final class Watchdog implements AutoCloseable {
+    private static final Duration POLL = Duration.ofMillis(200);
+    /** For a stopped job to clean up, or to finish a commit that is under way. */
+    private static final Duration GRACE = Duration.ofSeconds(15);
+
+    private final SparkContext spark;
+    private final Destination destination;
+    private final Quorum quorum;
+    private final List<Alarm> alarms;
+
+    public Watchdog(SparkSession session, Destination destination) {
+        Duration patience = patience(session);
+        this.spark = session.sparkContext();
+        this.destination = destination;
+        this.quorum = new Quorum(
+                spark, Setting.MIN_WORKERS.number(session.sessionState().conf()), patience);
+        this.alarms = List.of(quorum, new SilentStore(destination, patience), new MissingInput(spark, patience));
+    }
+
+    static Duration patience(SparkSession session) {
+        return Duration.ofSeconds(
+                Setting.PATIENCE_SECONDS.number(session.sessionState().conf()));
+    }
+
+    /** On the job's thread: waits until there are enough workers to begin. */
+    public void awaitWorkers() {
+        while (!quorum.isMet()) {
+            Retries.pause(POLL);
+        }
+    }
+
+    public Committed watch(Function<Gate, Committed> work) {
+        Gate gate = new Gate();
+        FutureTask<Committed> job = new FutureTask<>(() -> work.apply(gate));
+        Thread thread = Daemons.named("evenjoin-job").newThread(job);
+        thread.start();
+        try {
+            while (true) {
+                Optional<Committed> result = await(job, POLL);
+                if (result.isPresent()) {
+                    return result.get();
+                }
+                Optional<EvenJoinException> alarm = alarm();
+                if (alarm.isPresent()) {
+                    return stop(job, thread, gate, alarm.get());
+                }
+            }
+        } catch (InterruptedException e) {
+            try {
+                return stop(job, thread, gate, Retries.interrupted(e));
+            } finally {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        alarms.forEach(Alarm::close);
+    }
+
+    private Optional<EvenJoinException> alarm() {
+        if (spark.isStopped()) {
+            return Optional.of(new EvenJoinException(
+                    ErrorCode.JOB_FAILED, "Spark was stopped during the job.", "Run the same command again."));
+        }
+        return alarms.stream().flatMap(alarm -> alarm.check().stream()).findFirst();
+    }
+
+    private Committed stop(FutureTask<Committed> job, Thread thread, Gate gate, EvenJoinException reason) {
+        if (gate.shut()) {
+            thread.interrupt();
+        }
+        try {
+            Optional<Committed> result = await(job, GRACE);
+            if (result.isPresent()) {
+                return result.get();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (EvenJoinException failure) {
+            reason.addSuppressed(failure);
+        }
+        return gate.committed().orElseThrow(() -> gate.shut() ? reason : unknown(reason));
+    }
+
+    private EvenJoinException unknown(EvenJoinException reason) {
+        return new EvenJoinException(
+                ErrorCode.COMMIT_UNKNOWN,
+                "The result may or may not be committed to " + destination + ". " + reason.problem(),
+                "Run the same command again, which settles it.",
+                reason);
+    }
+
+    private static Optional<Committed> await(FutureTask<Committed> job, Duration limit) throws InterruptedException {
+        try {
+            return Optional.of(job.get(limit.toMillis(), TimeUnit.MILLISECONDS));
+        } catch (TimeoutException stillRunning) {
+            return Optional.empty();
+        } catch (ExecutionException e) {
+            throw JobFailures.of(e.getCause());
+        }
+    }
+}

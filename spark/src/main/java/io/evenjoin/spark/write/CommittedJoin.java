@@ -1,0 +1,93 @@
+package io.evenjoin.spark.write;
+
+import io.evenjoin.spark.JoinOutcome;
+import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.watch.Gate;
+import io.evenjoin.spark.watch.Retries;
+import io.evenjoin.spark.watch.Watchdog;
+import io.evenjoin.storage.commit.Admission;
+import io.evenjoin.storage.commit.Commit;
+import io.evenjoin.storage.commit.CommitStep;
+import io.evenjoin.storage.commit.Committed;
+import io.evenjoin.storage.commit.Destination;
+import io.evenjoin.storage.commit.IfExists;
+import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.parquet.DataFile;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/** The main job: a join whose result is durably committed as a Parquet folder, or else an error and no result. */
+public final class CommittedJoin {
+    private static final double DONE_BEFORE_COMMIT = 0.97;
+
+    private final SparkSession spark;
+    private final Configuration hadoop;
+    private final Destination destination;
+    private final IfExists ifExists;
+    private final Job job;
+    private final Dataset<Row> joined;
+    private final JoinProgress progress;
+
+    private CommittedJoin(Dataset<Row> joined, WriteRequest request, JoinProgress progress) {
+        this.spark = joined.sparkSession();
+        this.hadoop = spark.sessionState().newHadoopConf();
+        this.destination = Destination.of(hadoop, request.out());
+        this.ifExists = request.overwrite() ? IfExists.OVERWRITE : IfExists.KEEP;
+        this.joined = joined;
+        this.progress = progress;
+        InputFiles inputs = InputFiles.of(joined);
+        destination.requireApartFrom(inputs.roots());
+        if (request.overwrite()) {
+            // An input's folder may hold links to the files that are about to be replaced.
+            destination.requireApartFrom(inputs.files());
+        }
+        this.job = inputs.describe(request);
+    }
+
+    /**
+     * Stops early if the thread is interrupted or Spark is stopped, unless the commit is under way.
+     *
+     * @param joined as {@link PlannedJoin#of} takes it
+     * @throws io.evenjoin.core.error.EvenJoinException for every failure; only COMMIT_UNKNOWN may leave a result
+     */
+    public static Committed run(Dataset<Row> joined, WriteRequest request, JoinProgress progress) {
+        return new CommittedJoin(joined, request, progress).run();
+    }
+
+    private Committed run() {
+        try (Watchdog watchdog = new Watchdog(spark, destination)) {
+            Retries retries = new Retries(spark, progress);
+            return watchdog.watch(gate -> retries.run(gate, () -> attempt(watchdog, gate)));
+        }
+    }
+
+    private Committed attempt(Watchdog watchdog, Gate gate) {
+        Admission admission = destination.admit(job, ifExists);
+        if (admission instanceof Committed earlier) {
+            return earlier;
+        }
+        try (Commit commit = (Commit) admission) {
+            PlannedJoin join = PlannedJoin.of(joined);
+            try (StagedSinks sinks = StagedSinks.of(spark, hadoop, commit.staging(), join)) {
+                watchdog.awaitWorkers();
+                JoinOutcome<? extends List<DataFile>> outcome = join.run(sinks, progress);
+                progress.update("commit", DONE_BEFORE_COMMIT);
+                List<DataFile> written =
+                        outcome.receipts().stream().flatMap(List::stream).toList();
+                List<DataFile> files = written.isEmpty() ? List.of(sinks.writeEmpty()) : written;
+                return gate.guard(() -> commit.publish(files, outcome.report(), step -> reach(step, gate)));
+            }
+        }
+    }
+
+    private void reach(CommitStep step, Gate gate) {
+        progress.update("commit: " + step.label(), step == CommitStep.PUBLISHED ? 1 : DONE_BEFORE_COMMIT);
+        if (step == CommitStep.CHECKED) {
+            gate.pass();
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.evenjoin.spark.write;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.Job;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
+
+/**
+ * The files that a join reads, from the listing that its scans use. A listing of our own could hold a file that came a
+ * moment later, and a repeat would then take the result for complete.
+ */
+record InputFiles(Both<LogicalPlan> sides) {
+    static InputFiles of(Dataset<Row> joined) {
+        LogicalPlan plan = joined.queryExecution().analyzed();
+        while (!(plan instanceof Join) && plan.children().size() == 1) {
+            plan = plan.children().head();
+        }
+        if (!(plan instanceof Join join)) {
+            throw new IllegalArgumentException("Expected a join, but found " + plan.nodeName());
+        }
+        return new InputFiles(new Both<>(join.left(), join.right()));
+    }
+
+    Job describe(WriteRequest request) {
+        return new Job(
+                describe(request.left(), sides.left()), describe(request.right(), sides.right()), request.options());
+    }
+
+    List<Path> roots() {
+        return indexes().flatMap(index -> asJava(index.rootPaths()).stream()).toList();
+    }
+
+    List<Path> files() {
+        return indexes().flatMap(InputFiles::filesOf).map(FileStatus::getPath).toList();
+    }
+
+    private Stream<PartitioningAwareFileIndex> indexes() {
+        return Stream.of(sides.left(), sides.right())
+                .flatMap(InputFiles::leavesOf)
+                .flatMap(Optional::stream);
+    }
+
+    /** A side that reads anything but files is described as having none, and so never counts as unchanged. */
+    private static Input describe(String path, LogicalPlan side) {
+        return Input.of(
+                path,
+                leavesOf(side).allMatch(Optional::isPresent)
+                        ? leavesOf(side).flatMap(index -> filesOf(index.get())).toList()
+                        : List.of());
+    }
+
+    private static Stream<Optional<PartitioningAwareFileIndex>> leavesOf(LogicalPlan side) {
+        return asJava(side.collectLeaves()).stream()
+                .map(leaf -> leaf instanceof LogicalRelation table
+                                && table.relation() instanceof HadoopFsRelation files
+                                && files.location() instanceof PartitioningAwareFileIndex index
+                        ? Optional.of(index)
+                        : Optional.empty());
+    }
+
+    private static Stream<FileStatus> filesOf(PartitioningAwareFileIndex index) {
+        return asJava(index.allFiles()).stream().filter(file -> file.getLen() > 0);
+    }
+}
