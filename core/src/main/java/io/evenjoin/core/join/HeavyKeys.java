@@ -20,22 +20,23 @@ record HeavyKeys(JoinSpec spec, double maxPairs) {
 
     /** Exact where the rows fit in memory. Where they do not, a few keys fill the spools, and a sample finds them. */
     List<KeyCount> in(SpoolJoin join, Both<Spool> spools) {
-        if (spec.pairs(spools.left().rows(), spools.right().rows()) <= maxPairs) {
+        if (!spec.visitsPairs() || product(spools.left().rows(), spools.right().rows()) <= maxPairs) {
             return List.of();
         }
-        return (join.isWhole() ? counted(join) : sampled(spools))
-                .stream()
-                        .sorted(Comparator.comparingDouble(key -> -spec.pairs(key.leftRows(), key.rightRows())))
-                        .limit(MAX_KEYS)
-                        .toList();
+        List<KeyCount> heavy = join.isWhole() ? counted(join) : sampled(spools);
+        return heavy.stream()
+                .sorted(Comparator.comparingDouble(key -> -product(key.leftRows(), key.rightRows())))
+                .limit(MAX_KEYS)
+                .toList();
     }
 
     private List<KeyCount> counted(SpoolJoin join) {
         KeyGroups groups = join.wholeGroups();
+        Windows windows = spec.band().exists() ? new Windows(spec, Both.of(join::wholeBatch), groups) : null;
         KeyGroups.Members left = groups.members().left();
         List<KeyCount> heavy = new ArrayList<>();
         for (int group = 0; group < groups.count(); group++) {
-            if (groups.pairs(group) > maxPairs) {
+            if (groups.pairs(group) > maxPairs && (windows == null || windows.pairs(group) > maxPairs)) {
                 long hash = routingHash(join, left.positions()[left.starts()[group]]);
                 heavy.add(new KeyCount(
                         hash, left.rows(group), groups.members().right().rows(group)));
@@ -60,7 +61,11 @@ record HeavyKeys(JoinSpec spec, double maxPairs) {
             profiles.add(sampler.profile());
         }
         return Profile.merge(profiles).keys().stream()
-                .filter(key -> spec.pairs(key.leftRows(), key.rightRows()) > maxPairs)
+                .filter(key -> product(key.leftRows(), key.rightRows()) > maxPairs)
                 .toList();
+    }
+
+    private static double product(long leftRows, long rightRows) {
+        return (double) leftRows * (double) rightRows;
     }
 }

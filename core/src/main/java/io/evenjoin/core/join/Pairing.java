@@ -12,32 +12,39 @@ import io.evenjoin.core.spec.JoinSpec;
 
 /**
  * The kernel: the pairs of two batches, key by key, marking the rows that find a match. A large product leaves as one
- * unexpanded {@link Tile}; small ones, and all that must pass a condition, are listed.
+ * unexpanded {@link Tile}; small ones, and all that must pass a condition, are listed: each outer row in turn beside
+ * all the key's inner rows, or beside its {@link Windows window} of them.
  */
 final class Pairing implements Pieces {
     private final JoinSpec spec;
     private final PairFilter filter;
     private final Both<Loaded> sides;
     private final KeyGroups groups;
-    private final Members left;
-    private final Members right;
-    private final int[] leftRows;
-    private final int[] rightRows;
+    private final Windows windows;
+    private final Side outerSide;
+    private final Members outer;
+    private final Members inner;
+    private final int[] outerRows;
+    private final int[] innerRows;
+    private final long minTilePairs;
     private int listed;
     private int group;
     // Where listing stopped inside the current group.
-    private int leftDone;
-    private int rightDone;
+    private int outerDone;
+    private int innerDone;
 
     Pairing(JoinSpec spec, PairFilter filter, Both<Loaded> sides, KeyGroups groups) {
         this.spec = spec;
         this.filter = filter;
         this.sides = sides;
         this.groups = groups;
-        left = groups.members().left();
-        right = groups.members().right();
-        leftRows = new int[spec.tuning().batchRows()];
-        rightRows = new int[spec.tuning().batchRows()];
+        windows = spec.band().exists() ? new Windows(spec, sides.map(Loaded::batch), groups) : null;
+        outerSide = Windows.outerSide(spec);
+        outer = groups.members().on(outerSide);
+        inner = groups.members().on(outerSide.other());
+        outerRows = new int[spec.tuning().batchRows()];
+        innerRows = new int[spec.tuning().batchRows()];
+        minTilePairs = spec.conditional() ? Long.MAX_VALUE : spec.tuning().minTilePairs();
         if (!spec.conditional()) {
             markWholeGroups(Side.LEFT);
             markWholeGroups(Side.RIGHT);
@@ -48,9 +55,11 @@ final class Pairing implements Pieces {
     @Override
     public Piece next() {
         while (group < groups.count() || listed > 0) {
-            list();
-            if (listed < leftRows.length && group < groups.count()) {
-                return tile(group++);
+            while (group < groups.count() && !isFull() && !isTile()) {
+                listGroup();
+            }
+            if (group < groups.count() && !isFull()) {
+                return takeTile();
             }
             Pairs pairs = takeListed();
             if (pairs.count() > 0 && spec.type().emitsPairs()) {
@@ -60,69 +69,99 @@ final class Pairing implements Pieces {
         return null;
     }
 
-    /** Lists pairs until the list is full, the groups end, or the next group is a tile. */
-    private void list() {
-        while (group < groups.count() && listed < leftRows.length && !isTile(group)) {
-            listGroup();
-        }
-    }
-
+    /** Lists the current group's pairs until they end or the list is full. */
     private void listGroup() {
-        int leftFrom = left.starts()[group];
-        int rightFrom = right.starts()[group];
-        int leftCount = left.starts()[group + 1] - leftFrom;
-        int rightCount = right.starts()[group + 1] - rightFrom;
-        boolean oneMatchIsEnough = !spec.type().emitsPairs();
-        for (; leftDone < leftCount; leftDone++, rightDone = 0) {
-            int leftRow = left.positions()[leftFrom + leftDone];
-            if (oneMatchIsEnough && sides.left().isMatched(leftRow)) {
-                continue;
-            }
-            for (; rightDone < rightCount; rightDone++) {
-                if (listed == leftRows.length) {
-                    return;
-                }
-                leftRows[listed] = leftRow;
-                rightRows[listed++] = right.positions()[rightFrom + rightDone];
+        int outerFrom = outer.starts()[group];
+        int outerCount = outer.rows(group);
+        for (; outerDone < outerCount; outerDone++, innerDone = 0) {
+            int outerRow = outer.positions()[outerFrom + outerDone];
+            boolean settled = !spec.type().emitsPairs() && sides.left().isMatched(outerRow);
+            if (!settled && !(windows == null ? listAll(outerRow) : listWindow(outerRow))) {
+                return;
             }
         }
-        leftDone = 0;
+        outerDone = 0;
         group++;
     }
 
-    private Pairs takeListed() {
-        int count = listed;
-        listed = 0;
-        if (spec.conditional()) {
-            count = filter.retain(pairs(count));
-            for (Side side : Side.values()) {
-                if (spec.type().tracksMatches(side)) {
-                    sides.on(side).mark(side.of(leftRows, rightRows), 0, count);
+    /** Returns false if the list filled up first. */
+    private boolean listAll(int outerRow) {
+        int innerFrom = inner.starts()[group];
+        for (int count = inner.rows(group); innerDone < count; innerDone++) {
+            if (isFull()) {
+                return false;
+            }
+            list(outerRow, inner.positions()[innerFrom + innerDone]);
+        }
+        return true;
+    }
+
+    private boolean listWindow(int outerRow) {
+        windows.enter(group);
+        int innerFrom = inner.starts()[group];
+        innerDone = Math.max(innerDone, windows.from(outerRow));
+        for (int to = windows.to(outerRow); innerDone < to; innerDone++) {
+            if (isFull()) {
+                return false;
+            }
+            int innerRow = inner.positions()[innerFrom + innerDone];
+            if (windows.allows(outerRow, innerRow)) {
+                list(outerRow, innerRow);
+                if (!spec.visitsPairs()) {
+                    break;
                 }
             }
         }
-        return pairs(count);
+        return true;
+    }
+
+    private void list(int outerRow, int innerRow) {
+        outerRows[listed] = outerRow;
+        innerRows[listed++] = innerRow;
+    }
+
+    private boolean isFull() {
+        return listed == outerRows.length;
+    }
+
+    private Pairs takeListed() {
+        Pairs pairs = pairs(listed);
+        listed = 0;
+        if (!spec.conditional()) {
+            return pairs;
+        }
+        Pairs passed = pairs(filter.retain(pairs));
+        for (Side side : Side.values()) {
+            if (spec.type().tracksMatches(side)) {
+                sides.on(side).mark(passed.positions(side), 0, passed.count());
+            }
+        }
+        return passed;
     }
 
     private Pairs pairs(int count) {
-        return new Pairs(sides.left().batch(), leftRows, sides.right().batch(), rightRows, count);
+        return new Pairs(
+                sides.left().batch(),
+                outerSide.of(outerRows, innerRows),
+                sides.right().batch(),
+                outerSide.of(innerRows, outerRows),
+                count);
     }
 
-    private boolean isTile(int candidate) {
-        return groups.pairs(candidate) >= spec.tuning().minTilePairs()
-                && !spec.conditional()
-                && left.rows(candidate) > 1
-                && right.rows(candidate) > 1;
+    private boolean isTile() {
+        return groups.pairs(group) >= minTilePairs && outer.rows(group) > 1 && inner.rows(group) > 1;
     }
 
-    private Tile tile(int of) {
-        return new Tile(chunk(Side.LEFT, of), chunk(Side.RIGHT, of));
+    private Tile takeTile() {
+        Tile tile = new Tile(chunk(Side.LEFT), chunk(Side.RIGHT));
+        group++;
+        return tile;
     }
 
-    private Tile.Chunk chunk(Side side, int of) {
+    private Tile.Chunk chunk(Side side) {
         Members members = groups.members().on(side);
         return new Tile.Chunk(
-                sides.on(side).batch(), members.positions(), members.starts()[of], members.starts()[of + 1]);
+                sides.on(side).batch(), members.positions(), members.starts()[group], members.starts()[group + 1]);
     }
 
     private void markWholeGroups(Side side) {

@@ -12,8 +12,10 @@ import java.util.List;
 /**
  * The key columns of one side's batches. Keys are equal when their bits are: whoever makes the batches has already cast
  * both sides to one type and normalised NaN and -0.0.
+ *
+ * @param required other columns without whose value a row matches nothing
  */
-public record Key(List<Part> parts) implements Serializable {
+public record Key(List<Part> parts, List<Integer> required) implements Serializable {
     /** Decides where a row goes, and names its key in profiles and plans. Keys that share it travel together. */
     public static final long ROUTING_SEED = 0x2545F4914F6CDD1DL;
 
@@ -21,6 +23,10 @@ public record Key(List<Part> parts) implements Serializable {
 
     /** @param nullsEqual whether null is a value like any other, as under SQL's {@code <=>} */
     public record Part(int column, boolean nullsEqual) implements Serializable {}
+
+    public Key(List<Part> parts) {
+        this(parts, List.of());
+    }
 
     /** Hashes every row of the batch into {@code hashes}. */
     public void hash(Batch batch, long seed, long[] hashes) {
@@ -38,14 +44,16 @@ public record Key(List<Part> parts) implements Serializable {
         }
     }
 
-    /** The rows that can match nothing, having a null in their key, or {@code null} if there is none. */
+    /** The rows that can match nothing, having a null where a value is needed, or {@code null} if there is none. */
     public boolean[] unmatchable(Batch batch) {
         boolean[] result = null;
         for (Part part : parts) {
-            boolean[] nulls = batch.column(part.column()).nulls();
-            if (nulls != null && !part.nullsEqual()) {
-                result = result == null ? nulls : either(result, nulls, batch.rows());
+            if (!part.nullsEqual()) {
+                result = either(result, batch.column(part.column()).nulls(), batch.rows());
             }
+        }
+        for (int column : required) {
+            result = either(result, batch.column(column).nulls(), batch.rows());
         }
         return result;
     }
@@ -90,6 +98,9 @@ public record Key(List<Part> parts) implements Serializable {
     }
 
     private static boolean[] either(boolean[] a, boolean[] b, int rows) {
+        if (a == null || b == null) {
+            return a == null ? b : a;
+        }
         boolean[] result = new boolean[rows];
         for (int i = 0; i < rows; i++) {
             result[i] = a[i] || b[i];

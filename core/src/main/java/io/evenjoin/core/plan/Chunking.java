@@ -35,6 +35,25 @@ public record Chunking(List<List<Parcel>> chunks) {
         return new Chunking(chunks);
     }
 
+    /** Two parts of two or more parcels. It cuts between lanes where it can, since a whole lane is one fetch. */
+    static List<List<Parcel>> halves(List<Parcel> parcels) {
+        double total = (double) ShuffleCounts.total(parcels).rows();
+        int best = 1;
+        double leastCost = Double.MAX_VALUE;
+        double before = 0;
+        for (int cut = 1; cut < parcels.size(); cut++) {
+            before += (double) parcels.get(cut - 1).rows();
+            boolean insideLane =
+                    parcels.get(cut - 1).id().slot() == parcels.get(cut).id().slot();
+            double cost = Math.abs(before / total - 0.5) + (insideLane ? 0.25 : 0);
+            if (cost < leastCost) {
+                leastCost = cost;
+                best = cut;
+            }
+        }
+        return List.of(parcels.subList(0, best), parcels.subList(best, parcels.size()));
+    }
+
     int count() {
         return chunks.size();
     }

@@ -11,6 +11,7 @@ import io.evenjoin.core.spec.JoinSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides the routes of a round: how many buckets, which keys are hot, and how finely the mappers cut them. That is all
@@ -41,12 +42,16 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
                 .sorted(heaviestFirst())
                 .limit(Math.max(MIN_HOT_KEY_LIMIT, 2L * spec.tuning().cores()))
                 .toList();
-        return routes(1, buckets, hot, limits);
+        return routes(1, buckets, hot, Map.of(), limits);
     }
 
-    /** Routes only the keys that the round before passed on. */
-    public Routes laterRound(int round, List<KeyCount> keys, Limits limits) {
-        return routes(round, 0, keys, limits);
+    /**
+     * Routes only the keys that the round before passed on.
+     *
+     * @param cuts by hash, for the keys that are cut by range
+     */
+    public Routes laterRound(int round, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, Limits limits) {
+        return routes(round, 0, keys, cuts, limits);
     }
 
     /** The most rows that a parcel of this side of the key should have. */
@@ -59,25 +64,29 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         return Grid.of(sizes.left(), sizes.right(), pairs(key), limits);
     }
 
-    private Routes routes(int round, int buckets, List<KeyCount> keys, Limits limits) {
+    private Routes routes(int round, int buckets, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, Limits limits) {
         List<HotRoute> hotRoutes = new ArrayList<>();
         int slots = Routes.firstHotSlot(buckets);
         for (KeyCount key : keys) {
-            Lanes left = lanes(key, Side.LEFT, slots, limits);
-            Lanes right = lanes(key, Side.RIGHT, slots + left.count(), limits);
+            Lanes left = lanes(key, Side.LEFT, slots, cuts, limits);
+            Lanes right = lanes(key, Side.RIGHT, slots + left.count(), cuts, limits);
             hotRoutes.add(new HotRoute(key.hash(), new Both<>(left, right)));
             slots += left.count() + right.count();
         }
         return new Routes(round, buckets, hotRoutes, slots);
     }
 
-    private Lanes lanes(KeyCount key, Side side, int firstSlot, Limits limits) {
+    private Lanes lanes(KeyCount key, Side side, int firstSlot, Map<Long, Both<long[]>> cuts, Limits limits) {
+        if (cuts.containsKey(key.hash())) {
+            return new Routes.ByRange(firstSlot, cuts.get(key.hash()).on(side));
+        }
         if (grid(key, limits).chunks(side) == 1) {
-            return new Lanes(firstSlot, 1, Long.MAX_VALUE);
+            return new Routes.ByPosition(firstSlot, 1, Long.MAX_VALUE);
         }
         long runRows = parcelRows(key, side, limits);
         long runs = (key.rows(side) + runRows - 1) / runRows;
-        return new Lanes(firstSlot, (int) Math.min(runs, spec.tuning().maxFanOut()), runRows);
+        return new Routes.ByPosition(
+                firstSlot, (int) Math.min(runs, spec.tuning().maxFanOut()), runRows);
     }
 
     /**

@@ -11,6 +11,8 @@ import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinSpec;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,15 +40,15 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts) {
 
     private static final int TOLERATED_OVERLOAD = 2;
 
-    /** @param shared whether a side's rows are in several tiles */
-    public record Tiling(HotKey key, Both<Boolean> shared, List<Task> tiles) {}
-
-    /** Empty if the key's parcels must be cut again first. The key has rows on both sides. */
-    public Optional<Tiling> tile(KeyCount key, Both<List<Parcel>> parcels) {
+    /** The key has rows on both sides. */
+    public Tiling tile(KeyCount key, Both<List<Parcel>> parcels) {
+        if (planner.spec().band().exists()) {
+            return new BandTiler(planner.spec(), limits, counts).tile(key, parcels);
+        }
         Grid grid = planner.grid(key, limits);
         Both<Chunking> chunks = Both.of(side -> Chunking.even(parcels.on(side), grid.chunks(side)));
         if (isTooHeavy(key, grid, chunks) && canBeCutFiner(key, grid, parcels)) {
-            return Optional.empty();
+            return new Tiling.CutFiner();
         }
         Side hot = key.leftRows() >= key.rightRows() ? LEFT : RIGHT;
         KeyPath path = pathOf(key, grid);
@@ -56,10 +58,15 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts) {
             if (partners * inPlace.count()
                     < cost(parcels.on(hot)) + partners * chunks.on(hot).count()) {
                 Both<Chunking> broadcast = Both.of(side -> side == hot ? inPlace : chunks.on(side));
-                return Optional.of(tiling(key, path, broadcast, Optional.of(hot)));
+                return tiling(key, path, broadcast, Optional.of(hot));
             }
         }
-        return Optional.of(tiling(key, path, chunks, Optional.empty()));
+        return tiling(key, path, chunks, Optional.empty());
+    }
+
+    /** How many pairs a key's tiles will look at. */
+    public static double pairs(JoinSpec spec, KeyCount key, Both<List<Parcel>> parcels) {
+        return spec.band().exists() ? BandTiler.pairs(spec, parcels) : spec.pairs(key.leftRows(), key.rightRows());
     }
 
     static KeyPath pathOf(KeyCount key, Grid grid) {
@@ -94,7 +101,7 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts) {
                 chunks.left().count(),
                 chunks.right().count(),
                 counts.routes().round());
-        return new Tiling(report, shared, tiles);
+        return new Tiling.Tiles(report, shared, tiles, BigInteger.ZERO);
     }
 
     private boolean isTooHeavy(KeyCount key, Grid grid, Both<Chunking> chunks) {

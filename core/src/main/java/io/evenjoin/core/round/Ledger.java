@@ -23,7 +23,7 @@ import java.util.Map;
  * <ul>
  *   <li>the rows that it routed are those that the round before passed on;
  *   <li>the buckets received all that was routed to them;
- *   <li>the hot keys' tiles cover exactly their products;
+ *   <li>the hot keys' tiles cover exactly their products, less what a band rules out;
  *   <li>each row that may need padding was padded, found not to need it, or passed on, exactly once.
  * </ul>
  */
@@ -62,9 +62,9 @@ public final class Ledger {
         bucketRowsOwed += rows;
     }
 
-    void tiled(HotKey key) {
+    void tiled(HotKey key, BigInteger prunedPairs) {
         hotKeys.add(key);
-        areaOwed = areaOwed.add(key.pairs());
+        areaOwed = areaOwed.add(key.pairs()).subtract(prunedPairs);
     }
 
     void settled(Side side, long rows) {

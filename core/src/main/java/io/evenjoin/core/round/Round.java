@@ -10,6 +10,7 @@ import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.plan.Task;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.plan.Tiler;
+import io.evenjoin.core.plan.Tiling;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
@@ -18,8 +19,10 @@ import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +38,7 @@ final class Round {
     private final PaddingPlan withoutPartners;
     private final PaddingPlan afterTiles;
     private final Map<Long, KeyCount> passedOn = new LinkedHashMap<>();
+    private final Map<Long, Both<long[]>> cuts = new HashMap<>();
     private final List<Source> sources = new ArrayList<>();
 
     Round(Planner planner, Workload workload, ShuffleCounts counts, Ledger ledger) {
@@ -47,7 +51,7 @@ final class Round {
             Both<Long> rows = parcels.map(each -> ShuffleCounts.total(each).rows());
             hotKeys.put(new KeyCount(route.hash(), rows.left(), rows.right()), parcels);
         });
-        hotKeys.keySet().forEach(workload::learn);
+        hotKeys.forEach((key, parcels) -> workload.learn(key.hash(), Tiler.pairs(planner.spec(), key, parcels)));
         limits = workload.limits();
         withoutPartners = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
         afterTiles = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
@@ -72,6 +76,10 @@ final class Round {
         return List.copyOf(passedOn.values());
     }
 
+    Map<Long, Both<long[]>> cuts() {
+        return cuts;
+    }
+
     /** Where the rows of the keys passed on are. */
     List<Source> sources() {
         return sources;
@@ -84,27 +92,31 @@ final class Round {
             reportWithoutPartners(key);
             return List.of();
         }
-        Tiler.Tiling tiling =
-                new Tiler(planner, limits, counts).tile(key, parcels).orElse(null);
-        if (tiling == null) {
+        Tiling decision = new Tiler(planner, limits, counts).tile(key, parcels);
+        if (decision instanceof Tiling.CutByRange byRange) {
+            cuts.put(key.hash(), byRange.cuts());
+        }
+        if (!(decision instanceof Tiling.Tiles tiling)) {
             cutAgain(key, parcels);
             return List.of();
         }
-        ledger.tiled(tiling.key());
+        ledger.tiled(tiling.key(), tiling.prunedPairs());
         for (Side side : Side.values()) {
             if (tiling.shared().on(side)) {
                 afterTiles.add(side, parcels.on(side));
             }
         }
-        return tiling.tiles();
+        return tiling.tasks();
     }
 
     private void reportWithoutPartners(KeyCount key) {
         if (key.leftRows() + key.rightRows() > 0) {
             String label = counts.label(key.hash());
             int round = counts.routes().round();
-            ledger.tiled(new HotKey(
-                    label, key.hash(), key.leftRows(), key.rightRows(), KeyPath.HOT_IN_ONE, true, 0, 0, round));
+            ledger.tiled(
+                    new HotKey(
+                            label, key.hash(), key.leftRows(), key.rightRows(), KeyPath.HOT_IN_ONE, true, 0, 0, round),
+                    BigInteger.ZERO);
         }
     }
 
@@ -112,8 +124,10 @@ final class Round {
     private void cutAgain(KeyCount key, Both<List<Parcel>> parcels) {
         passedOn.put(key.hash(), key);
         for (Side side : Side.values()) {
-            long rows = planner.parcelRows(key, side, limits)
-                    * planner.spec().tuning().maxFanOut();
+            long rows = Math.min(
+                    limits.taskRows(),
+                    planner.parcelRows(key, side, limits)
+                            * planner.spec().tuning().maxFanOut());
             for (List<Parcel> chunk :
                     Chunking.inPlace(parcels.on(side), rows, counts).chunks()) {
                 Fetch fetch = counts.fetch(side, chunk);
@@ -158,7 +172,10 @@ final class Round {
         ledger.joined(worker, tile, outcome);
         afterTiles.addMatches(outcome.matched());
         if (!outcome.passedOn().isEmpty()) {
-            outcome.passedOn().forEach(key -> workload.learn(passedOn.merge(key.hash(), key, KeyCount::plus)));
+            for (KeyCount part : outcome.passedOn()) {
+                KeyCount key = passedOn.merge(part.hash(), part, KeyCount::plus);
+                workload.learn(key.hash(), planner.spec().pairs(key.leftRows(), key.rightRows()));
+            }
             sources.add(new Source(tile.fetch(), new Demand(tile.fetch().rows(), 0, List.of())));
         }
     }

@@ -36,7 +36,7 @@ public final class Rounds {
                 return;
             }
             counts = stages.routeAgain(
-                    planner.laterRound(counts.routes().round() + 1, round.passedOn(), workload.limits()),
+                    planner.laterRound(counts.routes().round() + 1, round.passedOn(), round.cuts(), workload.limits()),
                     round.sources());
         }
     }

@@ -1,7 +1,6 @@
 package io.evenjoin.core.round;
 
 import io.evenjoin.core.plan.Limits;
-import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,8 +19,8 @@ final class Workload {
     }
 
     /** A later count of the same key replaces the earlier one, which may have been an estimate. */
-    void learn(KeyCount key) {
-        pairsByKey.put(key.hash(), spec.pairs(key.leftRows(), key.rightRows()));
+    void learn(long hash, double pairs) {
+        pairsByKey.put(hash, pairs);
     }
 
     Limits limits() {

@@ -12,9 +12,10 @@ import java.util.Map;
  */
 public record MapReport(int mapper, long bytesRead, Both<Sent> sent, Map<Long, String> labels) implements Serializable {
     /** One side's rows. Arrays, not objects: a large job reports millions of these counts. */
-    public record Sent(long rowsRead, long rowsDropped, int[] slots, long[] tallies) implements Serializable {
+    public record Sent(long rowsRead, long rowsDropped, int[] slots, long[] tallies, Map<Integer, Spread> spreads)
+            implements Serializable {
         static final int TALLY_WORDS = 3;
-        static final Sent NOTHING = new Sent(0, 0, new int[0], new long[0]);
+        static final Sent NOTHING = new Sent(0, 0, new int[0], new long[0], Map.of());
 
         /** The tally of {@code slots[index]}. */
         public Tally tally(int index) {

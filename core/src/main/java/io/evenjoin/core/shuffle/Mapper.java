@@ -133,6 +133,6 @@ public final class Mapper implements Iterator<Block> {
             tallies[at++] = sent[slot].bytes();
             tallies[at++] = sent[slot].fingerprint();
         }
-        return new Sent(rowsRead, rowsDropped, slots, tallies);
+        return new Sent(rowsRead, rowsDropped, slots, tallies, router.spreads());
     }
 }

@@ -3,7 +3,7 @@ package io.evenjoin.core.shuffle;
 import java.io.Serializable;
 
 /** All the rows that one mapper put in one slot: the least that a task can fetch. A chunk is made of parcels. */
-public record Parcel(Id id, Tally tally) {
+public record Parcel(Id id, Tally tally, Spread spread) {
     public record Id(int slot, int mapper) implements Serializable {}
 
     public long rows() {

@@ -21,6 +21,8 @@ final class Router {
     private final KeyIndex hotKeys;
     private final long[] hotRowsSeen;
     private final Map<Long, String> labels = new HashMap<>();
+    private final Map<Integer, Spread.Builder> spreads = new HashMap<>();
+    private long[][] bandValues;
     private long[] hashes = new long[0];
     private int[] slots = new int[0];
 
@@ -41,6 +43,9 @@ final class Router {
         }
         Key key = spec.keys().on(side);
         key.hash(batch, Key.ROUTING_SEED, hashes);
+        bandValues = spec.band().bounds().stream()
+                .map(bound -> bound.values(side, batch))
+                .toArray(long[][]::new);
         assignSlots(batch, key.unmatchable(batch));
         if (side == Side.RIGHT && spec.asksOnlyExistence()) {
             dropRepeatsOfHotKeys(batch);
@@ -55,6 +60,13 @@ final class Router {
 
     Map<Long, String> labels() {
         return labels;
+    }
+
+    /** By slot. */
+    Map<Integer, Spread> spreads() {
+        Map<Integer, Spread> built = new HashMap<>();
+        spreads.forEach((slot, spread) -> built.put(slot, spread.build()));
+        return built;
     }
 
     private void assignSlots(Batch batch, boolean[] unmatchable) {
@@ -76,7 +88,14 @@ final class Router {
         if (hotRowsSeen[hot] == 0) {
             labels.put(hashes[row], labeller.of(batch, row));
         }
-        return routes.hotRoutes().get(hot).lanes().on(side).slotOf(hotRowsSeen[hot]++);
+        Routes.Lanes lanes = routes.hotRoutes().get(hot).lanes().on(side);
+        if (bandValues.length == 0) {
+            return lanes.firstSlot() + lanes.laneOf(hotRowsSeen[hot]++, 0);
+        }
+        int slot = lanes.firstSlot() + lanes.laneOf(hotRowsSeen[hot]++, bandValues[0][row]);
+        spreads.computeIfAbsent(slot, any -> new Spread.Builder(bandValues.length))
+                .add(bandValues, row);
+        return slot;
     }
 
     /** One row proves that a key exists. Keys are compared, not hashes, lest a colliding key lose its only row. */

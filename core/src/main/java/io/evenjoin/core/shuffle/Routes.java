@@ -2,6 +2,8 @@ package io.evenjoin.core.shuffle;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.SortedLongs;
+import io.evenjoin.core.key.Key;
 import java.io.Serializable;
 import java.util.List;
 
@@ -18,13 +20,42 @@ import java.util.List;
 public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int slots) implements Serializable {
     public record HotRoute(long hash, Both<Lanes> lanes) implements Serializable {}
 
+    /** The slots of one side of a hot key. */
+    public sealed interface Lanes extends Serializable {
+        int firstSlot();
+
+        int count();
+
+        /**
+         * @param ordinal how many rows of this key the mapper has seen before this one
+         * @param value the row's place along the band, if there is one
+         */
+        int laneOf(long ordinal, long value);
+    }
+
     /**
-     * The slots of one side of a hot key. A mapper fills the first with {@code runRows} rows, then the next, and so on
-     * around. So rows spread by their position, identical or not, and a mapper with few of them sends one block.
+     * A mapper fills the first lane with {@code runRows} rows, then the next, and so on around. So rows spread by their
+     * position, identical or not, and a mapper with few of them sends one block.
      */
-    public record Lanes(int firstSlot, int count, long runRows) implements Serializable {
-        int slotOf(long ordinal) {
-            return firstSlot + (int) (ordinal / runRows % count);
+    public record ByPosition(int firstSlot, int count, long runRows) implements Lanes {
+        @Override
+        public int laneOf(long ordinal, long value) {
+            return (int) (ordinal / runRows % count);
+        }
+    }
+
+    /** Each lane ends at a cut. The rows of a value that is cut more than once spread over the lanes in between. */
+    public record ByRange(int firstSlot, long[] cuts) implements Lanes {
+        @Override
+        public int count() {
+            return cuts.length + 1;
+        }
+
+        @Override
+        public int laneOf(long ordinal, long value) {
+            int below = SortedLongs.below(cuts, cuts.length, value);
+            int ownLanes = SortedLongs.atMost(cuts, cuts.length, value) - below - 1;
+            return ownLanes < 1 ? below : below + 1 + Key.reduce(Key.mix(ordinal), ownLanes);
         }
     }
 

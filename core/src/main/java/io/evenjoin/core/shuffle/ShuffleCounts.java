@@ -60,7 +60,12 @@ public final class ShuffleCounts {
             } else {
                 parcelsBySlot
                         .computeIfAbsent(slot, any -> new TreeMap<>())
-                        .put(mapper, new Parcel(new Parcel.Id(slot, mapper), sent.tally(i)));
+                        .put(
+                                mapper,
+                                new Parcel(
+                                        new Parcel.Id(slot, mapper),
+                                        sent.tally(i),
+                                        sent.spreads().getOrDefault(slot, Spread.NONE)));
             }
         }
     }

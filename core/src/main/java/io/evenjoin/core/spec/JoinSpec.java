@@ -9,18 +9,29 @@ import java.util.List;
 /**
  * A join, with SQL's types and expressions taken out.
  *
- * @param conditional whether rows with equal keys must also pass a condition on both sides
+ * @param filtered whether pairs must also pass a condition that only the caller can evaluate
  */
-public record JoinSpec(JoinType type, Both<List<Shape>> shapes, Both<Key> keys, boolean conditional, Tuning tuning)
+public record JoinSpec(
+        JoinType type, Both<List<Shape>> shapes, Both<Key> keys, Band band, boolean filtered, Tuning tuning)
         implements Serializable {
+
+    /** Whether rows with equal keys may still fail to match. */
+    public boolean conditional() {
+        return filtered || band.exists();
+    }
 
     /** A semi or anti join on keys alone asks only whether a key exists on the right. */
     public boolean asksOnlyExistence() {
-        return !type.emitsPairs() && !conditional;
+        return !type.emitsPairs() && !conditional();
     }
 
-    /** How many pairs must be looked at, for a key with these counts. */
+    /** Whether the work grows with the pairs. Without a filter, a semi or anti join stops at a row's first partner. */
+    public boolean visitsPairs() {
+        return type.emitsPairs() || filtered;
+    }
+
+    /** How many pairs must be looked at, for a key with these counts. Under a band, counts say nothing of that. */
     public double pairs(long leftRows, long rightRows) {
-        return asksOnlyExistence() ? 0 : (double) leftRows * (double) rightRows;
+        return visitsPairs() && !band.exists() ? (double) leftRows * (double) rightRows : 0;
     }
 }

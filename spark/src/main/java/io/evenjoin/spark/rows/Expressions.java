@@ -6,10 +6,13 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BasePredicate;
 import org.apache.spark.sql.catalyst.expressions.BindReferences;
+import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Predicate$;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.package$;
+import org.apache.spark.sql.types.DataType;
+import scala.Option;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -28,6 +31,11 @@ public final class Expressions {
 
     public static Expression bind(Expression expression, List<Attribute> input) {
         return BindReferences.bindReference(expression, package$.MODULE$.AttributeSeq(seq(input)), false);
+    }
+
+    /** For casts that no time zone affects. */
+    public static Expression cast(Expression value, DataType type) {
+        return new Cast(value, type, Option.empty());
     }
 
     public static UnsafeProjection projection(List<? extends Expression> bound) {

@@ -3,6 +3,7 @@ package io.evenjoin.spark.rows;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
@@ -14,12 +15,13 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 /**
  * All that a task needs to know of the SQL join.
  *
- * @param residual the conjuncts that read both sides and are not keys
+ * @param residual the conjuncts that read both sides and are neither keys nor the band
  */
-public record Operands(JoinType type, Both<SideLayout> layouts, List<Expression> residual) implements Serializable {
+public record Operands(JoinType type, Both<SideLayout> layouts, Band band, List<Expression> residual)
+        implements Serializable {
     public JoinSpec spec(Tuning tuning) {
         return new JoinSpec(
-                type, layouts.map(SideLayout::shapes), layouts.map(SideLayout::key), !residual.isEmpty(), tuning);
+                type, layouts.map(SideLayout::shapes), layouts.map(SideLayout::key), band, !residual.isEmpty(), tuning);
     }
 
     /** For use in one task. */

@@ -29,25 +29,35 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
         implements Serializable {
     private static final int MAX_LABEL_CHARS = 80;
 
+    /** @param required values other than the key's without which a row matches nothing */
     public static SideLayout of(
-            List<Attribute> scanned, List<Expression> keyParts, List<Boolean> nullsEqual, int namedParts) {
-        List<Expression> computed = new ArrayList<>();
+            List<Attribute> scanned,
+            List<Expression> keyParts,
+            List<Boolean> nullsEqual,
+            int namedParts,
+            List<Expression> required) {
+        List<Expression> columns = new ArrayList<>(scanned);
         List<Key.Part> parts = new ArrayList<>();
         for (int part = 0; part < keyParts.size(); part++) {
-            int column = indexOf(keyParts.get(part), scanned);
-            if (column < 0) {
-                column = scanned.size() + computed.size();
-                computed.add(keyParts.get(part));
-            }
-            parts.add(new Key.Part(column, nullsEqual.get(part)));
+            parts.add(new Key.Part(columnFor(keyParts.get(part), columns), nullsEqual.get(part)));
         }
-        return new SideLayout(scanned, computed, new Key(parts), namedParts);
+        Key key = new Key(
+                parts, required.stream().map(value -> columnFor(value, columns)).toList());
+        return new SideLayout(scanned, List.copyOf(columns.subList(scanned.size(), columns.size())), key, namedParts);
+    }
+
+    private static int columnFor(Expression value, List<Expression> columns) {
+        if (indexOf(value, columns) < 0) {
+            columns.add(value);
+        }
+        return indexOf(value, columns);
     }
 
     /** Where an expression is among some columns, or -1. */
-    public static int indexOf(Expression expression, List<Attribute> columns) {
+    public static int indexOf(Expression expression, List<? extends Expression> columns) {
         return IntStream.range(0, columns.size())
-                .filter(column -> columns.get(column).semanticEquals(expression))
+                .filter(column -> columns.get(column).equals(expression)
+                        || columns.get(column).semanticEquals(expression))
                 .findFirst()
                 .orElse(-1);
     }
@@ -70,7 +80,8 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
                 scanned.stream().filter(column -> isUsedBy(parts, column)).toList(),
                 parts,
                 key.parts().stream().map(Key.Part::nullsEqual).toList(),
-                namedParts);
+                namedParts,
+                List.of());
     }
 
     /** A view of the scanned columns that these expressions read. */

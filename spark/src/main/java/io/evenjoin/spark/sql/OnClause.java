@@ -2,10 +2,12 @@ package io.evenjoin.spark.sql;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.sql.BandFinder.Inequality;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +25,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 
 /**
- * Sorts the conjuncts of an ON clause into keys, conditions on one side, and the rest.
+ * Sorts the conjuncts of an ON clause into keys, conditions on one side, the band, and the rest.
  *
  * <p>The conditions on one side become one more key part: true where they hold, and null where they do not. A row that
  * fails them thus goes the way of any null key, to padding or to nowhere, before any pairing.
@@ -53,10 +55,28 @@ public final class OnClause {
             parts.right().add(trueOrNull(oneSided.right()));
             partNullsEqual.add(false);
         }
+        List<Inequality> band = BandFinder.in(residual, this::sideOf);
+        Both<SideLayout> layouts = Both.of(side -> SideLayout.of(
+                inputs.on(side),
+                parts.on(side),
+                partNullsEqual,
+                nullsEqual.size(),
+                band.stream().map(bound -> bound.values().on(side)).toList()));
+        List<Expression> rest = new ArrayList<>(residual);
+        band.forEach(bound -> rest.remove(bound.conjunct()));
         return new Operands(
                 type,
-                Both.of(side -> SideLayout.of(inputs.on(side), parts.on(side), partNullsEqual, nullsEqual.size())),
-                List.copyOf(residual));
+                layouts,
+                new Band(band.stream().map(bound -> locate(bound, layouts)).toList()),
+                rest);
+    }
+
+    private static Band.Bound locate(Inequality bound, Both<SideLayout> layouts) {
+        return new Band.Bound(
+                bound.lesser(),
+                Both.of(side -> SideLayout.indexOf(
+                        bound.values().on(side), layouts.on(side).columns())),
+                bound.strict());
     }
 
     private void add(Expression conjunct) {

@@ -33,8 +33,8 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
     val layout = operands.layouts.on(side)
     val droppedIfNull =
       if (joinType.keepsUnmatched(side)) Nil
-      else layout.key.parts.asScala.filterNot(_.nullsEqual).map(part => layout.columns.get(part.column)).toSeq
-    new PlanTable(child, droppedIfNull)
+      else layout.key.parts.asScala.filterNot(_.nullsEqual).map(_.column) ++ layout.key.required.asScala.map(_.toInt)
+    new PlanTable(child, droppedIfNull.map(layout.columns.get).toSeq)
   }
 
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =
