@@ -1,0 +1,30 @@
+# Finding hot keys: a stratified sample, and a safety net
+
+**The problem.** The profile runs before every join, skewed or not, so it must be nearly free. It must find every key
+whose *input* could overload a worker, wherever in the files it sits. It need not find keys that are heavy only in
+*output*: a bucket counts its keys exactly, and passes those on to the next round.
+
+**Options.** One task's 2.1 million keys, nearly all distinct, with planted keys on 1%, 0.1%, 0.01% and 0.0025% of the rows
+(about 20,970, 2,100, 210 and 52). CPU time, hashing included, on a busy machine.
+
+| | ns a row, first run | fourth run | sent to the driver | found |
+| --- | --- | --- | --- | --- |
+| DataSketches `LongsSketch`, 8,192 cells, every row | 40 | 24 | 62 kB | 20,568 and 1,856 |
+| the same, 65,536 cells | 33 | 27 | 153 kB | 20,863, 2,151 and 171 |
+| one row in 16, sorted and counted | 41 | 5.5 | three keys | 20,608, 2,240 and 160 |
+
+Reading only the first batch of each file was not tried: a file sorted by key or by time hides its hot keys from it.
+
+The sample finds what the large sketch finds at a fifth of the warm cost, and its answer is so small that it needs no
+merging on the executors: 3,000 tasks' sketches would have been 450 MB, and a stage of their own. The row is drawn afresh
+in each stride of 16, so a run of 32 equal keys is always seen and no periodic pattern can hide.
+
+**Wrong guess.** We expected the sample to win from the first run. It does not, presumably because the JDK's sort is a
+large method that is slow to compile.
+
+**What a sample cannot see** is a hot key's few partners. So each frequent key is assumed to have as many partners as the
+sample could have missed. Calling a key hot by mistake costs two slots, because its tiles are laid out later from exact
+counts ([tiles-from-exact-counts](tiles-from-exact-counts.md)).
+
+**Where the bars are.** A key is hot above 1/32 of a core's share of the load, or half a task's rows. A bucket passes a key
+on at twice that load, so that an estimate which is off by less than a factor of two does not cost a round.

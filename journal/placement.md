@@ -1,0 +1,28 @@
+# Placement: name the workers that may run each task
+
+**The problem.** Spark gives a task to whoever is free. On 16 one-core machines and uniform data one worker took 2.17
+times the average. The promise is 2, with slow and fast workers mixed.
+
+**Options, on paper.**
+
+| | why not |
+| --- | --- |
+| One fixed worker for each task | The slowest machine sets the time, and machines differ by a factor of two. |
+| A dispatcher that submits one job a task | Milliseconds of driver time a task, with 8,000 tasks; and it is a scheduler. |
+| A task on a full worker declines to run | A map task cannot decline: its output is registered whatever it is. |
+| Bar a worker in Spark's scheduler once it is full | Needs reflection into private state. |
+| **List several workers for each task** | Chosen. |
+
+Spark lets a task name several executors, and under a long `spark.locality.wait.process` runs it on no other. So the cap
+holds by construction: the tasks that name a worker add up to at most 1.6 times the average, whatever its speed. Within
+that, Spark's ordinary first-come scheduling lets a fast worker take over the tail of a slow one. We write no scheduler.
+
+- Each task has a home, heaviest first to the least loaded. Products and plain rows are evened out separately: a pair in
+  a tile takes a hundredth of the time of a shuffled row, so evening out their sum would give some workers all the time.
+- Only the late tasks get stand-ins, and products get none. Workers take waiting tasks in order, so a stand-in on an early
+  or very quick task would be used at once, by chance, and equal workers would end up at the cap.
+- Every stage and class keeps the cap by itself, so no estimate has to be right across stages.
+
+**What it costs.** Spark would hold a dead worker's tasks for it. So a supervisor watches the set of executors, and when
+one is lost cancels the job and submits its unfinished tasks, placed anew. Tasks running at that moment are lost with it.
+Under plain SQL, with Spark's default wait of 3 s, the placement is only advice.
