@@ -2,11 +2,16 @@ package io.evenjoin.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenjoin.cli.batch.BatchCommand;
 import io.evenjoin.cli.cluster.ClusterCommand;
 import io.evenjoin.cli.cluster.node.NodeCommand;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Failures;
 import io.evenjoin.cli.generate.GenerateCommand;
+import io.evenjoin.cli.join.ExplainCommand;
+import io.evenjoin.cli.join.JoinCommand;
+import io.evenjoin.cli.report.ReportCommand;
+import io.evenjoin.cli.verify.VerifyCommand;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,7 +26,10 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         sortOptions = false,
         usageHelpAutoWidth = true,
-        subcommands = {GenerateCommand.class, ClusterCommand.class, NodeCommand.class})
+        subcommands = {
+            DemoCommand.class, JoinCommand.class, ExplainCommand.class, VerifyCommand.class, ReportCommand.class,
+            GenerateCommand.class, BatchCommand.class, ClusterCommand.class, NodeCommand.class, CompletionCommand.class
+        })
 public final class Main {
     private Main() {}
 

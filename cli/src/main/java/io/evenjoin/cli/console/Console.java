@@ -6,7 +6,7 @@ import picocli.CommandLine.Model.CommandSpec;
 
 /** A command's two voices: stderr for the person, and stdout, whose last line is JSON, for the scheduler. */
 public record Console(PrintWriter out, PrintWriter err) {
-    private static final boolean SHOWS_STACK_TRACES = System.getenv("EVENJOIN_DEBUG") != null;
+    private static final boolean SHOWS_STACK_TRACES = System.getenv("EVENJOIN_LOG") != null;
 
     public static Console of(CommandSpec command) {
         return new Console(command.commandLine().getOut(), command.commandLine().getErr());
@@ -14,6 +14,10 @@ public record Console(PrintWriter out, PrintWriter err) {
 
     public void tell(String message) {
         err.println(message);
+    }
+
+    public ProgressDisplay progress() {
+        return new ProgressDisplay(err, ProgressDisplay.Style.ofStderr(), System::nanoTime);
     }
 
     public void conclude(Summary summary) {

@@ -23,8 +23,9 @@ public final class Session implements AutoCloseable {
         return hadoop;
     }
 
-    /** Waits for the start. */
+    /** Waits for the start. Spark keeps its current session for each thread, so this makes it the caller's. */
     public SparkSession spark() {
+        SparkSession.setActiveSession(spark.join());
         return spark.join();
     }
 

@@ -3,10 +3,12 @@ package io.evenjoin.cli.session;
 import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The options that say where a command runs. */
@@ -29,8 +31,15 @@ public final class SparkOptions {
             description = "A Spark setting; Hadoop's start with spark.hadoop. May be repeated.")
     private Map<String, String> overrides = new LinkedHashMap<>();
 
+    @Option(
+            names = "--min-workers",
+            paramLabel = "N",
+            description = "Fails if fewer workers are up for long. By default, a majority of those at the start.")
+    private Optional<Integer> minWorkers = Optional.empty();
+
     /** Our defaults, then the cluster's settings, then the user's. */
     public SparkSettings settings() throws IOException {
+        minWorkers.ifPresent(workers -> overrides.put(Setting.MIN_WORKERS.key(), workers.toString()));
         if (cluster == null) {
             return SparkSettings.defaultsFor(master == null ? "local[*]" : master)
                     .with(overrides);

@@ -3,7 +3,10 @@ package io.evenjoin.cli.session;
 import static java.util.Map.entry;
 
 import io.evenjoin.cli.cluster.client.ClusterClient;
+import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.storage.commit.Manifest;
 import java.net.URL;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -39,6 +42,12 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             "spark.port.maxRetries", "199");
 
     public static SparkSettings defaultsFor(String master) {
+        if (!master.matches("local(\\[.+]|-cluster.+)?|yarn|\\w+://.+")) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--master '" + master + "' is no Spark master.",
+                    "Give one such as spark://host:7077, or local[8] for 8 cores of this machine.");
+        }
         return new SparkSettings(EVERYWHERE, Optional.empty())
                 .with(Map.of("spark.master", master))
                 .with(master.matches("local(\\[.*])?") ? EMBEDDED : Map.of("spark.jars", engineJars()));
@@ -74,7 +83,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
 
     /** What the executors of a stock Spark lack. */
     private static String engineJars() {
-        return Stream.of(EvenJoinException.class)
+        return Stream.of(EvenJoinException.class, Manifest.class, PlannedJoin.class)
                 .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
                 .map(URL::toString)
                 .distinct()

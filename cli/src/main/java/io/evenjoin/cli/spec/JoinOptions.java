@@ -53,14 +53,14 @@ public final class JoinOptions {
             description = "A placeholder in a key column, which like null matches nothing. May be repeated.")
     private List<String> neverMatch = new ArrayList<>();
 
-    public JoinSpec spec() {
+    public JoinDefinition spec() {
         if (!on.isEmpty() && !(leftOn + rightOn).isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "--on contradicts --left-on and --right-on.",
                     "Give either --on alone, or the other two.");
         }
-        return new JoinSpec(
+        return new JoinDefinition(
                 left,
                 right,
                 How.parse(how),

@@ -15,7 +15,7 @@ public record OutputColumn(Side side, String source, String name) {
     private static final String SUFFIX = "_right";
 
     /** The result's columns, in order. A column's name does not depend on which others are selected. */
-    public static List<OutputColumn> of(JoinSpec spec, List<String> left, List<String> right) {
+    public static List<OutputColumn> of(JoinDefinition spec, List<String> left, List<String> right) {
         List<OutputColumn> all = all(left, spec.how().hasRightColumns() ? right : List.of());
         if (spec.select().isEmpty()) {
             return all;

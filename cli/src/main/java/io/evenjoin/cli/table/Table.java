@@ -6,21 +6,17 @@ import io.evenjoin.cli.console.Failures;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
-import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.hadoop.Footer;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
-import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -50,13 +46,11 @@ public record Table(TableFiles files, List<Footer> footers) {
     }
 
     public Dataset<Row> read(SparkSession spark) {
-        Dataset<Row> rows = spark.read()
+        return spark.read()
                 .schema(schema(spark.sessionState().conf()))
                 .option("__globPaths__", false)
                 .option("recursiveFileLookup", files.partitionColumns().isEmpty())
                 .parquet(files.root().toString());
-        requireEveryFile(rows);
-        return rows;
     }
 
     private static Footer footer(FileStatus file, Configuration hadoop, ParquetReadOptions options) throws IOException {
@@ -88,20 +82,5 @@ public record Table(TableFiles files, List<Footer> footers) {
             }
         }
         return merged;
-    }
-
-    /** Spark passes over files that lie beside partition folders, or deeper than them, without a word. */
-    private void requireEveryFile(Dataset<Row> rows) {
-        Set<Path> read = Arrays.stream(rows.inputFiles())
-                .map(url -> SparkPath.fromUrlString(url).toPath())
-                .collect(Collectors.toSet());
-        for (FileStatus file : files.files()) {
-            if (!read.contains(file.getPath())) {
-                throw new EvenJoinException(
-                        ErrorCode.MISSING_INPUT,
-                        "Spark would not read " + file.getPath() + " as a part of " + files.root() + ".",
-                        "Rename it, or move it to where the table's other files are.");
-            }
-        }
     }
 }

@@ -37,7 +37,9 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
                     "Check the path. Even an empty table needs one file, for its columns.");
         }
         files.sort(Comparator.comparing(FileStatus::getPath));
-        return new TableFiles(fileSystem, root, files);
+        TableFiles table = new TableFiles(fileSystem, root, files);
+        table.requireOneLayout();
+        return table;
     }
 
     /** The location with its scheme and from the root, so that it means the same anywhere. */
@@ -79,6 +81,23 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
             folders.add(0, folder.getName());
         }
         return folders;
+    }
+
+    /** Spark would pass over a file that lies beside the partition folders, without a word. */
+    private void requireOneLayout() {
+        List<String> layout =
+                partitionColumns().stream().map(column -> column + "=...").toList();
+        for (FileStatus file : files) {
+            List<String> folders = foldersOf(file).stream()
+                    .map(folder -> folder.replaceFirst("=.*", "=..."))
+                    .toList();
+            if (!layout.isEmpty() && !folders.equals(layout)) {
+                throw new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        file.getPath() + " is not in a partition like the others, " + String.join("/", layout) + ".",
+                        "Move it into one, or out of the table's folder.");
+            }
+        }
     }
 
     private static void collect(FileSystem fileSystem, FileStatus entry, List<FileStatus> files) throws IOException {

@@ -13,6 +13,7 @@ public enum ErrorCode {
     UNREADABLE_COLUMN(USER, "A column has a type that Spark cannot read, or different types in different files."),
     UNKNOWN_COLUMN(USER, "A column is in neither table."),
     INCOMPARABLE_KEYS(USER, "The two sides' keys have types that cannot be compared."),
+    DUPLICATE_KEY(USER, "A key that was declared unique is not."),
     BAD_CONDITION(USER, "The extra condition cannot be parsed, resolved or evaluated."),
 
     OUTPUT_EXISTS(USER, "The output folder holds something else."),

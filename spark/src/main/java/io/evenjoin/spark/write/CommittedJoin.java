@@ -58,6 +58,12 @@ public final class CommittedJoin {
         return new CommittedJoin(joined, request, progress).run();
     }
 
+    /** Throws what {@link #run} would throw for an output that it may not write. */
+    public static void checkOutput(Dataset<Row> joined, WriteRequest request) {
+        CommittedJoin join = new CommittedJoin(joined, request, JoinProgress.NONE);
+        join.destination.requireAdmissible(join.job, join.ifExists);
+    }
+
     private Committed run() {
         try (Watchdog watchdog = new Watchdog(spark, destination)) {
             Retries retries = new Retries(spark, progress);

@@ -81,6 +81,20 @@ public final class Destination {
         }
     }
 
+    /** Refuses now what {@link #admit} would refuse later, as far as that can be known. Changes nothing. */
+    public void requireAdmissible(Job job, IfExists ifExists) {
+        try {
+            Optional<Occupant> occupant = occupant();
+            if (occupant.isPresent() && ifExists == IfExists.KEEP) {
+                earlierResult(job, occupant.get(), "already holds");
+            } else {
+                occupant.ifPresent(this::requireReplaceable);
+            }
+        } catch (IOException e) {
+            throw StorageFailure.opening(location, e);
+        }
+    }
+
     @Override
     public String toString() {
         return location.toString();

@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param select empty for all columns
  * @param neverMatch key values that match nothing
  */
-public record JoinSpec(
+public record JoinDefinition(
         String left,
         String right,
         How how,
@@ -28,7 +28,7 @@ public record JoinSpec(
     /** The manifest's option for the time zone that the condition was evaluated in, unless that was UTC. */
     public static final String TIME_ZONE = "time-zone";
 
-    public JoinSpec {
+    public JoinDefinition {
         if (leftKeys.isEmpty() && rightKeys.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION, "The join has no key.", "Give --on KEY, or --left-on and --right-on.");
@@ -41,8 +41,8 @@ public record JoinSpec(
         }
     }
 
-    public static JoinSpec of(String left, String right, Map<String, String> options) {
-        return new JoinSpec(
+    public static JoinDefinition of(String left, String right, Map<String, String> options) {
+        return new JoinDefinition(
                 left,
                 right,
                 How.parse(options.get("how")),

@@ -1,0 +1,59 @@
+package io.evenjoin.cli.join;
+
+import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.console.Interruption;
+import io.evenjoin.cli.console.ProgressDisplay;
+import io.evenjoin.cli.session.Session;
+import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.cli.spec.JoinOptions;
+import io.evenjoin.spark.PlannedJoin;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "explain",
+        description = "Reads only the keys, and shows a join's plan, its hot keys and its predicted size.",
+        footer = "%nExample:%n  evenjoin explain clicks impressions --on device_id --how full")
+public final class ExplainCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Mixin
+    private JoinOptions join;
+
+    @Mixin
+    private SparkOptions sparkOptions;
+
+    /** Accepted, so that any join can be explained by changing one word. */
+    @Option(names = "--out", hidden = true)
+    void ignoreOut(String out) {}
+
+    @Option(names = "--overwrite", hidden = true)
+    void ignoreOverwrite(boolean overwrite) {}
+
+    @Override
+    public Integer call() throws Exception {
+        Console console = Console.of(command);
+        try (Session session = new Session(sparkOptions.settings())) {
+            Explanation explanation = Interruption.guard(() -> explain(session, console), session::stop);
+            console.out().println(explanation.text());
+            console.conclude(explanation.json());
+        }
+        return 0;
+    }
+
+    private Explanation explain(Session session, Console console) throws IOException {
+        try (ProgressDisplay progress = console.progress()) {
+            progress.update("profile", 0);
+            Inputs inputs = Inputs.open(session.hadoop(), join.spec());
+            PlannedJoin planned = PlannedJoin.of(inputs.query(session.spark()).joined());
+            session.awaitWorkers(console::tell);
+            return new Explanation(inputs, planned.schema(), planned.forecast());
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.evenjoin.cli.join;
+
+import static io.evenjoin.cli.console.Units.count;
+
+import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.Units;
+import io.evenjoin.cli.spec.JoinDefinition;
+import io.evenjoin.cli.table.Table;
+import io.evenjoin.core.report.Forecast;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import java.util.Locale;
+import org.apache.spark.sql.types.StructType;
+
+/** A forecast, for people and for programs. */
+record Explanation(Inputs inputs, StructType schema, Forecast forecast) {
+    private static final int MAX_KEYS_IN_JSON = 100;
+
+    String text() {
+        JoinDefinition spec = inputs.spec();
+        return """
+                Join     %s, on %s = %s%s
+                Left     %s
+                Right    %s
+                Plan     %s keys hot in both and %s hot in one; the cold ones go to %s buckets on %s workers
+                Result   %s
+                Columns  %s
+                %s""".formatted(
+                        spec.how(),
+                        spec.leftKeys(),
+                        spec.rightKeys(),
+                        spec.where().map(where -> " and " + where).orElse(""),
+                        describe(inputs.left(), forecast.leftRows(), forecast.leftNullKeys()),
+                        describe(inputs.right(), forecast.rightRows(), forecast.rightNullKeys()),
+                        count(keysOn(KeyPath.HOT_IN_BOTH)),
+                        count(keysOn(KeyPath.HOT_IN_ONE)),
+                        count(forecast.buckets()),
+                        count(forecast.workers()),
+                        size(),
+                        String.join(", ", schema.names()),
+                        HotKeyTable.of(forecast.hotKeys()));
+    }
+
+    Summary json() {
+        return Summary.withStatus("explained")
+                .with("left_rows", forecast.leftRows())
+                .with("right_rows", forecast.rightRows())
+                .with("least_rows", forecast.leastRows())
+                .with("estimated_rows", forecast.estimatedRows())
+                .with(
+                        "keys",
+                        new Summary()
+                                .with("hot_in_both", keysOn(KeyPath.HOT_IN_BOTH))
+                                .with("hot_in_one", keysOn(KeyPath.HOT_IN_ONE)))
+                .with(
+                        "hot_keys",
+                        forecast.hotKeys().stream()
+                                .limit(MAX_KEYS_IN_JSON)
+                                .map(Explanation::json)
+                                .toList());
+    }
+
+    private String size() {
+        return "about %s rows%s; at least %s"
+                .formatted(
+                        count(forecast.estimatedRows()),
+                        inputs.spec().where().isPresent() ? " if the condition held for every pair" : "",
+                        count(forecast.leastRows()));
+    }
+
+    private long keysOn(KeyPath path) {
+        return forecast.hotKeys().stream().filter(key -> key.path() == path).count();
+    }
+
+    private static String describe(Table table, long rows, long nullKeys) {
+        return "%s rows, of which %s can match nothing; %s in %s files of %s"
+                .formatted(
+                        count(rows),
+                        count(nullKeys),
+                        Units.bytes((double) table.files().bytes()),
+                        count(table.files().files().size()),
+                        table.files().root());
+    }
+
+    private static Summary json(HotKey key) {
+        return new Summary()
+                .with("value", key.value())
+                .with("left_rows", key.leftRows())
+                .with("right_rows", key.rightRows())
+                .with("pairs", key.pairs())
+                .with("path", key.path().name().toLowerCase(Locale.ROOT));
+    }
+}

@@ -1,0 +1,65 @@
+package io.evenjoin.cli.join;
+
+import io.evenjoin.cli.session.Session;
+import io.evenjoin.cli.session.SparkSettings;
+import io.evenjoin.cli.spec.JoinDefinition;
+import io.evenjoin.cli.spec.JoinOptions;
+import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.spark.write.WriteRequest;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** One join and its destination: the arguments of {@code join}, or one line of a batch. */
+public final class JobOptions {
+    @Mixin
+    private JoinOptions join;
+
+    @Option(
+            names = "--out",
+            paramLabel = "DIR",
+            required = true,
+            description = "The result's folder, local or on HDFS.")
+    private String out;
+
+    @Option(
+            names = "--overwrite",
+            description = "Replaces a result at --out, which stays until the new one is committed.")
+    private boolean overwrite;
+
+    @Option(
+            names = "--validate",
+            paramLabel = "1:1|1:m|m:1",
+            description = "First checks that no key that could match occurs twice on a side marked 1.")
+    private String cardinality = "m:m";
+
+    public JoinDefinition spec() {
+        return join.spec();
+    }
+
+    /** Checks all that can be checked without reading a row. */
+    public JoinJob prepare(Session session) throws IOException {
+        Cardinality declared = new Cardinality(cardinality);
+        Inputs inputs = Inputs.open(session.hadoop(), spec());
+        String destination = TableFiles.qualified(session.hadoop(), out).toString();
+        SparkSession spark = session.spark();
+        WriteRequest request = new WriteRequest(
+                destination,
+                overwrite,
+                inputs.left().files().root().toString(),
+                inputs.right().files().root().toString(),
+                manifestOptions(spark));
+        return new JoinJob(inputs, inputs.query(spark), declared, request);
+    }
+
+    private Map<String, String> manifestOptions(SparkSession spark) {
+        Map<String, String> options = spec().options();
+        String timeZone = spark.conf().get(SparkSettings.TIME_ZONE);
+        if (!timeZone.equals("UTC")) {
+            options.put(JoinDefinition.TIME_ZONE, timeZone);
+        }
+        return options;
+    }
+}

@@ -1,0 +1,46 @@
+package io.evenjoin.cli.join;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.WriteRequest;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+
+/** A join that has passed every check that reads no row, and is ready to run. */
+public final class JoinJob {
+    private final Inputs inputs;
+    private final JoinQuery query;
+    private final Dataset<Row> joined;
+    private final Cardinality cardinality;
+    private final WriteRequest request;
+
+    JoinJob(Inputs inputs, JoinQuery query, Cardinality cardinality, WriteRequest request) {
+        this.inputs = inputs;
+        this.query = query;
+        this.joined = query.joined();
+        this.cardinality = cardinality;
+        this.request = request;
+    }
+
+    public WriteRequest request() {
+        return request;
+    }
+
+    public long inputBytes() {
+        return inputs.left().files().bytes() + inputs.right().files().bytes();
+    }
+
+    /** {@link #run} does this too. */
+    public void checkOutput() {
+        CommittedJoin.checkOutput(joined, request);
+    }
+
+    public JoinSummary run(JoinProgress progress) {
+        for (Side side : cardinality.uniqueSides()) {
+            progress.update("validate", 0);
+            cardinality.requireUnique(side, query.matchableKeys(side));
+        }
+        return new JoinSummary(CommittedJoin.run(joined, request, progress), request.out());
+    }
+}

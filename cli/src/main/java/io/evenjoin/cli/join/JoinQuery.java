@@ -1,0 +1,133 @@
+package io.evenjoin.cli.join;
+
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.expr;
+import static org.apache.spark.sql.functions.lit;
+
+import io.evenjoin.cli.console.Failures;
+import io.evenjoin.cli.console.Suggestions;
+import io.evenjoin.cli.spec.JoinDefinition;
+import io.evenjoin.cli.spec.Names;
+import io.evenjoin.cli.spec.OutputColumn;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.Column;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+
+/** Spells a join as the DataFrame that an analyst would write, and checks on the way all that can be checked. */
+final class JoinQuery {
+    private final JoinDefinition spec;
+    private final Dataset<Row> left;
+    private final Dataset<Row> right;
+
+    JoinQuery(JoinDefinition spec, Dataset<Row> left, Dataset<Row> right) {
+        this.spec = spec;
+        this.left = left.as(Names.of(Side.LEFT));
+        this.right = right.as(Names.of(Side.RIGHT));
+    }
+
+    Dataset<Row> joined() {
+        Column[] columns = OutputColumn.of(spec, columns(Side.LEFT), columns(Side.RIGHT)).stream()
+                .map(column -> column(column.side(), column.source()).as(column.name()))
+                .toArray(Column[]::new);
+        Column onKeys = IntStream.range(0, spec.leftKeys().size())
+                .mapToObj(this::equality)
+                .reduce(Column::and)
+                .orElseThrow();
+        Column on = Stream.of(Side.values())
+                .flatMap(side -> matchable(side).stream())
+                .reduce(onKeys, Column::and);
+        Placeholders.requireUsable(
+                spec.neverMatch(),
+                Stream.of(Side.values()).flatMap(side -> keys(side).stream()).toList());
+        return join(on).select(columns);
+    }
+
+    /** The key columns of the rows that could match. */
+    Dataset<Row> matchableKeys(Side side) {
+        List<Column> keys = keys(side).stream().map(Key::column).toList();
+        Stream<Column> notNull =
+                spec.nullsEqual() ? Stream.empty() : keys.stream().map(Column::isNotNull);
+        return table(side)
+                .where(Stream.concat(notNull, matchable(side).stream()).reduce(lit(true), Column::and))
+                .select(keys.toArray(Column[]::new));
+    }
+
+    private Dataset<Row> table(Side side) {
+        return side.of(left, right);
+    }
+
+    private List<Key> keys(Side side) {
+        return spec.keys(side).stream()
+                .map(name -> Names.require(name, side, columns(side)))
+                .map(name -> new Key(
+                        name,
+                        column(side, name),
+                        table(side).schema().apply(name).dataType()))
+                .toList();
+    }
+
+    /** What one side's row must satisfy to match anything. The engine sends the other rows straight to padding. */
+    private List<Column> matchable(Side side) {
+        return keys(side).stream()
+                .flatMap(key -> Placeholders.excludedFrom(key, spec.neverMatch()))
+                .toList();
+    }
+
+    private Column equality(int position) {
+        Key leftKey = keys(Side.LEFT).get(position);
+        Key rightKey = keys(Side.RIGHT).get(position);
+        leftKey.requireComparableWith(rightKey);
+        return spec.nullsEqual()
+                ? leftKey.column().eqNullSafe(rightKey.column())
+                : leftKey.column().equalTo(rightKey.column());
+    }
+
+    private Dataset<Row> join(Column on) {
+        try {
+            return left.join(
+                    right,
+                    spec.where().map(where -> on.and(expr(where))).orElse(on),
+                    spec.how().toString());
+        } catch (Exception failure) {
+            if (failure instanceof AnalysisException rejection && spec.where().isPresent()) {
+                throw badCondition(spec.where().get(), rejection);
+            }
+            throw failure;
+        }
+    }
+
+    private EvenJoinException badCondition(String where, AnalysisException rejection) {
+        if (String.valueOf(rejection.getCondition()).startsWith("UNRESOLVED_COLUMN")) {
+            String name = rejection.getMessageParameters().get("objectName").replace("`", "");
+            List<String> known = Stream.of(Side.values())
+                    .flatMap(side -> columns(side).stream()
+                            .map(column -> name.contains(".") ? Names.of(side) + "." + column : column))
+                    .toList();
+            return new EvenJoinException(
+                    ErrorCode.UNKNOWN_COLUMN,
+                    "--where names '" + name + "', which is no column.",
+                    Suggestions.remedy(name, known),
+                    rejection);
+        }
+        return new EvenJoinException(
+                ErrorCode.BAD_CONDITION,
+                "--where \"" + where + "\" cannot be used: " + Failures.gist(rejection),
+                "Write a Spark SQL condition, such as \"left.a < right.b\". Odd names go in backticks.",
+                rejection);
+    }
+
+    private List<String> columns(Side side) {
+        return List.of(table(side).columns());
+    }
+
+    private static Column column(Side side, String name) {
+        return col(Names.of(side) + "." + Names.quoted(name));
+    }
+}

@@ -1,0 +1,60 @@
+package io.evenjoin.cli.join;
+
+import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.Units;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.WorkerLoad;
+import io.evenjoin.storage.commit.Committed;
+import io.evenjoin.storage.commit.Manifest;
+
+/** What is said of a committed join. */
+public record JoinSummary(Committed committed, String out) {
+    public String sentence() {
+        Manifest manifest = committed.manifest();
+        JoinReport report = manifest.report();
+        if (committed.alreadyThere()) {
+            return "Nothing to do: %s already holds this join's %s rows.".formatted(out, Units.count(manifest.rows()));
+        }
+        String load = " The busiest of %d workers had %s times the average load."
+                .formatted(report.workers().size(), Units.ratio(report.loadRatio()));
+        return "Committed %s rows (%s) to %s.%s"
+                .formatted(
+                        Units.count(manifest.rows()),
+                        Units.bytes((double) manifest.bytes()),
+                        out,
+                        report.workers().size() > 1 ? load : "");
+    }
+
+    public Summary json() {
+        JoinReport report = committed.manifest().report();
+        return brief().withUptime()
+                .with(
+                        "workers",
+                        report.workers().stream().map(JoinSummary::json).toList())
+                .with(
+                        "keys",
+                        new Summary()
+                                .with("hot_in_both", report.keysOn(KeyPath.HOT_IN_BOTH))
+                                .with("hot_in_one", report.keysOn(KeyPath.HOT_IN_ONE)));
+    }
+
+    public Summary brief() {
+        return Summary.withStatus("committed")
+                .with("rows", committed.manifest().rows())
+                .withRounded("load_ratio", committed.manifest().report().loadRatio())
+                .with("out", out)
+                .with("job_id", committed.manifest().jobId())
+                .with("already_committed", committed.alreadyThere());
+    }
+
+    private static Summary json(WorkerLoad worker) {
+        return new Summary()
+                .with("id", worker.id())
+                .with("rows_in", worker.rowsIn())
+                .with("rows_out", worker.rowsOut())
+                .with("bytes_in", worker.bytesIn())
+                .with("bytes_out", worker.bytesOut())
+                .with("up_throughout", worker.upThroughout());
+    }
+}

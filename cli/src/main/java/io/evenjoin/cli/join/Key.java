@@ -1,0 +1,53 @@
+package io.evenjoin.cli.join;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.Column;
+import org.apache.spark.sql.catalyst.expressions.RowOrdering;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DatetimeType;
+import org.apache.spark.sql.types.NullType;
+import org.apache.spark.sql.types.NumericType;
+import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructType;
+
+/** One key column of one side. */
+record Key(String name, Column column, DataType type) {
+    void requireComparableWith(Key right) {
+        if (!comparable(type, right.type)) {
+            throw new EvenJoinException(
+                    ErrorCode.INCOMPARABLE_KEYS,
+                    "The left key '%s' (%s) cannot be compared with the right key '%s' (%s)."
+                            .formatted(name, type.simpleString(), right.name, right.type.simpleString()),
+                    "Choose other keys, or convert one of them so that both are text, numbers or times.");
+        }
+    }
+
+    /** Stricter than Spark, which would compare text with a number and fail on the first row that is no number. */
+    private static boolean comparable(DataType one, DataType other) {
+        if (one instanceof ArrayType ones && other instanceof ArrayType others) {
+            return comparable(ones.elementType(), others.elementType());
+        }
+        if (one instanceof StructType ones && other instanceof StructType others) {
+            return Arrays.equals(ones.names(), others.names(), String.CASE_INSENSITIVE_ORDER)
+                    && IntStream.range(0, ones.length())
+                            .allMatch(i -> comparable(ones.fields()[i].dataType(), others.fields()[i].dataType()));
+        }
+        return RowOrdering.isOrderable(one)
+                && RowOrdering.isOrderable(other)
+                && (one instanceof NullType || other instanceof NullType || family(one) == family(other));
+    }
+
+    private static Class<?> family(DataType type) {
+        if (type instanceof NumericType) {
+            return NumericType.class;
+        }
+        if (type instanceof StringType) {
+            return StringType.class;
+        }
+        return type instanceof DatetimeType ? DatetimeType.class : type.getClass();
+    }
+}

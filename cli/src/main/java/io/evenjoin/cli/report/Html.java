@@ -1,0 +1,26 @@
+package io.evenjoin.cli.report;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.text.StringEscapeUtils;
+
+/** Markup. Whatever goes into it is escaped, unless it is markup already or a number. */
+record Html(String markup) {
+    static Html of(String template, Object... values) {
+        return new Html(String.format(
+                Locale.ROOT, template, Arrays.stream(values).map(Html::safe).toArray()));
+    }
+
+    static Html join(Stream<Html> parts) {
+        return new Html(parts.map(Html::markup).collect(Collectors.joining("\n")));
+    }
+
+    private static Object safe(Object value) {
+        if (value instanceof Html html) {
+            return html.markup;
+        }
+        return value instanceof Number ? value : StringEscapeUtils.escapeHtml4(String.valueOf(value));
+    }
+}

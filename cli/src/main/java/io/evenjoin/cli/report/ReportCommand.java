@@ -1,0 +1,64 @@
+package io.evenjoin.cli.report;
+
+import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.Manifest;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.apache.hadoop.conf.Configuration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "report",
+        description = "Writes one self-contained HTML page about a committed join: loads, hot keys and timeline.",
+        footer = "%nExample:%n  evenjoin report joined --redact --out for-the-vendor.html")
+public final class ReportCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Parameters(paramLabel = "DIR", description = "A committed result.")
+    private String folder;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "By default, NAME-report.html in the current folder.")
+    private Optional<Path> out = Optional.empty();
+
+    @Option(names = "--redact", description = "Leaves out key values, and the options that may hold some.")
+    private boolean redact;
+
+    @Mixin
+    private SparkOptions sparkOptions;
+
+    @Override
+    public Integer call() throws IOException {
+        Configuration hadoop = sparkOptions.settings().hadoop();
+        var result = TableFiles.qualified(hadoop, folder);
+        Manifest manifest = Manifest.read(hadoop, result);
+        Path page = out.orElse(Path.of(result.getName() + "-report.html")).toAbsolutePath();
+        try {
+            Files.writeString(page, new ReportPage(result.getName(), manifest, redact).html());
+        } catch (FileSystemException failure) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "Cannot write " + page + ".",
+                    "Give --out a file in a folder that exists.",
+                    failure);
+        }
+        Console console = Console.of(command);
+        console.tell("Open " + page.toUri() + " in a browser.");
+        console.conclude(Summary.withStatus("reported").with("report", page));
+        return 0;
+    }
+}

@@ -1,0 +1,147 @@
+package io.evenjoin.cli.report;
+
+import static io.evenjoin.cli.console.Units.count;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenjoin.cli.console.Units;
+import io.evenjoin.cli.join.HotKeyTable;
+import io.evenjoin.cli.report.LoadChart.Bar;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.RowCounts;
+import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.core.report.WorkerLoad;
+import io.evenjoin.storage.commit.Manifest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.text.StringSubstitutor;
+
+/** Fills report.html from a manifest. The page has no script and loads nothing. */
+record ReportPage(String name, Manifest manifest, boolean redacted) {
+    private static final int MAX_KEYS = 50;
+    private static final Set<String> OPTIONS_WITH_VALUES = Set.of("where", "never-match");
+
+    String html() throws IOException {
+        try (InputStream template = ReportPage.class.getResourceAsStream("report.html")) {
+            Map<String, Html> parts = parts();
+            return new StringSubstitutor(part -> parts.get(part).markup())
+                    .setDisableSubstitutionInValues(true)
+                    .replace(new String(template.readAllBytes(), UTF_8));
+        }
+    }
+
+    private Map<String, Html> parts() {
+        LoadChart measured =
+                new LoadChart(report().workers().stream().map(this::bar).toList());
+        LoadChart plain = new LoadChart(Arrays.stream(PlainHashJoin.loadRatios(report()))
+                .mapToObj(ratio -> new Bar("estimate", ratio))
+                .toList());
+        Map<String, Html> parts = new HashMap<>();
+        parts.put("name", Html.of("%s", name));
+        parts.put("job", job());
+        parts.put("figures", figures());
+        parts.put("measuredRatio", Html.of("%.2f", report().loadRatio()));
+        parts.put("measured", measured.svg());
+        parts.put("plainRatio", Html.of("%.1f", plain.worstRatio()));
+        parts.put("plain", plain.svg());
+        parts.put("paths", paths());
+        parts.put("keys", keys());
+        parts.put("timeline", Html.join(report().stages().stream().map(this::stage)));
+        return parts;
+    }
+
+    private Html job() {
+        Html options = Html.join(manifest.options().entrySet().stream()
+                .map(option -> Html.of(
+                        "<code>--%s %s</code>",
+                        option.getKey(),
+                        redacted && OPTIONS_WITH_VALUES.contains(option.getKey()) ? "(redacted)" : option.getValue())));
+        return Html.of(
+                "<code>%s</code> with <code>%s</code> %s<br>Committed at %s",
+                manifest.left().path(), manifest.right().path(), options, manifest.committedAt());
+    }
+
+    private Html figures() {
+        RowCounts counts = report().counts();
+        return Html.join(Stream.of(
+                figure(count(manifest.rows()), "result rows, " + Units.bytes((double) manifest.bytes())),
+                figure(count(counts.left()), "left rows"),
+                figure(count(counts.right()), "right rows"),
+                figure(count(report().workers().size()), "workers"),
+                figure(Units.bytes((double) report().shuffledBytes()), "shuffled"),
+                figure(Units.bytes((double) report().spilledBytes()), "spilled")));
+    }
+
+    private static Html figure(String value, String label) {
+        return Html.of("<div><b>%s</b>%s</div>", value, label);
+    }
+
+    private Bar bar(WorkerLoad worker) {
+        long most =
+                report().workers().stream().mapToLong(WorkerLoad::load).max().orElse(0);
+        return new Bar(
+                "worker %s on %s%s, %s rows in and %s out"
+                        .formatted(
+                                worker.id(),
+                                worker.host(),
+                                worker.upThroughout() ? "" : " (up for part of the job)",
+                                count(worker.rowsIn()),
+                                count(worker.rowsOut())),
+                report().loadRatio() * worker.load() / Math.max(1, most));
+    }
+
+    private Html paths() {
+        RowCounts counts = report().counts();
+        return Html.of(
+                "Of the result's rows, %s came from keys hot in both tables, %s from keys hot in one and %s from cold keys; %s are padding.",
+                count(counts.hotInBoth()), count(counts.hotInOne()), count(counts.cold()), count(counts.padding()));
+    }
+
+    private Html keys() {
+        List<HotKey> keys = report().hotKeys();
+        Stream<Html> rest = keys.size() > MAX_KEYS || keys.isEmpty()
+                ? Stream.of(Html.of(
+                        "<tr><td colspan=\"6\">%s</td></tr>",
+                        keys.isEmpty() ? "No key was hot." : "and " + count(keys.size() - MAX_KEYS) + " lighter ones"))
+                : Stream.empty();
+        return Html.join(Stream.concat(
+                IntStream.range(0, Math.min(MAX_KEYS, keys.size())).mapToObj(rank -> key(keys.get(rank), rank)), rest));
+    }
+
+    private Html key(HotKey key, int rank) {
+        return Html.of(
+                "<tr><td class=\"key\">%s</td><td>%s</td><td>%s</td><td>%s</td><td class=\"path\">%s</td><td>%d</td></tr>",
+                redacted ? "key " + (rank + 1) : key.value(),
+                count(key.leftRows()),
+                count(key.rightRows()),
+                count(key.pairs()),
+                HotKeyTable.route(key),
+                key.round());
+    }
+
+    private Html stage(StageSpan stage) {
+        double endMillis =
+                report().stages().stream().mapToDouble(StageSpan::endMillis).reduce(1, Math::max);
+        long millis = stage.endMillis() - stage.startMillis();
+        return Html.of(
+                "<span>%s</span><div><i class=\"%s\" style=\"margin-left:%.2f%%;width:%.2f%%\"></i></div><span>%.1f s, %s tasks%s</span>",
+                stage.name(),
+                stage.retries() > 0 ? "retried" : "calm",
+                100 * stage.startMillis() / endMillis,
+                100 * millis / endMillis,
+                millis / 1000.0,
+                count(stage.tasks()),
+                stage.retries() > 0 ? ", " + count(stage.retries()) + " retried" : "");
+    }
+
+    private JoinReport report() {
+        return manifest.report();
+    }
+}

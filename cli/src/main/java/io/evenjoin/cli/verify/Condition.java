@@ -1,0 +1,61 @@
+package io.evenjoin.cli.verify;
+
+import io.evenjoin.cli.duckdb.DuckDb;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.text.StringEscapeUtils;
+
+/** The rest of an ON clause, in DuckDB's SQL, over the tables "left" and "right". */
+record Condition(String sql) {
+    private static final Pattern SPARK_TOKEN = Pattern.compile(
+            "'(?:[^'\\\\]|\\\\.|'')*'|\"(?:[^\"\\\\]|\\\\.)*\"|`(?:[^`]|``)*`|<=>|!=|!|[\\w.]*\\d(?:L|BD|D)\\b|\\w+",
+            Pattern.CASE_INSENSITIVE);
+    private static final Pattern QUALIFIER =
+            Pattern.compile("'[^']*'|\"[^\"]*\"|\\b(left|right)(?=\\s*\\.)", Pattern.CASE_INSENSITIVE);
+    private static final Map<String, String> OPERATORS =
+            Map.of("<=>", " IS NOT DISTINCT FROM ", "!", " NOT ", "div", "//");
+
+    /** Translates word by word, which suffices for comparisons, arithmetic, intervals and the usual functions. */
+    static Condition ofSpark(String condition) {
+        return ofDuckDb(SPARK_TOKEN
+                .matcher(condition)
+                .replaceAll(token -> Matcher.quoteReplacement(translated(token.group()))));
+    }
+
+    /** DuckDB reserves the words left and right, so they get quotes. */
+    static Condition ofDuckDb(String condition) {
+        return new Condition(QUALIFIER.matcher(condition).replaceAll(Condition::quotedQualifier));
+    }
+
+    /** At least those of the columns that the condition reads. */
+    List<String> mentioned(Collection<String> columns) {
+        return columns.stream()
+                .filter(column -> Pattern.compile(
+                                "(?<!\\w)" + Pattern.quote(column.replace("\"", "\"\"")) + "(?!\\w)",
+                                Pattern.CASE_INSENSITIVE)
+                        .matcher(sql)
+                        .find())
+                .toList();
+    }
+
+    private static String translated(String token) {
+        String inner = token.length() < 2 ? "" : token.substring(1, token.length() - 1);
+        return switch (token.charAt(0)) {
+            case '\'' -> DuckDb.literal(StringEscapeUtils.unescapeEcmaScript(inner.replace("''", "\\'")));
+            case '"' -> DuckDb.literal(StringEscapeUtils.unescapeEcmaScript(inner));
+            case '`' -> DuckDb.identifier(inner.replace("``", "`"));
+            default ->
+                OPERATORS.getOrDefault(
+                        token.toLowerCase(Locale.ROOT), token.replaceAll("(?i)^([\\d.]+)(L|BD|D)$", "$1"));
+        };
+    }
+
+    private static String quotedQualifier(MatchResult match) {
+        return Matcher.quoteReplacement(match.group(1) == null ? match.group() : DuckDb.identifier(match.group()));
+    }
+}

@@ -1,0 +1,69 @@
+package io.evenjoin.cli.verify;
+
+import static io.evenjoin.cli.duckdb.DuckDb.identifier;
+import static io.evenjoin.cli.duckdb.DuckDb.literal;
+
+import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.spec.Names;
+import io.evenjoin.core.batch.Side;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One input, as a view in DuckDB.
+ *
+ * @param types of its columns, in order
+ */
+record ReferenceSide(Side side, Map<String, String> types) {
+    static ReferenceSide create(DuckDb duckDb, Side side, ParquetScan scan) throws SQLException {
+        // DuckDB would also make columns of folder names above the table's own.
+        String columns = Stream.concat(
+                        duckDb.describe("FROM " + scan.stored()).keySet().stream(),
+                        scan.table().partitionColumns().stream())
+                .distinct()
+                .map(DuckDb::identifier)
+                .collect(Collectors.joining(", "));
+        duckDb.execute("CREATE VIEW " + viewOf(side) + " AS SELECT " + columns + " FROM " + scan.partitioned());
+        return new ReferenceSide(side, duckDb.describe("FROM " + viewOf(side)));
+    }
+
+    String view() {
+        return viewOf(side);
+    }
+
+    List<String> columns() {
+        return List.copyOf(types.keySet());
+    }
+
+    /** A key's value for comparing. Spark compares a float with any other number as a double, and DuckDB would not. */
+    String key(String name) {
+        return identifier(name) + (typeOf(name).equals("FLOAT") ? "::DOUBLE" : "");
+    }
+
+    /** True, or null for a row with a placeholder in a key; as a further key, it keeps such rows from matching. */
+    String matchable(List<String> keys, List<String> placeholders) {
+        return keys.stream()
+                .flatMap(key ->
+                        placeholders.stream().map(text -> " OR " + identifier(key) + " = " + value(text, typeOf(key))))
+                .collect(Collectors.joining("", "CASE WHEN false", " THEN NULL ELSE true END"));
+    }
+
+    /** Null if the type cannot hold the value. A cast to an exact number would round, and so name another key. */
+    private static String value(String text, String type) {
+        if (type.matches("DECIMAL.*|U?(TINYINT|SMALLINT|INTEGER|BIGINT)")) {
+            return text.strip().matches("[+-]?\\d+(\\.\\d+)?") ? text : "NULL";
+        }
+        return "TRY_CAST(" + literal(text) + " AS " + type + ")";
+    }
+
+    private String typeOf(String name) {
+        return types.get(Names.require(name, side, types.keySet()));
+    }
+
+    private static String viewOf(Side side) {
+        return Names.of(side) + "_input";
+    }
+}

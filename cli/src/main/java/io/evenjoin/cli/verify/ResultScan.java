@@ -1,0 +1,71 @@
+package io.evenjoin.cli.verify;
+
+import static io.evenjoin.cli.verify.Fingerprint.firstHalf;
+import static io.evenjoin.cli.verify.Fingerprint.secondHalf;
+
+import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.core.batch.Side;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleConsumer;
+import org.apache.hadoop.fs.FileStatus;
+
+/** Reads every row of a result with DuckDB. */
+record ResultScan(DuckDb duckDb, TableFiles result) {
+    /** A view of one file, for the result's names and types. */
+    static final String FIRST_FILE = "first_result_file";
+
+    // A portion bounds the disk that copies from HDFS take, and the time between two reports of progress.
+    private static final long PORTION_BYTES = 4L << 30;
+    private static final int PORTION_FILES = 256;
+
+    static ResultScan open(DuckDb duckDb, TableFiles result) throws IOException, SQLException {
+        ParquetScan first = ParquetScan.of(result, result.files().subList(0, 1), duckDb.scratch());
+        duckDb.execute("CREATE VIEW " + FIRST_FILE + " AS FROM " + first.stored());
+        return new ResultScan(duckDb, result);
+    }
+
+    List<String> columns() throws SQLException {
+        return List.copyOf(duckDb.describe("FROM " + FIRST_FILE).keySet());
+    }
+
+    Fingerprint fingerprint(Map<Side, RowHash> hashes, DoubleConsumer progress) throws IOException, SQLException {
+        List<List<FileStatus>> portions = portions();
+        Fingerprint total = Fingerprint.EMPTY;
+        for (int i = 0; i < portions.size(); i++) {
+            progress.accept((double) i / portions.size());
+            ParquetScan scan = ParquetScan.of(result, portions.get(i), duckDb.scratch());
+            total = total.plus(Fingerprint.of(duckDb.query(
+                    "SELECT count(*), sum(%s * %s), sum(%s * %s) FROM (SELECT %s AS \"#h\", %s AS \"#g\" FROM %s)"
+                            .formatted(
+                                    firstHalf("\"#h\""),
+                                    firstHalf("\"#g\""),
+                                    secondHalf("\"#h\""),
+                                    secondHalf("\"#g\""),
+                                    hashes.get(Side.LEFT).ofResultRow(),
+                                    hashes.get(Side.RIGHT).ofResultRow(),
+                                    scan.stored()))));
+            scan.deleteCopies();
+        }
+        return total;
+    }
+
+    private List<List<FileStatus>> portions() {
+        List<List<FileStatus>> portions = new ArrayList<>();
+        List<FileStatus> files = result.files();
+        long bytes = 0;
+        for (int from = 0, to = 1; to <= files.size(); to++) {
+            bytes += files.get(to - 1).getLen();
+            if (bytes >= PORTION_BYTES || to - from == PORTION_FILES || to == files.size()) {
+                portions.add(files.subList(from, to));
+                from = to;
+                bytes = 0;
+            }
+        }
+        return portions;
+    }
+}

@@ -1,0 +1,161 @@
+package io.evenjoin.cli.verify;
+
+import static io.evenjoin.cli.duckdb.DuckDb.identifier;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenjoin.cli.console.Failures;
+import io.evenjoin.cli.console.Units;
+import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.spec.JoinDefinition;
+import io.evenjoin.cli.spec.OutputColumn;
+import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.storage.parquet.DataFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigInteger;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+
+/**
+ * Compares a result, as any Parquet reader would find it, with DuckDB's join of the inputs that its manifest names.
+ * Every value of every row on both sides goes into a {@link Fingerprint}. Neither Spark nor the engine takes part.
+ */
+public final class Verifier {
+    private final DuckDb duckDb;
+    private final Configuration hadoop;
+    private final Manifest manifest;
+    private final JoinDefinition spec;
+    private final JoinProgress progress;
+    private final List<String> changedInputs = new ArrayList<>();
+
+    public Verifier(DuckDb duckDb, Configuration hadoop, Manifest manifest, JoinProgress progress) {
+        this.duckDb = duckDb;
+        this.hadoop = hadoop;
+        this.manifest = manifest;
+        this.spec = JoinDefinition.of(manifest.left().path(), manifest.right().path(), manifest.options());
+        this.progress = progress;
+    }
+
+    /** @param restated the join's condition in DuckDB's SQL, where a translation will not do */
+    public Verdict verify(TableFiles result, Optional<String> restated) throws IOException, SQLException {
+        Map<Side, ReferenceSide> sides =
+                new EnumMap<>(Map.of(Side.LEFT, input(Side.LEFT), Side.RIGHT, input(Side.RIGHT)));
+        Optional<Condition> condition =
+                restated.map(Condition::ofDuckDb).or(() -> spec.where().map(Condition::ofSpark));
+        if (condition.isPresent()) {
+            prepare(condition.get());
+        }
+        List<OutputColumn> columns = OutputColumn.of(
+                spec, sides.get(Side.LEFT).columns(), sides.get(Side.RIGHT).columns());
+        ResultScan scan = ResultScan.open(duckDb, result);
+        requireColumns(columns, scan.columns());
+        Map<Side, RowHash> hashes = new EnumMap<>(Side.class);
+        for (ReferenceSide side : sides.values()) {
+            hashes.put(side.side(), rowHash(side, columns));
+        }
+        double inputShare = inputShare();
+        Fingerprint expected = new ReferenceJoin(duckDb, spec, condition, sides, hashes)
+                .fingerprint(done -> progress.update("joining the inputs in DuckDB", inputShare * done));
+        Fingerprint found = scan.fingerprint(
+                hashes, done -> progress.update("reading the result", inputShare + (1 - inputShare) * done));
+        return judge(result, found, expected);
+    }
+
+    private Verdict judge(TableFiles result, Fingerprint found, Fingerprint expected) {
+        List<String> discrepancies = new ArrayList<>();
+        if (!found.rows().equals(expected.rows())) {
+            discrepancies.add("The result has %s rows, and DuckDB's join has %s."
+                    .formatted(Units.count(found.rows()), Units.count(expected.rows())));
+        } else if (!found.equals(expected)) {
+            discrepancies.add("The result has the right number of rows, but not the rows of DuckDB's join.");
+        }
+        if (!discrepancies.isEmpty()) {
+            discrepancies.addAll(changedInputs);
+        }
+        if (!found.rows().equals(BigInteger.valueOf(manifest.rows()))) {
+            discrepancies.add("The manifest promises " + Units.count(manifest.rows()) + " rows.");
+        }
+        Set<String> listed = manifest.files().stream().map(DataFile::name).collect(Collectors.toSet());
+        Set<String> present =
+                result.files().stream().map(file -> file.getPath().getName()).collect(Collectors.toSet());
+        if (!present.equals(listed)) {
+            discrepancies.add("The folder's files are not those that the manifest lists.");
+        }
+        return new Verdict(found.rows(), expected.rows(), discrepancies);
+    }
+
+    private ReferenceSide input(Side side) throws IOException, SQLException {
+        Input recorded = side.of(manifest.left(), manifest.right());
+        TableFiles table = TableFiles.list(hadoop, recorded.path());
+        if (!Input.of(recorded.path(), table.files()).equals(recorded)) {
+            changedInputs.add("The files of " + recorded.path() + " have changed since the commit.");
+        }
+        return ReferenceSide.create(duckDb, side, ParquetScan.of(table, table.files(), duckDb.scratch()));
+    }
+
+    /** Of the time. An input row, which is grouped and joined, takes about as long as ten result rows. */
+    private double inputShare() {
+        double inputCost = 10.0
+                * (manifest.report().counts().left()
+                        + manifest.report().counts().right());
+        return inputCost / (inputCost + manifest.rows() + 1);
+    }
+
+    private void prepare(Condition condition) throws IOException, SQLException {
+        try (InputStream functions = Verifier.class.getResourceAsStream("spark-functions.sql")) {
+            duckDb.execute(new String(functions.readAllBytes(), UTF_8));
+        }
+        duckDb.execute(
+                "SET TimeZone = " + DuckDb.literal(manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC")));
+        try {
+            duckDb.describe("FROM left_input \"left\" JOIN right_input \"right\" ON " + condition.sql());
+        } catch (SQLException rejection) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "DuckDB does not understand the condition " + condition.sql() + ": " + Failures.gist(rejection),
+                    "Restate it in DuckDB's SQL with `verify --where`.",
+                    rejection);
+        }
+    }
+
+    private static void requireColumns(List<OutputColumn> columns, List<String> found) {
+        List<String> expected = columns.stream().map(OutputColumn::name).toList();
+        if (!expected.equals(found)) {
+            throw new EvenJoinException(
+                    ErrorCode.UNKNOWN_COLUMN,
+                    "The result has the columns " + found + ", but a join of its inputs has " + expected + ".",
+                    "Unless the inputs have changed since the commit, the result is wrong.");
+        }
+    }
+
+    /** Input and result may spell a type differently, as with unsigned numbers. Both are widened, never narrowed. */
+    private RowHash rowHash(ReferenceSide side, List<OutputColumn> columns) throws SQLException {
+        Map<OutputColumn, String> types = new LinkedHashMap<>();
+        for (OutputColumn column : columns) {
+            if (column.side() == side.side()) {
+                String both = "SELECT %s AS value FROM %s UNION ALL SELECT %s FROM %s"
+                        .formatted(
+                                identifier(column.source()),
+                                side.view(),
+                                identifier(column.name()),
+                                ResultScan.FIRST_FILE);
+                types.put(column, duckDb.describe(both).get("value"));
+            }
+        }
+        return new RowHash(side.side(), types);
+    }
+}

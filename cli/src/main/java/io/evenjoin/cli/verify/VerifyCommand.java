@@ -1,0 +1,108 @@
+package io.evenjoin.cli.verify;
+
+import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.console.Failures;
+import io.evenjoin.cli.console.Interruption;
+import io.evenjoin.cli.console.ProgressDisplay;
+import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.Units;
+import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.Manifest;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.apache.hadoop.conf.Configuration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "verify",
+        description = "Compares a result, row for row, with DuckDB's join of its inputs. Exits with 1 if they differ.",
+        footer = "%nExample:%n  evenjoin verify joined")
+public final class VerifyCommand implements Callable<Integer> {
+    private static final int MISMATCH = 1;
+
+    @Spec
+    private CommandSpec command;
+
+    @Parameters(paramLabel = "DIR", description = "A committed result.")
+    private String folder;
+
+    @Option(
+            names = "--where",
+            paramLabel = "CONDITION",
+            description = "The join's condition in DuckDB's SQL, if it uses something that only Spark has.")
+    private Optional<String> restated = Optional.empty();
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            description = "DuckDB's limit, such as 8GB. By default, 80%% of all.")
+    private Optional<String> memory = Optional.empty();
+
+    @Option(
+            names = "--scratch",
+            paramLabel = "DIR",
+            defaultValue = "${sys:java.io.tmpdir}",
+            description = "For spills, and for copies of inputs that are on HDFS. By default, ${DEFAULT-VALUE}.")
+    private Path scratch;
+
+    @Mixin
+    private SparkOptions sparkOptions;
+
+    @Override
+    public Integer call() throws Exception {
+        Console console = Console.of(command);
+        Verdict verdict = verify(console, sparkOptions.settings().hadoop());
+        console.tell(
+                verdict.isExact()
+                        ? "Verified: all " + Units.count(verdict.rows()) + " rows are exactly those of DuckDB's join."
+                        : "MISMATCH. " + String.join(" ", verdict.discrepancies()));
+        console.conclude(Summary.withStatus(verdict.isExact() ? "verified" : "mismatch")
+                .with("rows", verdict.rows())
+                .with("expected_rows", verdict.expectedRows())
+                .withUptime()
+                .with("discrepancies", verdict.discrepancies()));
+        return verdict.isExact() ? 0 : MISMATCH;
+    }
+
+    private Verdict verify(Console console, Configuration hadoop) throws Exception {
+        Manifest manifest = Manifest.read(hadoop, TableFiles.qualified(hadoop, folder));
+        TableFiles result = TableFiles.list(hadoop, folder);
+        try (DuckDb duckDb = new DuckDb(scratch);
+                ProgressDisplay progress = console.progress()) {
+            if (memory.isPresent()) {
+                duckDb.limitMemory(memory.get());
+            }
+            Verifier verifier = new Verifier(duckDb, hadoop, manifest, progress);
+            return Interruption.guard(() -> verifier.verify(result, restated), duckDb::cancel);
+        } catch (SQLException failure) {
+            throw explained(failure);
+        }
+    }
+
+    private static Exception explained(SQLException failure) {
+        String gist = Failures.gist(failure);
+        if (gist.startsWith("Out of Memory") || gist.contains("No space left")) {
+            return new EvenJoinException(
+                    ErrorCode.JOB_FAILED,
+                    "DuckDB ran out of room: " + gist,
+                    "Raise --memory, or move --scratch.",
+                    failure);
+        }
+        return new EvenJoinException(
+                ErrorCode.CORRUPT_INPUT,
+                "DuckDB cannot read the result or its inputs: " + gist,
+                "Check the file that it names; nothing was verified.",
+                failure);
+    }
+}

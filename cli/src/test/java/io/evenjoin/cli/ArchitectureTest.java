@@ -1,0 +1,33 @@
+package io.evenjoin.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Imports point one way: cli, spark, storage, core. */
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.evenjoin");
+
+    @ParameterizedTest(name = "{0} knows nothing of {1}")
+    @CsvSource(delimiter = '|', textBlock = """
+            io.evenjoin.core..       | io.evenjoin.storage.. io.evenjoin.spark.. io.evenjoin.cli.. org.apache.spark.. scala.. org.apache.hadoop.. org.apache.parquet..
+            io.evenjoin.storage..    | io.evenjoin.spark.. io.evenjoin.cli.. org.apache.spark.. scala..
+            io.evenjoin.spark..      | io.evenjoin.cli.. org.duckdb.. picocli..
+            io.evenjoin.cli.verify.. | org.apache.spark.. io.evenjoin.cli.join.. io.evenjoin.core.join.. io.evenjoin.core.plan.. io.evenjoin.core.result..
+            """)
+    void importsPointOneWay(String part, String forbidden) {
+        noClasses()
+                .that()
+                .resideInAPackage(part)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(forbidden.split(" ", -1))
+                .check(PRODUCT);
+    }
+}

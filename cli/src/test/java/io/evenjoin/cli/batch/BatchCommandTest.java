@@ -1,0 +1,97 @@
+package io.evenjoin.cli.batch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.cli.Run;
+import io.evenjoin.cli.Workspace;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BatchCommandTest {
+    private Workspace work;
+
+    @BeforeEach
+    void writeTables(@TempDir Path folder) throws Exception {
+        work = new Workspace(folder)
+                .tables("SELECT i % 100 k, i v FROM range(1000) t(i)", "SELECT i k FROM range(50) t(i)");
+    }
+
+    @Test
+    void goesOnAfterAFailureAndRedoesOnlyWhatIsNotCommitted() throws Exception {
+        String jobs = """
+                # The second fails only once it reads its rows.
+                DIR/left DIR/right --on k --out DIR/a
+                DIR/left DIR/right --on k --out DIR/b --where "left.v / right.k > %s"
+
+                DIR/left DIR/right --on k --how anti \\
+                    --out DIR/c
+                """;
+
+        Run first = batch(jobs.formatted("0"));
+        assertThat(first.exitCode()).isEqualTo(2);
+        assertThat(first.json().get("jobs").findValuesAsText("status"))
+                .containsExactly("committed", "failed", "committed");
+        assertThat(first.err()).contains("line 3: FAILED", "2 committed, 1 failed, 0 running, 0 waiting");
+
+        Run second = batch(jobs.replace("left.v / right.k", "left.v").formatted("0"));
+        assertThat(second.succeeded().findValuesAsText("already_committed")).containsExactly("true", "false", "true");
+        for (String out : List.of("a", "b", "c")) {
+            Run.of("verify", work.path(out)).succeeded();
+        }
+    }
+
+    @Test
+    void namesEveryMistakeAndStartsNothing() throws Exception {
+        work.write("taken/1.parquet", "SELECT 1");
+        batch("""
+                DIR/left DIR/right --on k --out DIR/a
+                DIR/left DIR/right --on key --out DIR/b
+                DIR/left DIR/right --on k --hwo left --out DIR/c
+                DIR/left DIR/right --on k --how left --out DIR/a
+                DIR/left DIR/right --on k --out DIR/taken
+                """)
+                .failed(
+                        2,
+                        "BAD_OPTION",
+                        "4 of 5",
+                        "Line 2: The left table has no column 'key'",
+                        "Line 3: Unknown option",
+                        "Line 4: It and line 1",
+                        "taken exists");
+
+        assertThat(work.path("a")).doesNotExist();
+    }
+
+    @Test
+    void splitsWordsLikeAShell() {
+        assertThat(BatchFile.parse(List.of("a 'b \"c' --d=\"e #f\" '' # g"))
+                        .lines()
+                        .get(0)
+                        .words())
+                .containsExactly("a", "b \"c", "--d=e #f", "");
+    }
+
+    @Test
+    void holdsTheExpectedFinishAgainstTomorrowsDeadline() {
+        ZonedDateTime start = ZonedDateTime.parse("2027-01-04T23:00Z");
+        Optional<LocalTime> six = Optional.of(LocalTime.of(6, 0));
+
+        assertThat(new Work(1, 4).outlook(start, start.plusHours(1), six))
+                .isEqualTo("expected to finish at 04:00, 2 h 0 min before the deadline");
+        assertThat(new Work(1, 7).outlook(start, start.plusHours(1), six))
+                .isEqualTo("expected to finish at 07:00, 1 h 0 min AFTER the deadline");
+    }
+
+    private Run batch(String jobs) throws Exception {
+        Path file = Files.writeString(
+                work.path("jobs.txt"), jobs.replace("DIR", work.folder().toString()));
+        return Run.of("batch", file, "--master", "local[4]", "--deadline", "06:00");
+    }
+}

@@ -1,0 +1,120 @@
+package io.evenjoin.cli.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.cli.Run;
+import io.evenjoin.cli.Workspace;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BadInputTest {
+    private Workspace work;
+
+    @BeforeEach
+    void writeTables(@TempDir Path folder) throws Exception {
+        work = new Workspace(folder)
+                .tables(
+                        "SELECT i device_id, 'x' || i country, MAP {1: i} tags FROM range(10000) t(i)",
+                        "SELECT i device_id, i bid, MAP {1: i} tags FROM range(10000) t(i)");
+    }
+
+    @AfterEach
+    void leavesNothingBehind() {
+        assertThat(work.folder().toFile().list()).containsExactlyInAnyOrder("left", "right");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            --how=full                                    | BAD_OPTION        | Give --on KEY
+            --on=device_id --how=ful                      | BAD_OPTION        | Did you mean 'full'?
+            --on=device_id --selct=bid                    | BAD_OPTION        | Did you mean --select?
+            --on=device_id --left-on=country              | BAD_OPTION        | --on contradicts
+            --left-on=device_id,country --right-on=bid    | BAD_OPTION        | do not pair up
+            --on=device_id --select=bid,right.bid         | BAD_OPTION        | 'bid' twice
+            --on=device_id --never-match=none             | BAD_OPTION        | 'none' is no value
+            --on=device_id --master=lokal                 | BAD_OPTION        | lokal
+            --on=devise_id                                | UNKNOWN_COLUMN    | Did you mean 'device_id'?
+            --on=country                                  | UNKNOWN_COLUMN    | right table has no column 'country'
+            --on=device_id --select=right.bit             | UNKNOWN_COLUMN    | Did you mean 'right.bid'?
+            --on=device_id --select=bid --how=semi        | UNKNOWN_COLUMN    | Choose from: device_id, country, tags.
+            --on=device_id --where=left.contry>''         | UNKNOWN_COLUMN    | Did you mean 'left.country'?
+            --left-on=country --right-on=bid              | INCOMPARABLE_KEYS | 'country' (string) cannot be compared with the right key 'bid' (bigint)
+            --on=tags                                     | INCOMPARABLE_KEYS | map<int,bigint>
+            --on=device_id --where=bid<<                  | BAD_CONDITION     | Syntax error
+            --on=device_id --where=bid+1                  | BAD_CONDITION     | "bid+1"
+            --on=device_id --where=device_id>0            | BAD_CONDITION     | ambiguous
+            --on=device_id --where=left.device_id/bid>0   | BAD_CONDITION     | Division by zero
+            """)
+    void namesTheMistake(String options, String error, String mention) {
+        Run.of(
+                        "join",
+                        work.path("left"),
+                        work.path("right"),
+                        "--out",
+                        work.out(),
+                        Arrays.asList(options.split(" ", -1)))
+                .failed(2, error, mention);
+    }
+
+    @Test
+    void suggestsANearbyPath() {
+        Run.of("join", work.path("lefft"), work.path("right"), "--on", "device_id", "--out", work.out())
+                .failed(2, "MISSING_INPUT", "lefft does not exist", "Did you mean 'left'");
+    }
+
+    @Test
+    void namesAFolderWithoutFiles() throws Exception {
+        Files.delete(work.path("right/1.parquet"));
+        work.join("--on", "device_id").failed(2, "MISSING_INPUT", "right holds no Parquet file");
+    }
+
+    @Test
+    void namesATruncatedFile() throws Exception {
+        byte[] whole = Files.readAllBytes(work.path("left/1.parquet"));
+        Files.write(work.path("left/2.parquet"), Arrays.copyOf(whole, whole.length / 2));
+        work.join("--on", "device_id").failed(2, "CORRUPT_INPUT", "left/2.parquet is truncated");
+    }
+
+    @Test
+    void namesAFileWithCorruptPages() throws Exception {
+        byte[] bytes = Files.readAllBytes(work.path("left/1.parquet"));
+        Arrays.fill(bytes, bytes.length / 4, bytes.length / 2, (byte) 0xFF);
+        Files.write(work.path("left/2.parquet"), bytes);
+        work.join("--on", "device_id").failed(2, "CORRUPT_INPUT", "left/2.parquet");
+    }
+
+    @Test
+    void namesAFileWhoseTypesDisagreeWithTheOthers() throws Exception {
+        work.write("right/2.parquet", "SELECT 'one' device_id")
+                .join("--on", "device_id")
+                .failed(2, "UNREADABLE_COLUMN", "right/2.parquet");
+    }
+
+    @Test
+    void refusesToSkipAFileBesidePartitionFolders() throws Exception {
+        work.write("right/day=1/1.parquet", "SELECT 1::BIGINT device_id")
+                .join("--on", "device_id")
+                .failed(2, "MISSING_INPUT", "right/1.parquet");
+    }
+
+    @Test
+    void neverOverwritesAnInput() {
+        Run.of(
+                        "join",
+                        work.path("left"),
+                        work.path("right"),
+                        "--on=device_id",
+                        "--out",
+                        work.path("left"),
+                        "--overwrite")
+                .failed(2, "BAD_OPTION", "overlaps the input");
+        assertThat(work.path("left/1.parquet")).exists();
+    }
+}

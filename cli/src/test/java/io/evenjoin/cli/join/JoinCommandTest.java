@@ -1,0 +1,179 @@
+package io.evenjoin.cli.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenjoin.cli.Run;
+import io.evenjoin.cli.Workspace;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Results are held against rows written out by hand, and must also pass {@code verify}. */
+class JoinCommandTest {
+    private static final String LEFT = "FROM (VALUES (1, 'a'), (1, 'b'), (2, 'c'), (NULL, 'd')) t(k, v)";
+    private static final String RIGHT = "FROM (VALUES (1, 'b'), (3, 'y'), (NULL, 'z')) t(k, w)";
+
+    private Workspace work;
+
+    @BeforeEach
+    void createWorkspace(@TempDir Path folder) {
+        work = new Workspace(folder);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            --how=inner | 1 a 1 b; 1 b 1 b
+            --how=left  | 1 a 1 b; 1 b 1 b; 2 c null null; null d null null
+            --how=right | 1 a 1 b; 1 b 1 b; null null 3 y; null null null z
+            --how=outer | 1 a 1 b; 1 b 1 b; 2 c null null; null d null null; null null 3 y; null null null z
+            --how=semi  | 1 a; 1 b
+            --how=anti  | 2 c; null d
+            --nulls-equal                              | 1 a 1 b; 1 b 1 b; null d null z
+            --how=anti --nulls-equal                   | 2 c
+            --how=left --where=left.v<right.w          | 1 a 1 b; 1 b null null; 2 c null null; null d null null
+            --how=right --where=v="a" --select=w,v     | b a; y null; z null
+            --select=right.*,left.v                    | 1 b a; 1 b b
+            --how=anti --never-match=1 --nulls-equal   | 1 a; 1 b; 2 c
+            """)
+    void joins(String options, String rows) throws Exception {
+        work.tables(LEFT, RIGHT).join(("--on=k " + options).split(" ", -1)).succeeded();
+        assertResult(rows.split("; ", -1));
+    }
+
+    @Test
+    void endsWithASummary() throws Exception {
+        Run run = work.tables(LEFT, RIGHT).join("--on", "k", "--how", "full");
+
+        JsonNode summary = run.succeeded();
+        assertThat(summary.fieldNames())
+                .toIterable()
+                .contains("status", "rows", "seconds", "load_ratio", "workers", "keys");
+        assertThat(summary.get("status").asText()).isEqualTo("committed");
+        assertThat(summary.get("rows").asLong()).isEqualTo(6);
+        assertThat(summary.findValues("rows_out").stream()
+                        .mapToLong(JsonNode::asLong)
+                        .sum())
+                .isEqualTo(6);
+        assertThat(run.err()).contains("%  commit", "Committed 6 rows").doesNotContain("WARN", "INFO", "\033");
+    }
+
+    @Test
+    void repeatsWithoutWorkAndOverwritesOnlyIfTold() throws Exception {
+        JsonNode first = work.tables(LEFT, RIGHT).join("--on", "k").succeeded();
+        JsonNode again = work.join("--on", "k").succeeded();
+        assertThat(again.get("already_committed").asBoolean()).isTrue();
+        assertThat(again.get("job_id")).isEqualTo(first.get("job_id"));
+
+        work.join("--on", "k", "--how", "anti")
+                .failed(2, "OUTPUT_EXISTS", work.out().toString(), "--overwrite");
+        assertResult("1 a 1 b", "1 b 1 b");
+
+        work.join("--on", "k", "--how", "anti", "--overwrite").succeeded();
+        assertResult("2 c", "null d");
+    }
+
+    @Test
+    void comparesCompositeKeysOfDifferentTypesAndKeepsTheTypes() throws Exception {
+        work.tables(
+                        "SELECT i::INTEGER a, (i / 2)::DECIMAL(9, 2) b, DATE '2027-01-04' c FROM range(3) t(i)",
+                        "SELECT i::BIGINT x, 0.5::DOUBLE y, TIMESTAMP '2027-01-04' z FROM range(3) t(i)")
+                .join("--left-on", "a,b,c", "--right-on", "x,y,z", "--select", "a,b,x,y")
+                .succeeded();
+
+        assertResult("1 0.50 1 0.5");
+        assertThat(work.columns()).containsExactly("a INTEGER", "b DECIMAL(9,2)", "x BIGINT", "y DOUBLE");
+    }
+
+    @Test
+    void takesNamesWithDotsSpacesAndCommas() throws Exception {
+        work.tables("SELECT 1 \"user.id\", 2 \"a b\", 3 \"c,d\"", "SELECT 1 \"USER.ID\", 5 \"a b\"")
+                .join("--on", "user.id", "--where", "left.`a b` < right.`a b`", "--select", "`c,d`,right.a b,user.id")
+                .succeeded();
+
+        assertResult("3 5 1");
+        assertThat(work.columns()).containsExactly("c,d INTEGER", "a b_right INTEGER", "user.id INTEGER");
+    }
+
+    @Test
+    void readsPartitionedFoldersWithEmptyFilesAndAddedColumns() throws Exception {
+        work.write("left/month=01/site=a%2Fb/1.parquet", "SELECT 10 v")
+                .write("left/month=02/site=__HIVE_DEFAULT_PARTITION__/1.parquet", "SELECT 20 v, 'new' added")
+                .write("left/month=03/site=c/1.parquet", "SELECT 30 v LIMIT 0")
+                .write("right/nested/deeper/[1].parquet", "FROM (VALUES (1), (2), (3)) t(month)");
+        Files.createFile(work.path("left/month=03/site=c/no-bytes.parquet"));
+        Files.createFile(work.path("left/_SUCCESS"));
+
+        work.join("--on", "month").succeeded();
+        assertResult("10 null 1 a/b 1", "20 new 2 null 2");
+    }
+
+    @Test
+    void joinsEmptyTables() throws Exception {
+        work.tables(LEFT + " LIMIT 0", RIGHT + " LIMIT 0")
+                .join("--on", "k", "--how", "full")
+                .succeeded();
+
+        assertResult();
+        assertThat(work.columns()).containsExactly("k INTEGER", "v VARCHAR", "k_right INTEGER", "w VARCHAR");
+    }
+
+    @Test
+    void joinsAFileWithItself() throws Exception {
+        Path file = work.tables(LEFT, RIGHT).path("left/1.parquet");
+        Run.of("join", file, file, "--on", "k", "--where", "left.v < right.v", "--out", work.out())
+                .succeeded();
+        assertResult("1 a 1 b");
+    }
+
+    @Test
+    void neverMatchesAPlaceholderInTheKeysThatCanHoldIt() throws Exception {
+        String table = "FROM (VALUES ('none', 1.0), ('a', 2.0), ('a', 3.0), ('', 4.0)) t(device, hour)";
+        work.tables(table, table)
+                .join(
+                        "--on=device,hour",
+                        "--how=semi",
+                        "--never-match=none",
+                        "--never-match=3",
+                        "--never-match=1.99",
+                        "--never-match",
+                        "")
+                .succeeded();
+        assertResult("a 2.0");
+    }
+
+    @Test
+    void validatesOnlyTheKeysThatCouldMatch() throws Exception {
+        work.tables(LEFT, RIGHT + " UNION ALL SELECT NULL, 'again'");
+
+        work.join("--on=k", "--validate=1:m").failed(2, "DUPLICATE_KEY", "the left table has 2 rows with k = 1");
+        work.join("--on=k", "--validate=m:1", "--nulls-equal")
+                .failed(2, "DUPLICATE_KEY", "right table has 2 rows with k = null");
+        assertThat(work.out()).doesNotExist();
+
+        work.join("--on=k", "--validate=m:1").succeeded();
+        work.join("--on=k", "--validate=1:1", "--never-match=1", "--overwrite").succeeded();
+    }
+
+    @Test
+    void explainsHotKeysAndWritesNothing() throws Exception {
+        String table = "SELECT if(i % 2 = 0, 'unknown', i::VARCHAR) k FROM range(200000) t(i)";
+        work.tables(table, table);
+
+        Run run = Run.of(
+                "explain", work.path("left"), work.path("right"), "--on=k", "--master=local[4]", "--out", work.out());
+
+        assertThat(run.succeeded().at("/hot_keys/0/pairs").asLong()).isEqualTo(10_000_000_000L);
+        assertThat(run.out()).containsPattern("unknown +100,000 +100,000 +10,000,000,000 +hot in both");
+        assertThat(work.folder().toFile().list()).containsExactlyInAnyOrder("left", "right");
+    }
+
+    private void assertResult(String... rows) throws Exception {
+        assertThat(work.rows()).containsExactlyInAnyOrder(rows);
+        assertThat(work.verify().succeeded().get("rows").asInt()).isEqualTo(rows.length);
+    }
+}

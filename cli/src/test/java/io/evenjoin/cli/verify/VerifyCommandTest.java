@@ -1,0 +1,165 @@
+package io.evenjoin.cli.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.cli.Run;
+import io.evenjoin.cli.Workspace;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class VerifyCommandTest {
+    /** Key 0 is hot in both; ids 1 and 2 meet partners 1 and 2. */
+    private static final String LEFT = """
+            SELECT i id, CASE WHEN i < 300 THEN 0 WHEN i < 900 THEN i END k, 'text ' || i AS text, 0.0::DOUBLE zero,
+                0::DECIMAL(38, 0) wide, []::INTEGER[] list, {'a': NULL::INTEGER} struct, MAP {'x': i} map, '\\xAA'::BLOB blob,
+                i::UBIGINT unsigned, TIMESTAMP_MS '2027-01-04 10:00:00.123' millis, TIMESTAMPTZ '2027-01-04 10:00:00Z' instant,
+                DATE '2027-01-04' AS day, i % 2 = 0 flag, 'nan'::FLOAT nan, 1::TINYINT tiny, {'a': [i]}::VARIANT variant
+            FROM range(1000) t(i)""";
+
+    private static final String RIGHT = "SELECT i partner, if(i < 200, 0, i + 500) k FROM range(600) t(i)";
+    private static final long ROWS = 300 * 200 + 700 + 200;
+
+    private static Workspace committed;
+    private Workspace work;
+
+    @BeforeAll
+    static void join(@TempDir Path folder) throws Exception {
+        committed = new Workspace(folder).tables(LEFT, RIGHT);
+        committed.join("--on", "k", "--how", "full").succeeded();
+    }
+
+    @BeforeEach
+    void copyTheResult(@TempDir Path folder) throws Exception {
+        work = new Workspace(folder);
+        PathUtils.copyDirectory(committed.out(), work.out());
+    }
+
+    @Test
+    void acceptsTheSameRowsInAnyOrder() throws Exception {
+        assertThat(work.verify().succeeded().get("rows").asLong()).isEqualTo(ROWS);
+        rewrite("FROM result ORDER BY hash(id, partner)");
+        work.verify().succeeded();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            FROM result WHERE (id, partner) IS DISTINCT FROM (1, 1)       | -1
+            FROM result WHERE id IS DISTINCT FROM 999                     | -1
+            FROM result UNION ALL FROM result WHERE id = 1 AND partner = 1 | 1
+            FROM result UNION ALL FROM result WHERE partner = 599          | 1
+            """)
+    void catchesADroppedOrDoubledRow(String query, long surplus) throws Exception {
+        rewrite(query);
+        Run run = assertMismatch("and DuckDB's join has 60,900");
+        assertThat(run.json().get("rows").asLong()).isEqualTo(ROWS + surplus);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            partner  | 2
+            partner  | NULL
+            k_right  | 1
+            text     | 'text 1 '
+            zero     | '-0.0'::DOUBLE
+            wide     | -1
+            list     | NULL
+            list     | [NULL]
+            struct   | NULL
+            map      | MAP {'y': 1}
+            blob     | 'a'::BLOB
+            unsigned | 2
+            millis   | millis + INTERVAL 1 MICROSECOND
+            instant  | instant + INTERVAL 1 HOUR
+            day      | day + 1
+            flag     | true
+            nan      | NULL
+            variant  | {'a': [2]}::VARIANT
+            """)
+    void catchesOneAlteredValue(String column, String value) throws Exception {
+        rewrite("SELECT * REPLACE (if(id = 1 AND partner = 1, %s, \"%s\") AS \"%s\") FROM result"
+                .formatted(value, column, column));
+        assertMismatch("not the rows of DuckDB's join");
+    }
+
+    @Test
+    void catchesPartnersSwappedBetweenRows() throws Exception {
+        rewrite("SELECT * REPLACE (if(id IN (1, 2) AND id = partner, 3 - partner, partner) AS partner) FROM result");
+        assertMismatch("not the rows of DuckDB's join");
+    }
+
+    @Test
+    void catchesAFileThatTheManifestDoesNotList() throws Exception {
+        work.write("out/stray.parquet", "FROM '" + committed.out() + "/*.parquet' LIMIT 0");
+        assertMismatch("not those that the manifest lists");
+    }
+
+    @Test
+    void saysWhenTheInputsHaveChanged(@TempDir Path folder) throws Exception {
+        work = new Workspace(folder).tables("SELECT 1 k", "SELECT 1 k");
+        work.join("--on", "k").succeeded();
+        work.write("right/2.parquet", "SELECT 1 k");
+        assertMismatch("right have changed since the commit");
+    }
+
+    @Test
+    void asksForAConditionThatDuckDbLacksToBeRestated(@TempDir Path folder) throws Exception {
+        work = new Workspace(folder).tables("SELECT 1 k, 'abc' v", "SELECT 1 k");
+        work.join("--on", "k", "--where", "left.v RLIKE 'b'").succeeded();
+
+        work.verify().failed(2, "BAD_CONDITION", "verify --where");
+        work.verify("--where", "regexp_matches(left.v, 'b')").succeeded();
+        assertThat(work.verify("--where", "regexp_matches(left.v, 'x')").exitCode())
+                .isOne();
+    }
+
+    /** The hot key has over 10^8 pairs of groups, so it is joined alone; and the memory needs several slices. */
+    @Test
+    void verifiesAWindowOverAHotKeyInLittleMemory(@TempDir Path folder) throws Exception {
+        work = new Workspace(folder)
+                .tables(
+                        "SELECT if(i < 11000, 0, i)::INTEGER k, i * 3 AS t FROM range(2500000) t(i)",
+                        "SELECT if(i < 10000, 0, i) k, i * 4 AS t FROM range(20000) t(i)");
+        work.join("--on=k", "--how=full", "--where=left.t BETWEEN right.t AND right.t + 1")
+                .succeeded();
+        work.verify("--memory", "400MB").succeeded();
+    }
+
+    @Test
+    void namesAFolderThatIsNoResult() {
+        Run.of("verify", committed.path("left")).failed(2, "MISSING_INPUT", "not a committed result");
+    }
+
+    private Run assertMismatch(String discrepancy) {
+        Run run = work.verify();
+        assertThat(run.exitCode()).as(run.err()).isOne();
+        assertThat(run.json().get("status").asText()).isEqualTo("mismatch");
+        assertThat(run.err()).contains(discrepancy);
+        return run;
+    }
+
+    /** Replaces the result's rows but keeps its files' names, so that only the rows can give the change away. */
+    private void rewrite(String query) throws Exception {
+        String result = "WITH result AS (FROM '" + committed.out() + "/*.parquet') ";
+        work.write("rows", result + query).write("none", result + query + " LIMIT 0");
+        try (Stream<Path> entries = Files.list(work.out())) {
+            List<Path> files =
+                    entries.filter(file -> file.toString().endsWith(".parquet")).toList();
+            for (Path file : files) {
+                Files.copy(
+                        work.path(file.equals(files.get(0)) ? "rows" : "none"),
+                        file,
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+}
