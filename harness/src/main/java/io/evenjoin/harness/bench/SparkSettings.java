@@ -7,7 +7,7 @@ import java.util.Map;
 final class SparkSettings {
     private SparkSettings() {}
 
-    static Map<String, String> of(Engine engine, int cores, long heapBytes) {
+    static Map<String, String> of(Engine engine, int cores, long offHeapBytes) {
         Map<String, String> settings = new LinkedHashMap<>();
         settings.put("spark.ui.enabled", "false");
         settings.put("spark.driver.port", "7400");
@@ -22,7 +22,7 @@ final class SparkSettings {
             settings.put("spark.sql.adaptive.enabled", "false");
         }
         if (engine == Engine.COMET) {
-            addComet(settings, heapBytes);
+            addComet(settings, cores, offHeapBytes);
         }
         return settings;
     }
@@ -32,7 +32,9 @@ final class SparkSettings {
         settings.put("spark.sql.join.preferSortMergeJoin", "false");
         settings.put("spark.sql.shuffledHashJoinFactor", "1");
         settings.put("spark.sql.adaptive.maxShuffledHashJoinLocalMapThreshold", "512m");
-        settings.put("spark.sql.shuffle.spreadNullJoinKeys.enabled", "true");
+        settings.put("spark.sql.shuffle.orderIndependentChecksum.enabled", "false");
+        settings.put("spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch", "false");
+        settings.put("spark.hadoop.parquet.enable.dictionary", "false");
         settings.put("spark.sql.adaptive.forceOptimizeSkewedJoin", "true");
         settings.put("spark.sql.adaptive.skewJoin.skewedPartitionThresholdInBytes", "1m");
         settings.put("spark.sql.adaptive.advisoryPartitionSizeInBytes", "1m");
@@ -42,7 +44,12 @@ final class SparkSettings {
         settings.put("spark.shuffle.sort.bypassMergeThreshold", "512");
     }
 
-    private static void addComet(Map<String, String> settings, long offHeapBytes) {
+    private static void addComet(Map<String, String> settings, int cores, long offHeapBytes) {
+        settings.put("spark.sql.shuffle.partitions", String.valueOf(4 * cores));
+        // Its native Parquet writer is experimental, and much faster.
+        settings.put("spark.comet.write.parquet.enabled", "true");
+        settings.put("spark.comet.operator.DataWritingCommandExec.allowIncompatible", "true");
+        settings.put("spark.comet.operator.WriteFilesExec.allowIncompatible", "true");
         settings.put("spark.plugins", "org.apache.spark.CometPlugin");
         settings.put("spark.shuffle.manager", "org.apache.spark.sql.comet.execution.shuffle.CometShuffleManager");
         settings.put("spark.memory.offHeap.enabled", "true");
