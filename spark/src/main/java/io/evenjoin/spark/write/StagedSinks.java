@@ -33,8 +33,8 @@ record StagedSinks(Staging staging, ResultLayout layout, Broadcast<SerializableC
 
     @Override
     public PieceSink<ArrayList<DataFile>> open(String attemptName) {
-        TaskMemory.reserve(TaskContext.get(), layout.writerMemoryBytes());
-        return new ResultWriter(layout, filesOf(attemptName));
+        TaskMemory memory = TaskMemory.reserve(TaskContext.get(), layout.writerMemoryBytes());
+        return new ResultWriter(layout, filesOf(attemptName), memory.getUsed());
     }
 
     /** Readers take the columns of an empty result from this one file. */

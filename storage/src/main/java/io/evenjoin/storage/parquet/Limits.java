@@ -23,6 +23,7 @@ record Limits(
     private static final int MIB = 1 << 20;
     private static final int GROUPS_PER_ATTEMPT = 16;
     private static final int GROUPS_PER_FILE = 4;
+    private static final int MIN_GROUP_BYTES = 4 * MIB;
     private static final int TYPICAL_STAGES_PER_GROUP = 32;
 
     /** A wide table gets more memory, or its pages would hold a handful of rows; a reader holds a page a leaf. */
@@ -31,6 +32,17 @@ record Limits(
         int tilePageBytes = clamp(128 * MIB / Math.max(1, leaves), MIB, 8 * MIB);
         int groupBytes = Math.max(16 * MIB, 4 * stageBytes);
         return new Limits(stageBytes, MIB, tilePageBytes, groupBytes, 1 << 20, 1 << 26, 512L * MIB);
+    }
+
+    /** These limits, with smaller row groups as far as that helps to stay within so much memory. */
+    Limits within(long bytes) {
+        int half = Math.max(MIN_GROUP_BYTES, groupBytes / 2);
+        if (memoryBytes() <= bytes || groupBytes <= MIN_GROUP_BYTES) {
+            return this;
+        }
+        int page = Math.min(tilePageBytes, half);
+        return new Limits(Math.min(stageBytes, half / 4), pageBytes, page, half, minGroupRows, maxGroupRows, fileBytes)
+                .within(bytes);
     }
 
     /** The raw values of one side of a tile's block. */

@@ -38,7 +38,7 @@ public final class ResultLayout implements Serializable {
         this.leaves = schema.getPaths().size();
     }
 
-    /** The heap that one {@link ResultWriter} needs at most, apart from a few copies of the largest row. */
+    /** The heap that one {@link ResultWriter} takes at most, apart from a few copies of the largest row. */
     public long writerMemoryBytes() {
         return limits().memoryBytes();
     }

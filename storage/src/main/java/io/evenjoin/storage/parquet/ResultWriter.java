@@ -41,6 +41,11 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         this(layout, files, layout.limits());
     }
 
+    /** Makes do with less than {@link ResultLayout#writerMemoryBytes}, down to 24 MiB, by writing smaller row groups. */
+    public ResultWriter(ResultLayout layout, FileSource files, long memoryBytes) {
+        this(layout, files, layout.limits().within(memoryBytes));
+    }
+
     ResultWriter(ResultLayout layout, FileSource source, Limits limits) {
         this.limits = limits;
         this.files = new ResultFiles(layout, source, limits);

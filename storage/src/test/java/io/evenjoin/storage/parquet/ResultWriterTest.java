@@ -126,6 +126,13 @@ class ResultWriterTest {
     }
 
     @Test
+    void anySchemaMakesDoWithLittleMemory() {
+        for (int leaves : new int[] {1, 12, 500, 20_000}) {
+            assertThat(Limits.forLeaves(leaves).within(0).memoryBytes()).isLessThanOrEqualTo(24L * MIB);
+        }
+    }
+
+    @Test
     void noPieceMakesNoFileButAnEmptyResultCanHaveOne() throws Exception {
         Sample sample = distinct(1, Kind.values());
         assertThat(write(sample).files()).isEmpty();
