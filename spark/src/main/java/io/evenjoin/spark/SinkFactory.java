@@ -6,6 +6,9 @@ import java.io.Serializable;
 /** Opens the sink of one attempt, inside its task. */
 @FunctionalInterface
 public interface SinkFactory<R> extends Serializable {
-    /** @param attemptName unique within the Spark application, and safe in a file name */
-    PieceSink<R> open(String attemptName);
+    /**
+     * @param attemptName unique within the Spark application, and safe in a file name
+     * @param memoryBytes the most that the sink may reserve without starving the join
+     */
+    PieceSink<R> open(String attemptName, long memoryBytes);
 }

@@ -93,7 +93,7 @@ public final class JoinRun implements AutoCloseable {
      * only once the tiles have run; so they run once now, writing nothing, and the RDD runs them again.
      */
     public RDD<InternalRow> rows(List<Attribute> output) {
-        SparkStages<Boolean> stages = stages(attempt -> new Discard());
+        SparkStages<Boolean> stages = stages((attempt, memoryBytes) -> new Discard());
         try (this) {
             Profile profile = profile();
             Rounds.run(planner(profile), profile, stages, ledger);

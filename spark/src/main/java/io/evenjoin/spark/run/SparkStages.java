@@ -136,7 +136,7 @@ final class SparkStages<R extends Serializable> implements Stages {
             TaskWork work, Iterator<TilePlan> tiles, SinkFactory<R> sinks, TaskContext context) {
         List<TileOutcome> outcomes = new ArrayList<>();
         String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
-        try (PieceSink<R> sink = sinks.open(name)) {
+        try (PieceSink<R> sink = sinks.open(name, work.sinkMemoryBytes())) {
             Pieces pieces = work.join(tiles, outcomes::add, context);
             for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
                 context.killTaskIfInterrupted();

@@ -65,7 +65,12 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles) implements 
                 new Rows(Side.RIGHT, spools.right().batches(), true));
     }
 
-    /** The pieces of each tile in turn. A third of the task's memory is left for whatever takes them. */
+    /** What {@link #join} leaves of the task's memory for whatever takes its pieces. */
+    long sinkMemoryBytes() {
+        return spec.tuning().taskMemoryBytes() / 3;
+    }
+
+    /** The pieces of each tile in turn. */
     Pieces join(Iterator<TilePlan> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
         PairFilter filter = operands.filter();
         return Pieces.ofEach(() -> tiles, tile -> {

@@ -32,8 +32,8 @@ record StagedSinks(Staging staging, ResultLayout layout, Broadcast<SerializableC
     }
 
     @Override
-    public PieceSink<ArrayList<DataFile>> open(String attemptName) {
-        TaskMemory memory = TaskMemory.reserve(TaskContext.get(), layout.writerMemoryBytes());
+    public PieceSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
+        TaskMemory memory = TaskMemory.reserve(TaskContext.get(), Math.min(memoryBytes, layout.writerMemoryBytes()));
         return new ResultWriter(layout, filesOf(attemptName), memory.getUsed());
     }
 

@@ -148,7 +148,7 @@ class ResultFilesTest {
         File directory = Files.createDirectories(folder).toFile();
         PlannedJoin join = PlannedJoin.of(joined);
         ResultLayout layout = ParquetLayouts.of(join.schema(), join.columns());
-        join.run(attempt -> new ResultWriter(layout, () -> create(directory)), (stage, fraction) -> {});
+        join.run((attempt, memoryBytes) -> new ResultWriter(layout, () -> create(directory)), (stage, fraction) -> {});
         return spark.read().parquet(folder.toString());
     }
 
