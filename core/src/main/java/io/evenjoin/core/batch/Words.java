@@ -1,25 +1,37 @@
 package io.evenjoin.core.batch;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import sun.misc.Unsafe;
 
 /**
- * Eight bytes at a time in byte arrays. Most values are a word or two long, where a call to {@code arraycopy} costs more
+ * Eight little-endian bytes at a time in byte arrays. Most values are a word or two long, where a call to {@code arraycopy} costs more
  * than the copy. All of these may touch up to {@link BytesColumn#SLACK_BYTES} past the end of a value.
  */
 public final class Words {
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    /**
+     * A VarHandle is as fast once compiled, but until then it is a chain of a dozen calls, and doubles the cost of a job's
+     * first seconds. Bounds are checked all the same.
+     */
+    private static final Unsafe UNSAFE = unsafe();
+
+    private static final long BASE = Unsafe.ARRAY_BYTE_BASE_OFFSET;
 
     private Words() {}
 
     public static long get(byte[] bytes, int at) {
-        return (long) LONGS.get(bytes, at);
+        if (at < 0 || at > bytes.length - Long.BYTES) {
+            throw new IndexOutOfBoundsException(at);
+        }
+        return UNSAFE.getLong(bytes, BASE + at);
     }
 
     public static void put(byte[] bytes, int at, long word) {
-        LONGS.set(bytes, at, word);
+        if (at < 0 || at > bytes.length - Long.BYTES) {
+            throw new IndexOutOfBoundsException(at);
+        }
+        UNSAFE.putLong(bytes, BASE + at, word);
     }
 
     /** Keeps the first {@code bytes} bytes of a word, from none to all eight. */
@@ -50,5 +62,18 @@ public final class Words {
             return ((get(a, fromA) ^ get(b, fromB)) | (get(a, fromA + last) ^ get(b, fromB + last))) == 0;
         }
         return Arrays.equals(a, fromA, fromA + length, b, fromB, fromB + length);
+    }
+
+    private static Unsafe unsafe() {
+        if (!ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN)) {
+            throw new UnsupportedOperationException("evenjoin needs a little-endian processor");
+        }
+        try {
+            Field field = Unsafe.class.getDeclaredField("theUnsafe");
+            field.setAccessible(true);
+            return (Unsafe) field.get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("This JVM has no sun.misc.Unsafe, which Spark needs too", e);
+        }
     }
 }

@@ -3,10 +3,8 @@ package io.evenjoin.spark.rows;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.result.Pairs;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.TaskContext;
-import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BasePredicate;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
@@ -19,9 +17,7 @@ public final class ConditionFilter implements PairFilter {
 
     public ConditionFilter(Expression condition, Both<SideLayout> layouts) {
         views = layouts.map(layout -> layout.viewFor(List.of(condition)));
-        List<Attribute> input = new ArrayList<>(layouts.left().scanned());
-        input.addAll(layouts.right().scanned());
-        predicate = Expressions.predicate(Expressions.bind(condition, input));
+        predicate = Expressions.predicate(Expressions.bind(condition, SideLayout.sideBySide(layouts)));
     }
 
     @Override

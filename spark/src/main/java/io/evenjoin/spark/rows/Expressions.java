@@ -29,8 +29,11 @@ public final class Expressions {
         return List.copyOf(CollectionConverters.asJava(seq));
     }
 
+    /** Takes every column for nullable: we pad rows, and read past filters that would only drop null keys. */
     public static Expression bind(Expression expression, List<Attribute> input) {
-        return BindReferences.bindReference(expression, package$.MODULE$.AttributeSeq(seq(input)), false);
+        List<Attribute> nullable =
+                input.stream().map(column -> column.withNullability(true)).toList();
+        return BindReferences.bindReference(expression, package$.MODULE$.AttributeSeq(seq(nullable)), false);
     }
 
     /** For casts that no time zone affects. */

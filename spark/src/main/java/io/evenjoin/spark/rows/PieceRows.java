@@ -6,7 +6,6 @@ import io.evenjoin.core.result.Pairs;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.Pieces;
 import io.evenjoin.core.result.Tile;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -28,9 +27,7 @@ public final class PieceRows implements Iterator<InternalRow> {
     public PieceRows(Pieces pieces, Both<SideLayout> layouts, List<Attribute> output) {
         this.pieces = pieces;
         views = layouts.map(layout -> layout.viewFor(output));
-        List<Attribute> input = new ArrayList<>();
-        layouts.left().scanned().forEach(column -> input.add(column.withNullability(true)));
-        layouts.right().scanned().forEach(column -> input.add(column.withNullability(true)));
+        List<Attribute> input = SideLayout.sideBySide(layouts);
         projection = Expressions.projection(
                 output.stream().map(column -> Expressions.bind(column, input)).toList());
     }

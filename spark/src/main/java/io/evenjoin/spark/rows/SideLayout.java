@@ -1,6 +1,7 @@
 package io.evenjoin.spark.rows;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Shape;
 import io.evenjoin.core.key.Key;
@@ -60,6 +61,13 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
                         || columns.get(column).semanticEquals(expression))
                 .findFirst()
                 .orElse(-1);
+    }
+
+    /** The columns of a pair of rows. */
+    static List<Attribute> sideBySide(Both<SideLayout> layouts) {
+        List<Attribute> columns = new ArrayList<>(layouts.left().scanned);
+        columns.addAll(layouts.right().scanned);
+        return columns;
     }
 
     public List<Expression> columns() {

@@ -19,11 +19,13 @@ import org.apache.spark.sql.types.StructType
  * @param droppedIfNull keys whose null rows the join drops by itself
  */
 final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends Table with PredicateHelper {
-  private val files = filesUnder(child)
+  private val files = filesUnder(child, droppedIfNull)
   private lazy val parquet = files.flatMap(ParquetScan.of(_).toScala)
 
-  override def scan(columns: java.util.List[Attribute], tuning: Tuning): RDD[Batch] =
-    parquet.map(_.batches(columns, tuning)).getOrElse(throughSpark(columns, tuning.batchRows))
+  override def scan(columns: java.util.List[Attribute], tuning: Tuning): RDD[Batch] = {
+    val stored = if (files.isEmpty) columns else Expressions.list(columns.asScala.toSeq.map(origin(child, _)))
+    parquet.map(_.batches(stored, tuning)).getOrElse(throughSpark(stored, tuning.batchRows))
+  }
 
   override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
 
@@ -36,18 +38,29 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     rows.mapPartitions(each => new RowBatcher(fields, batchRows).batches(each.asJava).asScala)
   }
 
-  /** Looks through the wrappers that would turn a file scan's columns into rows and change nothing else. */
-  private def filesUnder(plan: SparkPlan): Option[FileSourceScanExec] = plan match {
+  /** Looks through the wrappers that would turn a file scan's columns into rows, rename them, and change nothing else. */
+  private def filesUnder(plan: SparkPlan, notNull: Seq[Expression]): Option[FileSourceScanExec] = plan match {
     case scan: FileSourceScanExec => Some(scan)
-    case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowExec => filesUnder(plan.children.head)
-    case ProjectExec(list, below) if list.forall(_.isInstanceOf[Attribute]) => filesUnder(below)
-    case FilterExec(condition, below) if splitConjunctivePredicates(condition).forall(isImplied) => filesUnder(below)
+    case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowExec => filesUnder(plan.children.head, notNull)
+    case ProjectExec(list, below) if list.map(unaliased).forall(_.isInstanceOf[Attribute]) =>
+      filesUnder(below, notNull.map(replaceAlias(_, getAliasMap(list))))
+    case FilterExec(condition, below) if splitConjunctivePredicates(condition).forall(isImplied(_, notNull)) =>
+      filesUnder(below, notNull)
     case _ => None
   }
 
-  private def isImplied(conjunct: Expression): Boolean = conjunct match {
-    case IsNotNull(column) => droppedIfNull.exists(_.semanticEquals(column))
+  private def unaliased(column: NamedExpression): Expression = trimAliases(column)
+
+  private def isImplied(conjunct: Expression, notNull: Seq[Expression]): Boolean = conjunct match {
+    case IsNotNull(column) => notNull.exists(_.semanticEquals(column))
     case _ => false
+  }
+
+  /** The scan's own column behind one that may have been renamed on the way up. */
+  private def origin(plan: SparkPlan, column: Attribute): Attribute = plan match {
+    case _: FileSourceScanExec => column
+    case ProjectExec(list, below) => origin(below, unaliased(list.find(_.exprId == column.exprId).get).asInstanceOf[Attribute])
+    case _ => origin(plan.children.head, column)
   }
 
   /** The profile reads only the keys. Partition and metadata columns cost nothing, and stay. */
