@@ -2,9 +2,9 @@ package io.evenjoin.cli;
 
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Summary;
-import io.evenjoin.cli.console.Units;
 import io.evenjoin.cli.join.HotKeyTable;
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.Units;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -3,8 +3,12 @@ package io.evenjoin.spark;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.core.size.Prediction;
+import io.evenjoin.core.size.Scale;
 import io.evenjoin.spark.run.JoinRun;
 import io.evenjoin.spark.sql.ForcedJoin;
+import io.evenjoin.spark.write.ParquetLayouts;
+import io.evenjoin.storage.parquet.TrialScale;
 import java.io.Serializable;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
@@ -37,26 +41,42 @@ public final class PlannedJoin {
 
     /** Reads the keys twice, and nothing else. */
     public Forecast forecast() {
-        try (JoinRun run = join.operator().newRun(JoinProgress.NONE)) {
+        try (JoinRun run = newRun(JoinProgress.NONE)) {
             return run.forecast(run.profile());
         }
     }
 
+    /** Also reads a few thousand whole rows of the largest products, to weigh them. */
+    public Prediction predict() {
+        try (JoinRun run = newRun(JoinProgress.NONE)) {
+            return run.predict(run.profile(), scale());
+        }
+    }
+
+    /** Weighs tiles as Parquet. */
+    public Scale scale() {
+        return new TrialScale(ParquetLayouts.of(schema, columns()));
+    }
+
+    public JoinRun newRun(JoinProgress progress) {
+        return join.operator().newRun(progress);
+    }
+
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
-        try (JoinRun run = join.operator().newRun(progress)) {
+        try (JoinRun run = newRun(progress)) {
             return run.join(run.profile(), sinks);
         }
     }
 
     /** Trusts the given profile instead of taking one. A wrong one costs time, and changes no result. */
     public <R extends Serializable> JoinOutcome<R> run(Profile profile, SinkFactory<R> sinks, JoinProgress progress) {
-        try (JoinRun run = join.operator().newRun(progress)) {
+        try (JoinRun run = newRun(progress)) {
             return run.join(profile, sinks);
         }
     }
 
     public Profile profile() {
-        try (JoinRun run = join.operator().newRun(JoinProgress.NONE)) {
+        try (JoinRun run = newRun(JoinProgress.NONE)) {
             return run.profile();
         }
     }

@@ -1,6 +1,6 @@
 package io.evenjoin.cli.batch;
 
-import io.evenjoin.cli.console.Units;
+import io.evenjoin.core.report.Units;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZonedDateTime;

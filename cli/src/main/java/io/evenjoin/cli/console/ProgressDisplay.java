@@ -1,5 +1,6 @@
 package io.evenjoin.cli.console;
 
+import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.JoinProgress;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -2,11 +2,11 @@ package io.evenjoin.cli.join;
 
 import static org.apache.spark.sql.functions.col;
 
-import io.evenjoin.cli.console.Units;
 import io.evenjoin.cli.spec.Names;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.Units;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -6,8 +6,12 @@ import io.evenjoin.cli.console.ProgressDisplay;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.spec.JoinOptions;
+import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.write.SizeLimit;
+import io.evenjoin.storage.commit.Destination;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +21,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "explain",
-        description = "Reads only the keys, and shows a join's plan, its hot keys and its predicted size.",
+        description = "Reads little but the keys, and shows a join's plan, its hot keys and its predicted size.",
         footer = "%nExample:%n  evenjoin explain clicks impressions --on device_id --how full")
 public final class ExplainCommand implements Callable<Integer> {
     @Spec
@@ -29,10 +33,16 @@ public final class ExplainCommand implements Callable<Integer> {
     @Mixin
     private SparkOptions sparkOptions;
 
-    /** Accepted, so that any join can be explained by changing one word. */
-    @Option(names = "--out", hidden = true)
-    void ignoreOut(String out) {}
+    @Mixin
+    private LimitOption limit;
 
+    @Option(
+            names = "--out",
+            paramLabel = "DIR",
+            description = "Checks the predicted size against the free space there.")
+    private Optional<String> out = Optional.empty();
+
+    /** Accepted, so that any join can be explained by changing one word. */
     @Option(names = "--overwrite", hidden = true)
     void ignoreOverwrite(boolean overwrite) {}
 
@@ -53,7 +63,13 @@ public final class ExplainCommand implements Callable<Integer> {
             Inputs inputs = Inputs.open(session.hadoop(), join.spec());
             PlannedJoin planned = PlannedJoin.of(inputs.query(session.spark()).joined());
             session.awaitWorkers(console::tell);
-            return new Explanation(inputs, planned.schema(), planned.forecast());
+            return new Explanation(inputs, planned.schema(), planned.predict(), ceiling(session));
         }
+    }
+
+    private Ceiling ceiling(Session session) {
+        SizeLimit given = limit.limit();
+        return out.map(folder -> given.at(Destination.of(session.hadoop(), folder)))
+                .orElseGet(() -> Ceiling.ofRows(given.maxRows().orElse(Long.MAX_VALUE)));
     }
 }

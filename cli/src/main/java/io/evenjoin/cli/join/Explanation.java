@@ -1,19 +1,22 @@
 package io.evenjoin.cli.join;
 
-import static io.evenjoin.cli.console.Units.count;
+import static io.evenjoin.core.report.Units.count;
 
 import io.evenjoin.cli.console.Summary;
-import io.evenjoin.cli.console.Units;
 import io.evenjoin.cli.spec.JoinDefinition;
 import io.evenjoin.cli.table.Table;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.Units;
+import io.evenjoin.core.size.Ceiling;
+import io.evenjoin.core.size.Prediction;
+import java.math.BigDecimal;
 import java.util.Locale;
 import org.apache.spark.sql.types.StructType;
 
-/** A forecast, for people and for programs. */
-record Explanation(Inputs inputs, StructType schema, Forecast forecast) {
+/** A prediction, for people and for programs. */
+record Explanation(Inputs inputs, StructType schema, Prediction prediction, Ceiling ceiling) {
     private static final int MAX_KEYS_IN_JSON = 100;
 
     String text() {
@@ -24,29 +27,38 @@ record Explanation(Inputs inputs, StructType schema, Forecast forecast) {
                 Right    %s
                 Plan     %s keys hot in both and %s hot in one; the cold ones go to %s buckets on %s workers
                 Result   %s
+                Size     about %s%s
                 Columns  %s
                 %s""".formatted(
-                        spec.how(),
-                        spec.leftKeys(),
-                        spec.rightKeys(),
-                        spec.where().map(where -> " and " + where).orElse(""),
-                        describe(inputs.left(), forecast.leftRows(), forecast.leftNullKeys()),
-                        describe(inputs.right(), forecast.rightRows(), forecast.rightNullKeys()),
-                        count(keysOn(KeyPath.HOT_IN_BOTH)),
-                        count(keysOn(KeyPath.HOT_IN_ONE)),
-                        count(forecast.buckets()),
-                        count(forecast.workers()),
-                        size(),
-                        String.join(", ", schema.names()),
-                        HotKeyTable.of(forecast.hotKeys()));
+                spec.how(),
+                spec.leftKeys(),
+                spec.rightKeys(),
+                spec.where().map(where -> " and " + where).orElse(""),
+                describe(inputs.left(), forecast().leftRows(), forecast().leftNullKeys()),
+                describe(inputs.right(), forecast().rightRows(), forecast().rightNullKeys()),
+                count(keysOn(KeyPath.HOT_IN_BOTH)),
+                count(keysOn(KeyPath.HOT_IN_ONE)),
+                count(forecast().buckets()),
+                count(forecast().workers()),
+                size(),
+                Units.bytes(prediction.estimatedBytes()),
+                ceiling.breachIn(prediction)
+                        .map(breach -> "\nRefused  " + breach)
+                        .orElse(""),
+                String.join(", ", schema.names()),
+                HotKeyTable.of(forecast().hotKeys()));
     }
 
     Summary json() {
         return Summary.withStatus("explained")
-                .with("left_rows", forecast.leftRows())
-                .with("right_rows", forecast.rightRows())
-                .with("least_rows", forecast.leastRows())
-                .with("estimated_rows", forecast.estimatedRows())
+                .with("left_rows", forecast().leftRows())
+                .with("right_rows", forecast().rightRows())
+                .with("least_rows", forecast().leastRows())
+                .with("estimated_rows", forecast().estimatedRows())
+                .with(
+                        "estimated_bytes",
+                        BigDecimal.valueOf(prediction.estimatedBytes()).toBigInteger())
+                .with("would_be_refused", ceiling.breachIn(prediction).isPresent())
                 .with(
                         "keys",
                         new Summary()
@@ -54,22 +66,26 @@ record Explanation(Inputs inputs, StructType schema, Forecast forecast) {
                                 .with("hot_in_one", keysOn(KeyPath.HOT_IN_ONE)))
                 .with(
                         "hot_keys",
-                        forecast.hotKeys().stream()
+                        forecast().hotKeys().stream()
                                 .limit(MAX_KEYS_IN_JSON)
                                 .map(Explanation::json)
                                 .toList());
     }
 
+    private Forecast forecast() {
+        return prediction.forecast();
+    }
+
     private String size() {
         return "about %s rows%s; at least %s"
                 .formatted(
-                        count(forecast.estimatedRows()),
+                        count(forecast().estimatedRows()),
                         inputs.spec().where().isPresent() ? " if the condition held for every pair" : "",
-                        count(forecast.leastRows()));
+                        count(forecast().leastRows()));
     }
 
     private long keysOn(KeyPath path) {
-        return forecast.hotKeys().stream().filter(key -> key.path() == path).count();
+        return forecast().hotKeys().stream().filter(key -> key.path() == path).count();
     }
 
     private static String describe(Table table, long rows, long nullKeys) {

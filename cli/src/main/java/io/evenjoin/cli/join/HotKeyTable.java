@@ -1,6 +1,6 @@
 package io.evenjoin.cli.join;
 
-import static io.evenjoin.cli.console.Units.count;
+import static io.evenjoin.core.report.Units.count;
 
 import io.evenjoin.core.report.HotKey;
 import java.util.List;

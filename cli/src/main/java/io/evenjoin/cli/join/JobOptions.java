@@ -35,6 +35,9 @@ public final class JobOptions {
             description = "First checks that no key that could match occurs twice on a side marked 1.")
     private String cardinality = "m:m";
 
+    @Mixin
+    private LimitOption limit;
+
     public JoinDefinition spec() {
         return join.spec();
     }
@@ -50,7 +53,8 @@ public final class JobOptions {
                 overwrite,
                 inputs.left().files().root().toString(),
                 inputs.right().files().root().toString(),
-                manifestOptions(spark));
+                manifestOptions(spark),
+                limit.limit());
         return new JoinJob(inputs, inputs.query(spark), declared, request);
     }
 

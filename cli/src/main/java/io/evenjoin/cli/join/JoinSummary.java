@@ -1,9 +1,9 @@
 package io.evenjoin.cli.join;
 
 import io.evenjoin.cli.console.Summary;
-import io.evenjoin.cli.console.Units;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.Units;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Manifest;

@@ -1,6 +1,6 @@
 package io.evenjoin.cli.report;
 
-import io.evenjoin.cli.console.Units;
+import io.evenjoin.core.report.Units;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;

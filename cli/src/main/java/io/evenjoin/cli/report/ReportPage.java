@@ -1,15 +1,15 @@
 package io.evenjoin.cli.report;
 
-import static io.evenjoin.cli.console.Units.count;
+import static io.evenjoin.core.report.Units.count;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.evenjoin.cli.console.Units;
 import io.evenjoin.cli.join.HotKeyTable;
 import io.evenjoin.cli.report.LoadChart.Bar;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.core.report.Units;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;

@@ -4,7 +4,6 @@ import static io.evenjoin.cli.duckdb.DuckDb.identifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.cli.console.Failures;
-import io.evenjoin.cli.console.Units;
 import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.spec.JoinDefinition;
 import io.evenjoin.cli.spec.OutputColumn;
@@ -12,6 +11,7 @@ import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.storage.commit.Input;
 import io.evenjoin.storage.commit.Manifest;

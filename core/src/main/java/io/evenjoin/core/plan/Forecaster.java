@@ -1,5 +1,6 @@
 package io.evenjoin.core.plan;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeyCensus;
 import io.evenjoin.core.profile.KeyCount;
@@ -13,19 +14,21 @@ import io.evenjoin.core.spec.JoinType;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Function;
 
 /** Predicts a join from its profile and one more pass over the keys, which makes the frequent keys' counts exact. */
 public record Forecaster(Planner planner, Profile profile) {
     private static final int SAMPLED_ROWS = 1 << 17;
     private static final int MAX_COUNTED_KEYS = 1 << 14;
 
-    public Forecast forecast(Function<KeyCensus.Request, KeyCensus> counter, int workers) {
+    /** What the second pass must count. */
+    public KeyCensus.Request request() {
+        return new KeyCensus.Request(frequentKeys(), oneIn());
+    }
+
+    public Forecast forecast(KeyCensus census, int workers) {
         JoinSpec spec = planner.spec();
         Routes routes = planner.firstRound(profile);
         long rows = profile.rows().left() + profile.rows().right();
-        long oneIn = Long.highestOneBit(Math.max(1, rows / SAMPLED_ROWS));
-        KeyCensus census = counter.apply(new KeyCensus.Request(frequentKeys(), oneIn));
         double pairs =
                 census.chosen().values().stream().mapToDouble(planner::pairs).sum();
         Limits limits = Limits.of(spec.tuning(), routes.buckets(), rows, pairs);
@@ -47,8 +50,19 @@ public record Forecaster(Planner planner, Profile profile) {
                 hotKeys,
                 routes.buckets(),
                 workers,
-                spec.conditional() ? padded : counted.add(sampled),
-                counted.add(sampled.multiply(BigInteger.valueOf(oneIn))));
+                (spec.conditional() ? padded : counted.add(sampled)).max(keptRows()),
+                counted.add(sampled.multiply(BigInteger.valueOf(oneIn()))));
+    }
+
+    private long oneIn() {
+        return Long.highestOneBit(
+                Math.max(1, (profile.rows().left() + profile.rows().right()) / SAMPLED_ROWS));
+    }
+
+    /** An outer join has each row of its outer side at least once. */
+    private BigInteger keptRows() {
+        Both<Long> kept = Both.of(side -> padding(side, profile.rows().on(side)));
+        return BigInteger.valueOf(planner.spec().type().emitsPairs() ? Math.max(kept.left(), kept.right()) : 0);
     }
 
     private long[] frequentKeys() {

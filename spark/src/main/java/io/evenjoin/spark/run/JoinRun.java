@@ -13,6 +13,10 @@ import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.PieceSink;
 import io.evenjoin.core.round.Ledger;
 import io.evenjoin.core.round.Rounds;
+import io.evenjoin.core.size.Prediction;
+import io.evenjoin.core.size.Scale;
+import io.evenjoin.core.size.Specimen;
+import io.evenjoin.core.size.Weigher;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.JoinOutcome;
 import io.evenjoin.spark.JoinProgress;
@@ -23,7 +27,9 @@ import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.TaskWork.Rows;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
 import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -44,7 +50,7 @@ public final class JoinRun implements AutoCloseable {
     private final Supervisor supervisor;
     private List<Long> rowsByScanTask = List.of();
 
-    private interface KeyPass<T> extends Serializable {
+    private interface Pass<T> extends Serializable {
         T over(Rows rows, SideLayout layout);
     }
 
@@ -73,8 +79,13 @@ public final class JoinRun implements AutoCloseable {
     }
 
     public Forecast forecast(Profile profile) {
-        return new Forecaster(planner(profile), profile)
-                .forecast(this::census, roster.usable().size());
+        return forecast(profile, census(profile));
+    }
+
+    public Prediction predict(Profile profile, Scale scale) {
+        List<KeyCensus> byTask = census(profile);
+        return new Weigher(planner(profile), scale, byTask)
+                .weigh(forecast(profile, byTask), tables.map(Table::storedBytes), this::specimens);
     }
 
     /** Runs the join into sinks, one for each attempt of a task. */
@@ -112,14 +123,35 @@ public final class JoinRun implements AutoCloseable {
         timeline.close();
     }
 
-    private KeyCensus census(KeyCensus.Request request) {
-        return KeyCensus.merge(passOverKeys(
-                "count",
-                (rows, layout) -> KeyCensus.take(request, rows.side(), layout.key(), layout.labels(), rows.batches())));
+    private Forecast forecast(Profile profile, List<KeyCensus> byTask) {
+        return new Forecaster(planner(profile), profile)
+                .forecast(KeyCensus.merge(byTask), roster.usable().size());
     }
 
-    private <T> List<T> passOverKeys(String stage, KeyPass<T> pass) {
-        Both<SideLayout> layouts = operands.layouts().map(SideLayout::keysOnly);
+    private List<KeyCensus> census(Profile profile) {
+        KeyCensus.Request request = new Forecaster(planner(profile), profile).request();
+        return passOverKeys(
+                "count",
+                (rows, layout) -> KeyCensus.take(request, rows.side(), layout.key(), layout.labels(), rows.batches()));
+    }
+
+    private List<Map<Long, Specimen>> specimens(Map<Integer, Map<Long, Integer>> quotas) {
+        JoinSpec shipped = spec;
+        return passOver(
+                "weigh",
+                operands.layouts(),
+                (rows, layout) -> Specimen.take(
+                        quotas.getOrDefault(TaskContext.getPartitionId(), Map.of()),
+                        shipped,
+                        rows.side(),
+                        rows.batches()));
+    }
+
+    private <T> List<T> passOverKeys(String stage, Pass<T> pass) {
+        return passOver(stage, operands.layouts().map(SideLayout::keysOnly), pass);
+    }
+
+    private <T> List<T> passOver(String stage, Both<SideLayout> layouts, Pass<T> pass) {
         Scans scans = Scans.of(spark, tables, layouts, spec.tuning());
         MappedRdd<Rows, T> tasks = new MappedRdd<>(scans.partitions(), (partition, context) -> {
             Rows rows = partition.next();
@@ -136,7 +168,7 @@ public final class JoinRun implements AutoCloseable {
                 new SparkStages.Setup<>(spec, operands, scans, scans.demands(rowsByScanTask), sinks));
     }
 
-    private Planner planner(Profile profile) {
+    public Planner planner(Profile profile) {
         return new Planner(spec, Both.of(side -> rowBytes(side, profile.rows().on(side))));
     }
 

@@ -22,7 +22,8 @@ final class Timeline extends SparkListener implements AutoCloseable {
     private static final String PROPERTY = "evenjoin.run";
 
     /** How much of a typical job is done when a stage ends. Any other stage takes half of what is left. */
-    private static final Map<String, Double> DONE_AFTER = Map.of("profile", 0.1, "route 1", 0.45, "join 1", 0.94);
+    private static final Map<String, Double> DONE_AFTER =
+            Map.of("profile", 0.1, "count", 0.15, "weigh", 0.17, "route 1", 0.45, "join 1", 0.94);
 
     private final SparkContext spark;
     private final JoinProgress progress;

@@ -3,6 +3,7 @@ package io.evenjoin.spark.write;
 import io.evenjoin.spark.JoinOutcome;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.size.BoundedJoin;
 import io.evenjoin.spark.watch.Gate;
 import io.evenjoin.spark.watch.Retries;
 import io.evenjoin.spark.watch.Watchdog;
@@ -29,6 +30,7 @@ public final class CommittedJoin {
     private final Destination destination;
     private final IfExists ifExists;
     private final Job job;
+    private final SizeLimit limit;
     private final Dataset<Row> joined;
     private final JoinProgress progress;
 
@@ -37,6 +39,7 @@ public final class CommittedJoin {
         this.hadoop = spark.sessionState().newHadoopConf();
         this.destination = Destination.of(hadoop, request.out());
         this.ifExists = request.overwrite() ? IfExists.OVERWRITE : IfExists.KEEP;
+        this.limit = request.limit();
         this.joined = joined;
         this.progress = progress;
         InputFiles inputs = InputFiles.of(joined);
@@ -80,7 +83,9 @@ public final class CommittedJoin {
             PlannedJoin join = PlannedJoin.of(joined);
             try (StagedSinks sinks = StagedSinks.of(spark, hadoop, commit.staging(), join)) {
                 watchdog.awaitWorkers();
-                JoinOutcome<? extends List<DataFile>> outcome = join.run(sinks, progress);
+                BoundedJoin bounded =
+                        new BoundedJoin(spark.sparkContext(), join, limit.at(destination), limit.refusal());
+                JoinOutcome<? extends List<DataFile>> outcome = bounded.run(sinks, progress);
                 progress.update("commit", DONE_BEFORE_COMMIT);
                 List<DataFile> written =
                         outcome.receipts().stream().flatMap(List::stream).toList();

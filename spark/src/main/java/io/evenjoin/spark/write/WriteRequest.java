@@ -11,8 +11,13 @@ import java.util.Map;
  * @param left the left table's path, as {@code verify} should find it later
  * @param options all that decides the result besides the inputs: a repeat with equal options does no work
  */
-public record WriteRequest(String out, boolean overwrite, String left, String right, Map<String, String> options) {
+public record WriteRequest(
+        String out, boolean overwrite, String left, String right, Map<String, String> options, SizeLimit limit) {
     public WriteRequest {
         options = Collections.unmodifiableMap(new LinkedHashMap<>(options));
+    }
+
+    public WriteRequest(String out, boolean overwrite, String left, String right, Map<String, String> options) {
+        this(out, overwrite, left, right, options, SizeLimit.FREE_SPACE);
     }
 }

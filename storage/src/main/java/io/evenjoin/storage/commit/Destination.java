@@ -95,6 +95,14 @@ public final class Destination {
         }
     }
 
+    public long freeBytes() {
+        try {
+            return store.freeBytes();
+        } catch (IOException e) {
+            throw StorageFailure.opening(location, e);
+        }
+    }
+
     @Override
     public String toString() {
         return location.toString();

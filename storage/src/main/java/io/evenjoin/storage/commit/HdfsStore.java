@@ -51,6 +51,11 @@ final class HdfsStore implements Store {
     }
 
     @Override
+    public long freeBytes() throws IOException {
+        return hdfs.getStatus().getRemaining() / copies.required();
+    }
+
+    @Override
     public boolean exists(String path) throws IOException {
         return hdfs.exists(resolve(path));
     }

@@ -56,6 +56,15 @@ final class LocalStore implements Store {
     }
 
     @Override
+    public long freeBytes() throws IOException {
+        Path existing = root;
+        while (!Files.exists(existing)) {
+            existing = existing.getParent();
+        }
+        return Files.getFileStore(existing).getUsableSpace();
+    }
+
+    @Override
     public boolean exists(String path) throws IOException {
         return attributes(root.resolve(path)).isPresent();
     }

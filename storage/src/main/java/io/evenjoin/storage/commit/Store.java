@@ -23,6 +23,9 @@ interface Store {
     /** The names in the root; none if it does not exist. */
     List<String> names() throws IOException;
 
+    /** How many more bytes of files fit, their copies allowed for. The root need not exist. */
+    long freeBytes() throws IOException;
+
     boolean exists(String path) throws IOException;
 
     /** Empty if there is no such folder. */

@@ -18,6 +18,7 @@ final class ResultFiles implements AutoCloseable {
     private final List<DataFile> finished = new ArrayList<>();
     private Optional<ParquetFile> open = Optional.empty();
     private long expectedRows;
+    private boolean largestGroups;
 
     ResultFiles(ResultLayout layout, FileSource source, Limits limits) {
         this.layout = layout;
@@ -32,7 +33,11 @@ final class ResultFiles implements AutoCloseable {
 
     /** The most rows that a row group may have now. */
     int groupRows() {
-        return limits.groupRows(expectedRows);
+        return largestGroups ? limits.maxGroupRows() : limits.groupRows(expectedRows);
+    }
+
+    void useLargestGroups() {
+        largestGroups = true;
     }
 
     /** Writes a row group, given the chunks of its two sides in either order. */

@@ -97,6 +97,11 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         files.close();
     }
 
+    /** Writes from the first row on as an attempt with very many rows does in the end. */
+    void useLargestGroups() {
+        files.useLargestGroups();
+    }
+
     /** Halves the rows until each side fits a stage or is a single row. */
     private void write(Pairs piece, int from, int to, int minRunRows) {
         Slice left = Slice.listed(new Selection(piece.left(), piece.leftRows(), from, to), minRunRows);

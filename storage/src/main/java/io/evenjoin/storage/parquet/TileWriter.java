@@ -42,7 +42,7 @@ final class TileWriter {
     void write(Tile tile) {
         Side innerSide = tile.left().rows() >= tile.right().rows() ? Side.LEFT : Side.RIGHT;
         Selection outer = selection(tile.chunk(innerSide.other()));
-        for (Selection inner : cut(innerSide, selection(tile.chunk(innerSide)), stripRows())) {
+        for (Selection inner : cut(innerSide, selection(tile.chunk(innerSide)), stripRows(files.groupRows()))) {
             writeStrip(innerSide, inner, outer);
         }
     }
@@ -52,9 +52,9 @@ final class TileWriter {
     }
 
     /** A square block has the fewest rows to store. This is the nearest odd power of two to its side. */
-    private int stripRows() {
-        int log2 = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(files.groupRows());
-        return Math.min(files.groupRows(), 1 << (log2 / 2 | 1));
+    static int stripRows(int groupRows) {
+        int log2 = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(groupRows);
+        return Math.min(groupRows, 1 << (log2 / 2 | 1));
     }
 
     private void writeStrip(Side innerSide, Selection inner, Selection allOuter) {

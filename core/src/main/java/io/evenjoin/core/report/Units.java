@@ -1,4 +1,4 @@
-package io.evenjoin.cli.console;
+package io.evenjoin.core.report;
 
 import java.time.Duration;
 import java.util.List;

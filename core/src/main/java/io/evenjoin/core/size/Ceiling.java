@@ -1,0 +1,69 @@
+package io.evenjoin.core.size;
+
+import static io.evenjoin.core.report.Units.bytes;
+import static io.evenjoin.core.report.Units.count;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.spec.JoinSpec;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The most that a result may store. An estimate only decides whether to look closer; a refusal rests on exact counts.
+ *
+ * <pre>
+ *   profile --> anywhere near? --no--------------------------------> join, counting the rows as they are written
+ *                     | yes                                           ^
+ *                     +--> count the keys, weigh blocks --> over? --no+
+ * </pre>
+ */
+public record Ceiling(long maxRows, long maxBytes) {
+    /** How far the profile's estimates may fall short. */
+    private static final double MARGIN = 4;
+
+    public static Ceiling ofRows(long maxRows) {
+        return new Ceiling(maxRows, Long.MAX_VALUE);
+    }
+
+    public static Ceiling ofFreeSpace(long bytes) {
+        return new Ceiling(Long.MAX_VALUE, bytes);
+    }
+
+    public boolean limitsRows() {
+        return maxRows < Long.MAX_VALUE;
+    }
+
+    /** Whether a prediction might show that the result is over it. Nothing predicts what a condition lets through. */
+    public boolean isThreatenedBy(Planner planner, Profile profile, int blockRows) {
+        JoinSpec spec = planner.spec();
+        List<KeyCount> keys = spec.conditional() || !spec.type().emitsPairs() ? List.of() : profile.keys();
+        double rows = 0;
+        double bytes = 0;
+        for (KeyCount key : keys) {
+            rows += MARGIN * spec.pairs(key.leftRows(), key.rightRows());
+            bytes += MARGIN * Weigher.roughBytes(key, planner.rowBytes(), blockRows);
+        }
+        for (Side side : Side.values()) {
+            rows += spec.type().tracksMatches(side) ? profile.rows().on(side).doubleValue() : 0;
+        }
+        return rows > (double) maxRows || bytes > (double) maxBytes;
+    }
+
+    /** In what way the result is certain to be over it, if it is. */
+    public Optional<String> breachIn(Prediction prediction) {
+        BigInteger rows = prediction.forecast().leastRows();
+        if (prediction.leastBytes() > (double) maxBytes) {
+            return Optional.of("The result would have at least %s rows and take about %s, but only %s are free."
+                    .formatted(count(rows), bytes(prediction.estimatedBytes()), bytes((double) maxBytes)));
+        }
+        if (rows.compareTo(BigInteger.valueOf(maxRows)) > 0) {
+            return Optional.of("The result would have at least %s rows, and the limit is %s."
+                    .formatted(count(rows), count(maxRows)));
+        }
+        return Optional.empty();
+    }
+}

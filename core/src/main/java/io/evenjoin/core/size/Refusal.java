@@ -1,0 +1,76 @@
+package io.evenjoin.core.size;
+
+import static io.evenjoin.core.report.Units.count;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.HotKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Tells the user which keys make a result too large, and what can be done about it.
+ *
+ * @param arguments those of the refused {@code evenjoin join}
+ */
+public record Refusal(List<String> arguments) {
+    private static final int MAX_KEYS = 5;
+
+    /** @param hotKeys heaviest first */
+    public EvenJoinException error(String breach, List<HotKey> hotKeys) {
+        List<HotKey> culprits = hotKeys.stream()
+                .filter(key -> key.pairs().signum() > 0)
+                .limit(MAX_KEYS)
+                .toList();
+        if (culprits.isEmpty()) {
+            return new EvenJoinException(
+                    ErrorCode.RESULT_TOO_LARGE,
+                    breach + " No single key is to blame.",
+                    "Nothing was committed. Give a higher --max-output-rows, or narrow the join with --where.");
+        }
+        return new EvenJoinException(
+                ErrorCode.RESULT_TOO_LARGE,
+                breach + " The heaviest keys:"
+                        + culprits.stream().map(Refusal::line).collect(Collectors.joining()),
+                "Nothing was committed. The ways forward:\n- " + String.join("\n- ", waysForward(culprits.get(0))));
+    }
+
+    private List<String> waysForward(HotKey heaviest) {
+        List<String> ways = new ArrayList<>();
+        if (!has("--packed") && !has("--where")) {
+            ways.add("Keep the exact result, with each giant key's rows stored once:" + command("--packed"));
+        }
+        // A placeholder is one column's value, and which part of a composite key that is, only the user knows.
+        String placeholder = heaviest.value().contains(", ") ? "VALUE" : quoted(heaviest.value());
+        ways.add("If the key is a placeholder, keep its rows but let it match nothing:"
+                + command("--never-match " + placeholder));
+        ways.add(
+                has("--where")
+                        ? "Narrow the condition in --where."
+                        : "Pair only rows that are close in time, naming your own columns:"
+                                + command("--where 'left.TIME BETWEEN right.TIME AND right.TIME + INTERVAL 1 SECOND'"));
+        ways.add("For counts and sums, GROUP BY over the join in Spark SQL: evenjoin computes them without the pairs.");
+        ways.add("To write it as it is, give a high enough --max-output-rows. It replaces the check of free space.");
+        return ways;
+    }
+
+    private boolean has(String option) {
+        return arguments.stream().anyMatch(word -> word.equals(option) || word.startsWith(option + "="));
+    }
+
+    private String command(String addition) {
+        return "\n    evenjoin join " + arguments.stream().map(Refusal::quoted).collect(Collectors.joining(" ")) + " "
+                + addition;
+    }
+
+    /** As one word for a shell. */
+    private static String quoted(String word) {
+        return word.matches("[\\w./:=,@+-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+    }
+
+    private static String line(HotKey key) {
+        return "\n  '%s': %s left rows x %s right rows = %s pairs"
+                .formatted(key.value(), count(key.leftRows()), count(key.rightRows()), count(key.pairs()));
+    }
+}

@@ -1,0 +1,94 @@
+package io.evenjoin.spark.size;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.SinkFactory;
+import io.evenjoin.spark.rows.Expressions;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.scheduler.AccumulableInfo;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
+import scala.Option;
+
+/**
+ * Stops a join whose size could not be predicted, once it has really made too many rows. The driver adds up the tasks
+ * that have ended and, from the executors' heartbeats, those that are running.
+ */
+final class RowWatch extends SparkListener implements AutoCloseable {
+    private final SparkContext spark;
+    private final long maxRows;
+    private final RowsByTask made = new RowsByTask();
+
+    RowWatch(SparkContext spark, long maxRows) {
+        this.spark = spark;
+        this.maxRows = maxRows;
+        made.register(spark, Option.empty(), false);
+        spark.addSparkListener(this);
+    }
+
+    <R> SinkFactory<R> counting(SinkFactory<R> sinks) {
+        return new CountingSinks<>(sinks, made, maxRows);
+    }
+
+    JoinProgress checking(JoinProgress progress) {
+        return (stage, fraction) -> {
+            requireWithin(maxRows, made.total());
+            progress.update(stage, fraction);
+        };
+    }
+
+    static void requireWithin(long maxRows, long rows) {
+        if (rows > maxRows) {
+            throw new EvenJoinException(ErrorCode.RESULT_TOO_LARGE, "The join made " + rows + " rows.", "");
+        }
+    }
+
+    @Override
+    public void onExecutorMetricsUpdate(SparkListenerExecutorMetricsUpdate heartbeat) {
+        for (var task : Expressions.list(heartbeat.accumUpdates())) {
+            for (AccumulableInfo update : Expressions.list(task._4())) {
+                if (update.id() == made.id()) {
+                    made.merge((RowsByTask) update.update().get());
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        spark.removeSparkListener(this);
+    }
+
+    private record CountingSinks<R>(SinkFactory<R> sinks, RowsByTask made, long maxRows) implements SinkFactory<R> {
+        @Override
+        public PieceSink<R> open(String attemptName, long memoryBytes) {
+            PieceSink<R> sink = sinks.open(attemptName, memoryBytes);
+            int task = TaskContext.getPartitionId();
+            return new PieceSink<>() {
+                private long rows;
+
+                @Override
+                public void accept(Piece piece) {
+                    rows += piece.rows();
+                    requireWithin(maxRows, rows);
+                    made.add(new RowsByTask.Count(task, rows));
+                    sink.accept(piece);
+                }
+
+                @Override
+                public R finish() {
+                    return sink.finish();
+                }
+
+                @Override
+                public void close() {
+                    sink.close();
+                }
+            };
+        }
+    }
+}

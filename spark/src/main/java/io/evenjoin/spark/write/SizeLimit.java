@@ -1,0 +1,20 @@
+package io.evenjoin.spark.write;
+
+import io.evenjoin.core.size.Ceiling;
+import io.evenjoin.core.size.Refusal;
+import io.evenjoin.storage.commit.Destination;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How large a result may be, and how to refuse a larger one.
+ *
+ * @param maxRows the most rows to store; without it, the free space is the limit
+ */
+public record SizeLimit(Optional<Long> maxRows, Refusal refusal) {
+    public static final SizeLimit FREE_SPACE = new SizeLimit(Optional.empty(), new Refusal(List.of("...")));
+
+    public Ceiling at(Destination destination) {
+        return maxRows.map(Ceiling::ofRows).orElseGet(() -> Ceiling.ofFreeSpace(destination.freeBytes()));
+    }
+}
