@@ -61,28 +61,38 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
         for (Strike strike : episode.strikes()) {
             targets.add(cluster.resolve(strike.machines()));
         }
-        List<RunningJob> jobs = new ArrayList<>();
-        for (Submission submission : episode.submissions()) {
-            jobs.add(submit(submission, ""));
-            // Jobs take turns. The first must have the first turn, or the others would be over before its faults.
-            jobs.get(0).await(Moment.PROFILE);
-        }
+        RunningJob first = submit(episode.submissions().get(0), "");
+        CompletableFuture<List<RunningJob>> jobs = Background.start(() -> submitOthersBehind(first));
         List<CompletableFuture<Fault>> faults = IntStream.range(0, targets.size())
-                .mapToObj(i -> Background.start(() -> inflict(episode.strikes().get(i), targets.get(i), jobs)))
+                .mapToObj(i -> Background.start(() -> inflict(episode.strikes().get(i), targets.get(i), first, jobs)))
                 .toList();
+        first.await(Moment.PROFILE);
         recorder.record(cluster.inspectProcessList());
-        List<Job> ended = jobs.stream().map(this::finish).toList();
+        List<Job> ended = jobs.join().stream().map(this::finish).toList();
         faults.forEach(CompletableFuture::join);
         return ended;
     }
 
-    private Fault inflict(Strike strike, List<String> targets, List<RunningJob> jobs) throws InterruptedException {
-        jobs.get(0).await(strike.moment());
+    /** Jobs take turns. The first must have the first turn, or the others would be over before its faults. */
+    private List<RunningJob> submitOthersBehind(RunningJob first) throws IOException {
+        first.await(Moment.PROFILE);
+        List<RunningJob> jobs = new ArrayList<>(List.of(first));
+        for (Submission submission :
+                episode.submissions().subList(1, episode.submissions().size())) {
+            jobs.add(submit(submission, ""));
+        }
+        return jobs;
+    }
+
+    private Fault inflict(
+            Strike strike, List<String> targets, RunningJob first, CompletableFuture<List<RunningJob>> jobs)
+            throws InterruptedException {
+        first.await(strike.moment());
         Thread.sleep(strike.delay().toMillis());
         long startMillis = System.currentTimeMillis();
         Runnable undo = cluster.machines().inflict(strike.kind(), targets);
         if (strike.hold().equals(Strike.LASTING)) {
-            jobs.stream().filter(job -> !targets.contains(job.client())).forEach(job -> job.await(Moment.DONE));
+            jobs.join().stream().filter(job -> !targets.contains(job.client())).forEach(job -> job.await(Moment.DONE));
         } else {
             Thread.sleep(strike.hold().toMillis());
         }

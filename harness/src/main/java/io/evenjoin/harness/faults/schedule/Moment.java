@@ -4,6 +4,8 @@ import java.util.List;
 
 /** A bad moment for a fault, known by the job's progress lines. A job that skips one reaches it at its commit. */
 public enum Moment {
+    /** The executors are yet to be launched. */
+    START("start", 1),
     PROFILE("profile", 1),
     ROUTE("route", 1),
     /** The hot keys have been split, and their chunks lie on the workers' disks. */

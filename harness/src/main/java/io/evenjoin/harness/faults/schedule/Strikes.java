@@ -54,7 +54,8 @@ record Strikes(Dice dice, Setup setup, String client) {
     }
 
     private Strike onWorkers(FaultKind kind, List<String> workers) {
-        return new Strike(kind, workers, dice.oneOf(WHILE_JOINING), delay(600), anyHold());
+        Moment moment = dice.oneIn(8) ? Moment.START : dice.oneOf(WHILE_JOINING);
+        return new Strike(kind, workers, moment, delayInto(moment), anyHold());
     }
 
     /** A lone coordinator has to come back, and with its disk. One of three need not. */
@@ -71,7 +72,7 @@ record Strikes(Dice dice, Setup setup, String client) {
 
     private Strike nearCommit(FaultKind kind, String machine, Duration hold) {
         Moment moment = dice.oneOf(dice.oneIn(4) ? WHILE_JOINING : WHILE_COMMITTING);
-        return new Strike(kind, List.of(machine), moment, delay(60), hold);
+        return new Strike(kind, List.of(machine), moment, delayInto(moment), hold);
     }
 
     private List<Strike> blackout() {
@@ -88,7 +89,15 @@ record Strikes(Dice dice, Setup setup, String client) {
         return dice.some(count, setup.workers());
     }
 
-    private Duration delay(int mostMillis) {
+    /** Anywhere in the stage, going by how long each takes on the small tables. */
+    private Duration delayInto(Moment moment) {
+        int mostMillis = switch (moment) {
+            case START -> 8000;
+            case PROFILE, ROUTE, JOIN -> 2000;
+            case NEXT_ROUND, PAD -> 300;
+            case COMMIT, SECOND_COMMIT_STEP -> 200;
+            case THIRD_COMMIT_STEP, FOURTH_COMMIT_STEP, DONE -> 20;
+        };
         return Duration.ofMillis(dice.oneIn(3) ? 0 : dice.between(0, mostMillis));
     }
 
