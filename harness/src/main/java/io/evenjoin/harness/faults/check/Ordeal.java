@@ -6,10 +6,13 @@ import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Setup;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The faults that a job lived through. */
 record Ordeal(Setup setup, Job job, List<Fault> faults) {
+    private static final Set<FaultKind> RESTARTS = Set.of(FaultKind.KILL, FaultKind.POWER_LOSS);
+
     static Stream<Ordeal> ofEachJob(History history) {
         return history.jobs()
                 .map(job -> new Ordeal(
@@ -35,6 +38,14 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
                 && faults.stream().noneMatch(fault -> fault.kind() == FaultKind.FILL_DISK)
                 && 2 * struck(setup.workers()) < setup.workers().size()
                 && 2 * struck(setup.coordinators()) < setup.coordinators().size();
+    }
+
+    boolean onlyCoordinatorRestarted() {
+        return setup.coordinators().size() == 1
+                && !calm()
+                && faults.stream()
+                        .allMatch(fault ->
+                                fault.machines().equals(setup.coordinators()) && RESTARTS.contains(fault.kind()));
     }
 
     boolean clientStruck() {

@@ -10,6 +10,7 @@ import io.evenjoin.harness.faults.history.Span;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,9 +26,18 @@ final class Outcomes {
     private Outcomes() {}
 
     static Stream<String> failedWithoutCause(History history) {
+        return failed(history, Ordeal::survivable);
+    }
+
+    static Stream<String> failedByRestart(History history) {
+        return failed(history, Ordeal::onlyCoordinatorRestarted);
+    }
+
+    private static Stream<String> failed(History history, Predicate<Ordeal> mustCommit) {
         return Ordeal.ofEachJob(history)
-                .filter(ordeal ->
-                        ordeal.survivable() && !ordeal.job().reply().committed() && !lostRace(history, ordeal.job()))
+                .filter(ordeal -> mustCommit.test(ordeal)
+                        && !ordeal.job().reply().committed()
+                        && !lostRace(history, ordeal.job()))
                 .map(ordeal ->
                         ordeal + " did not commit: " + ordeal.job().reply().message());
     }
@@ -78,7 +88,8 @@ final class Outcomes {
                 || (reply.exitCode() == Reply.BAD_USAGE && !lostRace(history, ordeal.job()))) {
             return Optional.of("has the wrong exit code: " + reply.message());
         }
-        if (reply.message().isBlank() || STACK_FRAME.matcher(reply.message()).find()) {
+        if (!reply.message().contains("error: ")
+                || STACK_FRAME.matcher(reply.message()).find()) {
             return Optional.of("gave no plain error: " + reply.message());
         }
         return Optional.empty();

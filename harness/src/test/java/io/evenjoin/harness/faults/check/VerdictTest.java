@@ -90,7 +90,7 @@ class VerdictTest {
 
     @Test
     void catchesAResultLeftByAFailedJob() {
-        story.job(0, 10, INNER, FAILED).fault(5, 11, KILL, "coordinator").audit(12, INNER, "a");
+        story.job(0, 10, INNER, FAILED).fault(5, 11, FREEZE, "coordinator").audit(12, INNER, "a");
         assertBroken(Promise.ALL_OR_NOTHING);
     }
 
@@ -125,7 +125,7 @@ class VerdictTest {
         story.job(0, 10, INNER, COMMITTED)
                 .audit(11, INNER, "a")
                 .overwrite(20, 30, FULL, FAILED)
-                .fault(25, 31, KILL, "coordinator")
+                .fault(25, 31, FREEZE, "coordinator")
                 .read(32, AUDIT, NOTHING);
         assertBroken(Promise.DURABLE);
     }
@@ -140,6 +140,12 @@ class VerdictTest {
     void catchesAJobFailedByAMinority() {
         story.job(0, 10, INNER, FAILED).fault(5, 11, PARTITION, "w1", "w2");
         assertBroken(Promise.SURVIVES_MINORITY);
+    }
+
+    @Test
+    void catchesAJobThatDoesNotWaitForTheCoordinator() {
+        story.job(0, 10, INNER, FAILED).fault(5, 20, KILL, "coordinator");
+        assertBroken(Promise.PATIENT);
     }
 
     @Test
@@ -162,14 +168,14 @@ class VerdictTest {
 
     @Test
     void catchesAHang() {
-        story.job(0, 300, INNER, new Reply(Reply.HUNG, "", "")).fault(5, 10, KILL, "coordinator");
+        story.job(0, 300, INNER, new Reply(Reply.HUNG, "", "")).fault(5, 10, FREEZE, "coordinator");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesAStackTrace() {
-        story.job(0, 10, INNER, new Reply(Reply.FAILED, "", "Oops\n\tat a.B.c(B.java:1)"))
-                .fault(5, 11, KILL, "coordinator");
+        story.job(0, 10, INNER, new Reply(Reply.FAILED, "", "error: oops\n\tat a.B.c(B.java:1)"))
+                .fault(5, 11, FREEZE, "coordinator");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
 
