@@ -39,6 +39,12 @@
       <version>1.5.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <version>4.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -118,6 +124,25 @@
                 </resource>
               </resources>
             </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- Tests named *IT start real clusters from the self-contained folder, and so run after it is built. -->
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.5.3</version>
+        <configuration>
+          <argLine>@${maven.multiModuleProjectDirectory}/config/spark-jvm.options -Xmx1g -Devenjoin.home=${dist.directory}</argLine>
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- They mostly wait, so a large machine runs several at once. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
           </execution>
         </executions>
       </plugin>

@@ -1,0 +1,162 @@
+package io.evenjoin.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenjoin.cli.Run;
+import io.evenjoin.cli.cluster.layout.Installation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.commons.io.FileUtils;
+
+/** Drives real processes from the self-contained folder, and ends them all when it is closed. */
+final class TestCluster implements AutoCloseable {
+    /** Only ends a test that hangs, and is generous enough for two cores. */
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    record Started(Process process, Path out, Path err) {
+        String errSoFar() throws IOException {
+            return Files.readString(err);
+        }
+
+        Run finish() throws IOException, InterruptedException {
+            assertThat(process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                    .as(errSoFar())
+                    .isTrue();
+            return new Run(process.exitValue(), Files.readString(out), errSoFar());
+        }
+    }
+
+    private final Path scratch;
+    private final Path folder;
+    private final List<Process> started = new ArrayList<>();
+
+    TestCluster(Path scratch) {
+        this.scratch = scratch;
+        this.folder = scratch.resolve("cluster");
+    }
+
+    static void eventually(String what, Callable<Boolean> condition) {
+        await(what).atMost(PATIENCE).pollInterval(Duration.ofMillis(250)).until(condition);
+    }
+
+    static void signal(String signal, long pid) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    Path folder() {
+        return folder;
+    }
+
+    Path folderOf(String node) {
+        return folder.resolve(node);
+    }
+
+    /** Starts any command, without {@code --cluster}. */
+    Started start(Object... arguments) throws IOException {
+        List<String> command = Stream.concat(Stream.of(Installation.current().launcher()), Stream.of(arguments))
+                .map(String::valueOf)
+                .toList();
+        Path out = scratch.resolve(started.size() + ".out");
+        Path err = scratch.resolve(started.size() + ".err");
+        ProcessBuilder builder =
+                new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
+        builder.environment().put("EVENJOIN_HEAP", "1g");
+        Process process = builder.start();
+        started.add(process);
+        return new Started(process, out, err);
+    }
+
+    Started startOnCluster(Object... arguments) throws IOException {
+        return start(Stream.concat(Stream.of(arguments), Stream.of("--cluster", folder))
+                .toArray());
+    }
+
+    Run run(Object... arguments) throws IOException, InterruptedException {
+        return startOnCluster(arguments).finish();
+    }
+
+    /** Starts one node by itself, as a machine of a real cluster would. */
+    Started startCoordinator(String name, Object... options) throws IOException {
+        List<String> hosts = nodes().filter(node -> node.get("role").asText().equals("coordinator"))
+                .map(node -> node.get("host").asText())
+                .toList();
+        Stream<Object> usual = Stream.of(
+                "node",
+                "coordinator",
+                "--dir=" + folderOf(name),
+                "--host=" + node(name).get("host").asText(),
+                "--coordinators=" + String.join(",", hosts));
+        return start(Stream.concat(usual, Stream.of(options)).toArray());
+    }
+
+    JsonNode status() {
+        return Run.of("cluster", "status", "--json", "--cluster", folder).succeeded();
+    }
+
+    Stream<JsonNode> nodes() {
+        return StreamSupport.stream(status().get("nodes").spliterator(), false);
+    }
+
+    JsonNode node(String name) {
+        return nodes().filter(node -> node.get("name").asText().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    String nodeWithActive(String daemon) {
+        return nodes().filter(node -> node.get("active").toString().contains(daemon))
+                .map(node -> node.get("name").asText())
+                .findFirst()
+                .orElse("");
+    }
+
+    void kill(String... nodes) {
+        for (String node : nodes) {
+            Run.of("cluster", "down", "--dir", folderOf(node)).succeeded();
+        }
+    }
+
+    void wipe(String node) throws IOException {
+        kill(node);
+        FileUtils.deleteDirectory(folderOf(node).toFile());
+    }
+
+    /** Saves a file that holds its own path. */
+    void save(String path) throws IOException, InterruptedException {
+        run("cluster", "put", Files.writeString(newFile(), path), path).succeeded();
+    }
+
+    void assertHolds(String... paths) throws IOException, InterruptedException {
+        for (String path : paths) {
+            Path copy = newFile();
+            run("cluster", "get", path, copy).succeeded();
+            assertThat(copy).hasContent(path);
+        }
+    }
+
+    @Override
+    public void close() {
+        started.forEach(process -> process.destroyForcibly().onExit().join());
+        if (Files.exists(folder.resolve("cluster.json"))) {
+            Run.of("cluster", "down", "--dir", folder).succeeded();
+        }
+    }
+
+    private Path newFile() {
+        return scratch.resolve(UUID.randomUUID().toString());
+    }
+}
