@@ -27,8 +27,17 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         usageHelpAutoWidth = true,
         subcommands = {
-            DemoCommand.class, JoinCommand.class, ExplainCommand.class, VerifyCommand.class, ReportCommand.class,
-            GenerateCommand.class, BatchCommand.class, ClusterCommand.class, NodeCommand.class, CompletionCommand.class
+            DemoCommand.class,
+            JoinCommand.class,
+            ExplainCommand.class,
+            VerifyCommand.class,
+            ReportCommand.class,
+            GenerateCommand.class,
+            BatchCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
+            CompletionCommand.class,
+            ArchiveClassesCommand.class
         })
 public final class Main {
     private Main() {}

@@ -1,15 +1,19 @@
 package io.evenjoin.cli.generate;
 
+import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.Summary;
 import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.session.Session;
+import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,39 +42,80 @@ public final class GenerateCommand implements Callable<Integer> {
             description = "1, the default, is 20 million clicks and 6 million impressions.")
     private BigDecimal scale;
 
+    @Option(
+            names = "--right-rows",
+            paramLabel = "N",
+            description = "The right table's rows, instead of those of the scale. At most as many as the left one's.")
+    private Long rightRows;
+
     @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "The same seed gives the same rows.")
     private long seed;
 
     @Option(names = "--out", paramLabel = "DIR", required = true, description = "The folder for both tables.")
-    private Path out;
+    private String out;
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIR",
+            description = "Generates on this cluster's workers. A bare --out is then in its HDFS.")
+    private Path cluster;
 
     @Override
     public Integer call() throws Exception {
-        Workload workload = Workload.named(workloadName);
-        Path left = out.resolve("left");
-        Path right = out.resolve("right");
-        check(List.of(left, right));
+        if (scale.signum() <= 0) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, "--scale is " + scale + ".", "Give a positive number, such as 0.1.");
+        }
+        Workload workload = resized(Workload.named(workloadName));
         Console console = Console.of(command);
         console.tell("Generating " + workload.name() + " at scale " + scale.toPlainString() + " in " + out);
-        try (DuckDb duckDb = new DuckDb(out)) {
-            Interruption.guard(() -> workload.write(duckDb, out, scale, seed), duckDb::cancel);
+        if (cluster == null) {
+            generateHere(workload);
+        } else {
+            generateOnCluster(workload, console);
         }
-        Summary summary = Summary.withStatus("generated").with("left", left).with("right", right);
+        Summary summary = Summary.withStatus("generated");
+        Workload.TABLES.forEach(table -> summary.with(table, out.replaceFirst("/*$", "/") + table));
         workload.joinOptions().forEach(summary::with);
         console.conclude(summary);
         return 0;
     }
 
-    private void check(List<Path> tables) {
-        if (scale.signum() <= 0) {
-            throw new EvenJoinException(
-                    ErrorCode.BAD_OPTION, "--scale is " + scale + ".", "Give a positive number, such as 0.1.");
+    private Workload resized(Workload workload) throws IOException, SQLException {
+        if (rightRows == null) {
+            return workload;
         }
-        for (Path table : tables) {
-            if (Files.exists(table)) {
-                throw new EvenJoinException(
-                        ErrorCode.OUTPUT_EXISTS, table + " already exists.", "Delete it, or choose another --out.");
+        long leftRows = workload.rows(scale).left();
+        if (rightRows < 1 || rightRows > leftRows) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--right-rows is " + rightRows + ".",
+                    "Give a number from 1 to the left table's " + leftRows + ", or raise --scale.");
+        }
+        return workload.withRightRows(rightRows);
+    }
+
+    private void generateHere(Workload workload) throws Exception {
+        Path folder = Path.of(out);
+        for (String table : Workload.TABLES) {
+            if (Files.exists(folder.resolve(table))) {
+                throw Workload.occupied(folder.resolve(table));
             }
+        }
+        try (DuckDb duckDb = new DuckDb(folder)) {
+            Interruption.guard(() -> workload.write(duckDb, folder, scale, seed), duckDb::cancel);
+        }
+    }
+
+    private void generateOnCluster(Workload workload, Console console) throws Exception {
+        try (Session session = new Session(SparkSettings.defaultsFor(new ClusterClient(cluster)))) {
+            SlicedWorkload slices = new SlicedWorkload(workload, scale, seed, workload.rows(scale));
+            Interruption.guard(
+                    () -> {
+                        session.awaitWorkers(console::tell);
+                        return slices.write(session.spark(), out);
+                    },
+                    session::stop);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.evenjoin.cli.cluster.daemon;
 
+import io.evenjoin.cli.cluster.layout.ClassArchive;
 import io.evenjoin.cli.cluster.layout.Installation;
 import io.evenjoin.cli.cluster.layout.NodeFolder;
 import java.io.File;
@@ -23,7 +24,7 @@ public final class Jvm {
     private final NodeFolder folder;
     private final String name;
     private final List<String> options = new ArrayList<>();
-    private final List<String> classPath = new ArrayList<>(List.of(installation.jars()));
+    private String moreClassPath = "";
     private final Map<String, String> environment = new HashMap<>();
 
     public Jvm(NodeFolder folder, String name) {
@@ -56,7 +57,7 @@ public final class Jvm {
 
     /** Adds the HDFS daemons' classes, and the folder in which they look for hdfs-site.xml. */
     public Jvm withHdfs() {
-        classPath.addAll(List.of(installation.hdfsJars(), folder.conf().toString()));
+        moreClassPath = File.pathSeparator + installation.hdfsJars() + File.pathSeparator + folder.conf();
         return this;
     }
 
@@ -78,19 +79,21 @@ public final class Jvm {
                 .redirectOutput(
                         Redirect.appendTo(folder.logs().resolve(name + ".out").toFile()));
         process.environment().putAll(environment);
+        process.environment().put("CLASSPATH", installation.jars() + moreClassPath);
         return process.start();
     }
 
     private List<String> command() {
         List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                installation.java().toString(),
                 NAME_OPTION + name,
                 "@" + installation.conf("spark-jvm.options"),
                 "@" + installation.conf("daemon-jvm.options"),
                 "-Djava.io.tmpdir=" + temporaryFolder(),
                 "-Dlog4j2.configurationFile=" + installation.conf("daemon-log4j2.properties")));
         command.addAll(options);
-        command.addAll(List.of("-cp", String.join(File.pathSeparator, classPath), Tether.class.getName()));
+        command.addAll(new ClassArchive(installation).options());
+        command.add(Tether.class.getName());
         return command;
     }
 }

@@ -4,6 +4,7 @@ import static io.evenjoin.cli.cluster.layout.DaemonKind.DATA_NODE;
 import static io.evenjoin.cli.cluster.layout.DaemonKind.WORKER;
 
 import io.evenjoin.cli.cluster.client.Leaders;
+import io.evenjoin.cli.cluster.layout.ClassArchive;
 import io.evenjoin.cli.cluster.layout.Cluster;
 import io.evenjoin.cli.cluster.layout.Installation;
 import io.evenjoin.cli.cluster.layout.Node;
@@ -14,8 +15,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Starts a worker's daemons. Its executors get all its cores and memory, and so run one at a time. */
 public final class WorkerDaemons {
@@ -54,15 +57,13 @@ public final class WorkerDaemons {
     }
 
     private String executorOptions() throws IOException {
+        List<String> options = new ArrayList<>(new ClassArchive(installation).options());
+        options.add("-XX:ActiveProcessorCount=" + size.cores());
+        options.add("-Djava.io.tmpdir=" + jvms.plain(WORKER).temporaryFolder());
+        options.add("-Dlog4j2.configurationFile=" + installation.conf("executor-log4j2.properties"));
+        options.add("--class-path=" + installation.jars());
         return Files.readString(installation.conf("executor-jvm.options"))
-                + """
-                -XX:ActiveProcessorCount=%d
-                "-Djava.io.tmpdir=%s"
-                "-Dlog4j2.configurationFile=%s"
-                """.formatted(
-                                size.cores(),
-                                jvms.plain(WORKER).temporaryFolder(),
-                                installation.conf("executor-log4j2.properties"));
+                + options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());
     }
 
     private Process startWorker() throws IOException, InterruptedException {

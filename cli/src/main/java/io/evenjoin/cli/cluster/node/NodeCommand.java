@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import io.evenjoin.cli.cluster.daemon.CoordinatorDaemons;
 import io.evenjoin.cli.cluster.daemon.WorkerDaemons;
+import io.evenjoin.cli.cluster.layout.ClassArchive;
+import io.evenjoin.cli.cluster.layout.Installation;
 import io.evenjoin.cli.cluster.layout.Node;
 import io.evenjoin.cli.cluster.layout.NodeFolder;
 import io.evenjoin.cli.cluster.layout.Role;
@@ -90,11 +92,12 @@ public final class NodeCommand {
     }
 
     @Command(description = "Writes a folder that serves as --cluster on a machine that only submits jobs.")
-    void client(@Mixin NodeOptions options) throws IOException {
+    void client(@Mixin NodeOptions options) throws IOException, InterruptedException {
         NodeFolder folder = options.folder();
         try (Closeable claim = folder.claim()) {
             SafeFiles.writeJson(folder.description(), options.node(Role.CLIENT));
         }
+        new ClassArchive(Installation.current()).ensure(Console.of(command)::tell);
         Console.of(command).conclude(Summary.withStatus("created").with("dir", folder.root()));
     }
 
@@ -109,12 +112,12 @@ public final class NodeCommand {
     }
 
     /** Describes the node in its folder, and returns its log. */
-    private Consumer<String> moveIn(Node node, NodeFolder folder) throws IOException {
+    private Consumer<String> moveIn(Node node, NodeFolder folder) throws IOException, InterruptedException {
         OwnPorts.awaitFree(node);
         SafeFiles.writeJson(folder.description(), node);
         Path file = Files.createDirectories(folder.logs()).resolve("node.log");
         Console console = Console.of(command);
-        return message -> {
+        Consumer<String> log = message -> {
             String line = Instant.now() + " " + message;
             console.tell(line);
             try {
@@ -123,5 +126,7 @@ public final class NodeCommand {
                 console.tell("The log cannot be written: " + failure);
             }
         };
+        new ClassArchive(Installation.current()).ensure(log);
+        return log;
     }
 }

@@ -1,0 +1,27 @@
+package io.evenjoin.cli;
+
+import io.evenjoin.cli.cluster.layout.ClassArchive;
+import io.evenjoin.cli.cluster.layout.Installation;
+import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.console.Summary;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "archive-classes",
+        description = "Makes this installation start sooner. ./evenjoin and every node do so by themselves.",
+        hidden = true)
+final class ArchiveClassesCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Console console = Console.of(command);
+        new ClassArchive(Installation.current()).ensure(console::tell);
+        console.conclude(Summary.withStatus("done"));
+        return 0;
+    }
+}
