@@ -33,12 +33,14 @@ public final class Placement {
     private final List<Demand> tasks;
     private final List<Worker> workers;
     private final double[] totalLoads;
+    private final int[] homes;
     private final Map<String, List<Integer>> workersByName = new HashMap<>();
     private final List<List<Worker>> allowed = new ArrayList<>();
 
     private Placement(List<Demand> tasks, List<Worker> workers, Map<String, Long> earlierLoads) {
         this.tasks = tasks;
         this.workers = workers;
+        homes = new int[tasks.size()];
         totalLoads = workers.stream()
                 .mapToDouble(worker -> (double) earlierLoads.getOrDefault(worker.id(), 0L))
                 .toArray();
@@ -89,16 +91,25 @@ public final class Placement {
         return loads;
     }
 
-    /** Goes backwards from the last task, handing the workers out in turn so that each stands in for many others. */
+    /**
+     * Goes backwards from the last task, handing the workers out in turn so that each stands in for many others. Rows are
+     * capped by themselves too: they are certain, while a condition may leave nothing of the pairs.
+     */
     private void addStandIns(int[] ofClass, double[] loads) {
         double cap = CAP * share(ofClass);
+        double[] rows = new double[workers.size()];
+        Arrays.stream(ofClass).forEach(task -> rows[homes[task]] += rows(task));
+        double rowCap = CAP * Arrays.stream(rows).sum() / workers.size();
         int next = 0;
         for (int i = ofClass.length - 1; i >= 0; i--) {
-            List<Worker> ofTask = allowed.get(ofClass[i]);
+            int task = ofClass[i];
+            List<Worker> ofTask = allowed.get(task);
             for (int tried = 0; tried < workers.size() && ofTask.size() <= MAX_STAND_INS; tried++) {
                 next = (next + 1) % workers.size();
-                if (loads[next] + load(ofClass[i]) <= cap && !ofTask.contains(workers.get(next))) {
-                    loads[next] += load(ofClass[i]);
+                boolean fits = loads[next] + load(task) <= cap && rows[next] + rows(task) <= rowCap;
+                if (fits && !ofTask.contains(workers.get(next))) {
+                    loads[next] += load(task);
+                    rows[next] += rows(task);
                     ofTask.add(workers.get(next));
                 }
             }
@@ -108,6 +119,7 @@ public final class Placement {
     private void settle(int task, int worker, double[] loads) {
         loads[worker] += load(task);
         totalLoads[worker] += load(task);
+        homes[task] = worker;
         allowed.get(task).add(workers.get(worker));
     }
 
@@ -146,5 +158,9 @@ public final class Placement {
     /** Even an empty task takes a turn. */
     private double load(int task) {
         return tasks.get(task).load() + 1;
+    }
+
+    private double rows(int task) {
+        return (double) tasks.get(task).rows();
     }
 }
