@@ -1,0 +1,79 @@
+package io.evenjoin.core.simulation;
+
+import static io.evenjoin.core.batch.Side.LEFT;
+import static io.evenjoin.core.batch.Side.RIGHT;
+import static io.evenjoin.core.simulation.Row.END;
+import static io.evenjoin.core.simulation.Row.TIME;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.spec.Band;
+import java.util.List;
+
+/** The part of the ON clause that reads both sides: a band that the join understands, a filter that it does not, or both. */
+enum Condition {
+    NONE,
+    /** Most rows pass in a few of their tiles, or in none. */
+    FILTER,
+    FILTER_THAT_NONE_PASS,
+    BEFORE,
+    LEFT_IN_WINDOW,
+    RIGHT_IN_WINDOW,
+    OVERLAP,
+    WINDOW_AND_FILTER;
+
+    boolean holds(Row left, Row right) {
+        return switch (this) {
+            case NONE -> true;
+            case FILTER, FILTER_THAT_NONE_PASS -> passes(left.id(), right.id());
+            case BEFORE -> left.time() < right.time();
+            case LEFT_IN_WINDOW -> right.time() <= left.time() && left.time() <= right.end();
+            case RIGHT_IN_WINDOW -> right.time() < left.end() && left.time() < right.time();
+            case OVERLAP -> left.time() <= right.end() && right.time() < left.end();
+            case WINDOW_AND_FILTER -> LEFT_IN_WINDOW.holds(left, right) && passes(left.id(), right.id());
+        };
+    }
+
+    Band band() {
+        return new Band(
+                switch (this) {
+                    case NONE, FILTER, FILTER_THAT_NONE_PASS -> List.of();
+                    case BEFORE -> List.of(bound(LEFT, TIME, TIME, true));
+                    case LEFT_IN_WINDOW, WINDOW_AND_FILTER ->
+                        List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
+                    case RIGHT_IN_WINDOW -> List.of(bound(RIGHT, END, TIME, true), bound(LEFT, TIME, TIME, true));
+                    case OVERLAP -> List.of(bound(LEFT, TIME, END, false), bound(RIGHT, END, TIME, true));
+                });
+    }
+
+    boolean isFiltered() {
+        return this == FILTER || this == FILTER_THAT_NONE_PASS || this == WINDOW_AND_FILTER;
+    }
+
+    int retain(Pairs pairs) {
+        int kept = 0;
+        for (int i = 0; i < pairs.count(); i++) {
+            int left = pairs.leftRows()[i];
+            int right = pairs.rightRows()[i];
+            if (passes(Row.valueAt(pairs.left(), Row.ID, left), Row.valueAt(pairs.right(), Row.ID, right))) {
+                pairs.leftRows()[kept] = left;
+                pairs.rightRows()[kept++] = right;
+            }
+        }
+        return kept;
+    }
+
+    private boolean passes(long leftId, long rightId) {
+        return switch (this) {
+            case FILTER -> Key.mix(leftId << 32 | rightId) % 200 == 0;
+            case WINDOW_AND_FILTER -> (leftId + rightId) % 2 == 0;
+            default -> this != FILTER_THAT_NONE_PASS;
+        };
+    }
+
+    private static Band.Bound bound(Side lesser, int leftColumn, int rightColumn, boolean strict) {
+        return new Band.Bound(lesser, new Both<>(leftColumn, rightColumn), strict);
+    }
+}

@@ -1,0 +1,141 @@
+package io.evenjoin.core.simulation;
+
+import static io.evenjoin.core.simulation.Seeds.pick;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Tuning;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Whatever the data, the sizes and the profile, the result is the one that SQL defines. */
+class ExactnessTest {
+    private static final int CASES_PER_TYPE = 1000;
+
+    @TempDir
+    Path spills;
+
+    @ParameterizedTest
+    @EnumSource
+    void everyPathGivesTheTrueResult(JoinType type) {
+        Set<Mark> marks = EnumSet.noneOf(Mark.class);
+        Seeds.check(CASES_PER_TYPE, random -> check(type, random)).forEach(marks::addAll);
+
+        if (!Seeds.replaying()) {
+            assertThat(EnumSet.complementOf(EnumSet.copyOf(marks)))
+                    .as("paths never taken")
+                    .isEqualTo(pathsItLacks(type));
+        }
+    }
+
+    @Test
+    void collidingKeysDoCollide() {
+        long[] hashes = new long[2];
+        List<Row> rows =
+                List.of(new Row(2L, Row.collidingTwin(2, 2), 0, 0, 0), new Row(3L, Row.collidingTwin(3, 2), 1, 0, 0));
+
+        Row.key(false).hash(Row.batch(rows), Key.ROUTING_SEED, hashes);
+
+        assertThat(hashes[0]).isEqualTo(hashes[1]);
+    }
+
+    private Set<Mark> check(JoinType type, Random random) {
+        double[] speeds = random.doubles(pick(random, 1, 2, 3, 8, 40), 0.1, 1).toArray();
+        Job job = job(type, speeds.length * pick(random, 1, 1, 4), random);
+        LongStream.Builder rows = LongStream.builder();
+        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, piece -> expand(piece, rows));
+
+        cluster.run(pick(random, job.profile(), job.profile(), Profile.EMPTY, lieAbout(job.profile(), random)));
+
+        long[] result = rows.build().sorted().toArray();
+        assertThat(Arrays.mismatch(result, job.trueResult()))
+                .as("first wrong row of %s", job)
+                .isEqualTo(-1);
+        assertThat(cluster.rowsCounted()).isEqualTo(result.length);
+        return cluster.marks();
+    }
+
+    private static Job job(JoinType type, int cores, Random random) {
+        Tuning tuning = new Tuning(
+                cores,
+                pick(random, 3_000, 20_000, 1 << 20),
+                pick(random, 1, 2, 7, 64, 4096),
+                pick(random, 1, 4, 16, 64),
+                pick(random, 2, 2, 3, 64),
+                pick(random, 1, 2, 16));
+        int collisions = pick(random, 1, 1, 2, 8);
+        Both<Skew> skews = Skew.pair(random);
+        Both<Table> tables = Both.of(side -> Table.of(
+                new Table.Recipe(
+                        pick(random, 0, 1, 20, 150, 150, 600, 600),
+                        pick(random, 1, 2, 5, 30),
+                        skews.on(side),
+                        pick(random, Times.values()),
+                        pick(random, Table.Order.values()),
+                        collisions),
+                random));
+        Condition condition = random.nextInt(3) == 0 ? Condition.NONE : pick(random, Condition.values());
+        return new Job(type, condition, random.nextInt(4) == 0, tuning, tables);
+    }
+
+    /** Forgets keys, invents keys, and gets every count wrong by up to a thousand times either way. */
+    private static Profile lieAbout(Profile truth, Random random) {
+        LongUnaryOperator distort = rows -> (long) ((double) (rows + 1) * Math.pow(1000, random.nextDouble(-1, 1)));
+        List<KeyCount> keys = truth.keys().stream()
+                .map(key -> new KeyCount(
+                        random.nextInt(4) == 0 ? random.nextLong() : key.hash(),
+                        distort.applyAsLong(key.leftRows()),
+                        distort.applyAsLong(key.rightRows())))
+                .toList();
+        return new Profile(
+                truth.rows().map(distort::applyAsLong), truth.unseenRows().map(distort::applyAsLong), keys);
+    }
+
+    private static void expand(Piece piece, LongConsumer rows) {
+        if (piece instanceof Pairs pairs) {
+            for (int i = 0; i < pairs.count(); i++) {
+                rows.accept(resultRow(piece, pairs.leftRows()[i], pairs.rightRows()[i]));
+            }
+        } else if (piece instanceof Tile tile) {
+            for (int left = tile.left().from(); left < tile.left().to(); left++) {
+                for (int right = tile.right().from(); right < tile.right().to(); right++) {
+                    rows.accept(resultRow(
+                            piece, tile.left().positions()[left], tile.right().positions()[right]));
+                }
+            }
+        }
+    }
+
+    private static long resultRow(Piece piece, int left, int right) {
+        return Job.resultRow(
+                left == Pairs.PADDING ? Job.PADDING : Row.idAt(piece.batch(Side.LEFT), left),
+                right == Pairs.PADDING ? Job.PADDING : Row.idAt(piece.batch(Side.RIGHT), right));
+    }
+
+    private static Set<Mark> pathsItLacks(JoinType type) {
+        return switch (type) {
+            case INNER -> Set.of(Mark.PADDING_ACROSS_TILES);
+            case SEMI, ANTI -> Set.of(Mark.UNEXPANDED_TILE);
+            default -> Set.of();
+        };
+    }
+}

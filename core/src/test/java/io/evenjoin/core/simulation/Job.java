@@ -1,0 +1,79 @@
+package io.evenjoin.core.simulation;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.KeySampler;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Tuning;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** A join to simulate. */
+record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning, Both<Table> tables) {
+    /** A result row is its two ids in one number, with this for padding. */
+    static final int PADDING = -1;
+
+    static long resultRow(int leftId, int rightId) {
+        return (long) leftId << Integer.SIZE | Integer.toUnsignedLong(rightId);
+    }
+
+    JoinSpec spec() {
+        return new JoinSpec(
+                type,
+                Both.of(side -> Row.SHAPES),
+                Both.of(side -> Row.key(nullsEqual)),
+                condition.band(),
+                condition.isFiltered(),
+                tuning);
+    }
+
+    Profile profile() {
+        List<Profile> parts = new ArrayList<>();
+        for (Side side : Side.values()) {
+            for (List<Row> file : tables.on(side).files()) {
+                KeySampler sampler = new KeySampler(side, Row.key(nullsEqual), tuning.sampleStride());
+                Table.batches(file, tuning.batchRows()).forEachRemaining(sampler::add);
+                parts.add(sampler.profile());
+            }
+        }
+        return Profile.merge(parts);
+    }
+
+    /** The result by SQL's definition, in two loops, sorted. */
+    long[] trueResult() {
+        LongStream.Builder result = LongStream.builder();
+        List<Row> rightRows = tables.right().rows();
+        Set<Row> matchedRight = new HashSet<>();
+        for (Row left : tables.left().rows()) {
+            List<Row> partners =
+                    rightRows.stream().filter(right -> match(left, right)).toList();
+            matchedRight.addAll(partners);
+            if (type != JoinType.SEMI && type != JoinType.ANTI) {
+                partners.forEach(right -> result.add(resultRow(left.id(), right.id())));
+            }
+            if (partners.isEmpty() ? isOneOf(JoinType.LEFT, JoinType.FULL, JoinType.ANTI) : isOneOf(JoinType.SEMI)) {
+                result.add(resultRow(left.id(), PADDING));
+            }
+        }
+        rightRows.stream()
+                .filter(right -> isOneOf(JoinType.RIGHT, JoinType.FULL) && !matchedRight.contains(right))
+                .forEach(right -> result.add(resultRow(PADDING, right.id())));
+        return result.build().sorted().toArray();
+    }
+
+    private boolean match(Row left, Row right) {
+        return Objects.equals(left.key(), right.key())
+                && (nullsEqual || left.key() != null)
+                && condition.holds(left, right);
+    }
+
+    private boolean isOneOf(JoinType... types) {
+        return List.of(types).contains(type);
+    }
+}

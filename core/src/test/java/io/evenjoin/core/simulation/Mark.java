@@ -1,0 +1,17 @@
+package io.evenjoin.core.simulation;
+
+/** A way through the engine that a simulated job was seen to take. */
+enum Mark {
+    HOT_IN_BOTH,
+    BROADCAST,
+    NARROW_GRID,
+    COLD,
+    PASSED_ON_BY_BUCKET,
+    CUT_AGAIN,
+    CUT_BY_RANGE,
+    THREE_ROUNDS,
+    PADDING_ACROSS_TILES,
+    UNEXPANDED_TILE,
+    SPLIT,
+    SPILL
+}

@@ -1,0 +1,89 @@
+package io.evenjoin.core.simulation;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.BytesColumnBuilder;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.LongColumnBuilder;
+import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.key.Key;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A row of a simulated table, with a key of three parts.
+ *
+ * @param key null for a row that matches nothing, unless nulls are equal
+ * @param id unique on its side
+ * @param end of the interval that begins at its time
+ */
+record Row(Long key, long twin, int id, long time, long end) {
+    static final List<Shape> SHAPES =
+            List.of(Shape.LONG, Shape.LONG, Shape.BYTES, Shape.LONG, Shape.LONG, Shape.LONG, Shape.BYTES);
+    static final int ID = 3;
+    static final int TIME = 4;
+    static final int END = 5;
+    private static final int PAYLOAD = 6;
+
+    static Key key(boolean nullsEqual) {
+        return new Key(List.of(new Key.Part(0, nullsEqual), new Key.Part(1, false), new Key.Part(2, false)));
+    }
+
+    /** The second part that gives every key the same routing hash as the others of its group of {@code size}. */
+    static long collidingTwin(long key, int size) {
+        return Key.mix(Key.ROUTING_SEED + key / size * size) - Key.mix(Key.ROUTING_SEED + key);
+    }
+
+    static Batch batch(List<Row> rows) {
+        BatchBuilder builder = new BatchBuilder(SHAPES, rows.size());
+        rows.forEach(row -> row.appendTo(builder));
+        return builder.build();
+    }
+
+    static long valueAt(Batch batch, int column, int position) {
+        return ((LongColumn) batch.column(column)).values()[position];
+    }
+
+    /** The id at a position, once the payload beside it is seen to be that row's. */
+    static int idAt(Batch batch, int position) {
+        int id = (int) valueAt(batch, ID, position);
+        BytesColumn column = (BytesColumn) batch.column(PAYLOAD);
+        byte[] found = column.isNull(position)
+                ? null
+                : Arrays.copyOfRange(column.bytes(), column.offsets()[position], column.offsets()[position + 1]);
+        if (!Arrays.equals(found, payload(id))) {
+            throw new AssertionError("row " + id + " has another row's payload");
+        }
+        return id;
+    }
+
+    private void appendTo(BatchBuilder builder) {
+        if (key == null) {
+            builder.column(0).appendNull();
+        } else {
+            ((LongColumnBuilder) builder.column(0)).appendValue(key);
+        }
+        ((LongColumnBuilder) builder.column(1)).appendValue(twin);
+        append((BytesColumnBuilder) builder.column(2), new byte[key == null ? 0 : (int) (key / 8 % 20)]);
+        ((LongColumnBuilder) builder.column(ID)).appendValue(id);
+        ((LongColumnBuilder) builder.column(TIME)).appendValue(time);
+        ((LongColumnBuilder) builder.column(END)).appendValue(end);
+        append((BytesColumnBuilder) builder.column(PAYLOAD), payload(id));
+    }
+
+    private static byte[] payload(int id) {
+        byte[] bytes = new byte[id % 211 == 0 ? 700 : id % 19];
+        Arrays.fill(bytes, (byte) id);
+        return id % 7 == 3 ? null : bytes;
+    }
+
+    private static void append(BytesColumnBuilder column, byte[] value) {
+        if (value == null) {
+            column.appendNull();
+        } else {
+            int at = column.appendValue(value.length);
+            System.arraycopy(value, 0, column.bytes(), at, value.length);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.evenjoin.core.simulation;
+
+import io.evenjoin.core.key.Key;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/** The seeds of a property's cases. {@code -Dseed=N} replays one, and {@code -Dcases=N} explores further. */
+final class Seeds {
+    private Seeds() {}
+
+    /** The case's result; a failure says how to replay it. */
+    static <T> List<T> check(int cases, Function<Random, T> property) {
+        Long only = Long.getLong("seed");
+        return (only == null ? LongStream.range(0, Integer.getInteger("cases", cases)) : LongStream.of(only))
+                .parallel()
+                .mapToObj(seed -> check(seed, property))
+                .toList();
+    }
+
+    static boolean replaying() {
+        return Long.getLong("seed") != null;
+    }
+
+    @SafeVarargs
+    static <T> T pick(Random random, T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    private static <T> T check(long seed, Function<Random, T> property) {
+        try {
+            return property.apply(new Random(Key.mix(seed)));
+        } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError("Replay with -Dseed=" + seed + ": " + e.getMessage(), e);
+        }
+    }
+}

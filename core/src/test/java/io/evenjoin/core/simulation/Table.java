@@ -1,0 +1,61 @@
+package io.evenjoin.core.simulation;
+
+import io.evenjoin.core.batch.Batch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** One side of a simulated join, in the files that its mappers read. */
+record Table(Recipe recipe, List<List<Row>> files) {
+    enum Order {
+        SCATTERED,
+        BY_KEY,
+        BY_TIME
+    }
+
+    /** @param collisions how many different keys share each routing hash */
+    record Recipe(int rows, int files, Skew skew, Times times, Order order, int collisions) {}
+
+    static Table of(Recipe recipe, Random random) {
+        List<Row> rows = new ArrayList<>();
+        for (int id = 0; id < recipe.rows(); id++) {
+            Long key = recipe.skew().draw(random, recipe.rows());
+            long twin = key == null ? 0 : Row.collidingTwin(key, recipe.collisions());
+            long time = recipe.times().draw(random);
+            rows.add(new Row(key, twin, id, time, recipe.times().end(time, random)));
+        }
+        rows.sort(
+                switch (recipe.order()) {
+                    case SCATTERED -> Comparator.comparing(Row::id);
+                    case BY_KEY -> Comparator.comparing(Row::key, Comparator.nullsLast(Long::compare));
+                    case BY_TIME -> Comparator.comparing(Row::time);
+                });
+        return new Table(
+                recipe,
+                IntStream.range(0, recipe.files())
+                        .mapToObj(file -> rows.subList(start(recipe, file), start(recipe, file + 1)))
+                        .toList());
+    }
+
+    List<Row> rows() {
+        return files.stream().flatMap(List::stream).toList();
+    }
+
+    static Iterator<Batch> batches(List<Row> file, int batchRows) {
+        return IntStream.iterate(0, from -> from < file.size(), from -> from + batchRows)
+                .mapToObj(from -> Row.batch(file.subList(from, Math.min(from + batchRows, file.size()))))
+                .iterator();
+    }
+
+    @Override
+    public String toString() {
+        return recipe.toString();
+    }
+
+    private static int start(Recipe recipe, int file) {
+        return (int) ((long) recipe.rows() * file / recipe.files());
+    }
+}

@@ -1,0 +1,65 @@
+package io.evenjoin.spark.property;
+
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.evenjoin.core.key.Key;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** The chance in one case of a property. {@code -Dseed=N} replays a case, and {@code -Dcases=N} explores further. */
+final class Dice {
+    private final long seed;
+    private final Random random;
+
+    private Dice(long seed) {
+        this.seed = seed;
+        random = new Random(Key.mix(seed));
+    }
+
+    /** Tries every case, and fails with all that did. */
+    static void check(int cases, int threads, Consumer<Dice> property) {
+        LongStream seeds = replaying()
+                ? LongStream.of(Long.getLong("seed"))
+                : LongStream.range(0, Integer.getInteger("cases", cases));
+        ExecutorService pool = Executors.newFixedThreadPool(threads);
+        List<CompletableFuture<Void>> runs = seeds.mapToObj(
+                        seed -> CompletableFuture.runAsync(() -> check(seed, property), pool))
+                .toList();
+        pool.shutdown();
+        assertAll(runs.stream().map(run -> run::join));
+    }
+
+    static boolean replaying() {
+        return Long.getLong("seed") != null;
+    }
+
+    private static void check(long seed, Consumer<Dice> property) {
+        try {
+            property.accept(new Dice(seed));
+        } catch (Exception | AssertionError e) {
+            throw new AssertionError("Replay with -Dseed=" + seed + ": " + e.getMessage(), e);
+        }
+    }
+
+    long seed() {
+        return seed;
+    }
+
+    @SafeVarargs
+    final <T> T pick(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    boolean oneIn(int cases) {
+        return random.nextInt(cases) == 0;
+    }
+
+    long number() {
+        return random.nextLong();
+    }
+}

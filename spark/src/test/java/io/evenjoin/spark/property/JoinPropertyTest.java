@@ -1,0 +1,159 @@
+package io.evenjoin.spark.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.SinkFactory;
+import io.evenjoin.spark.write.ParquetLayouts;
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.parquet.ResultLayout;
+import io.evenjoin.storage.parquet.ResultWriter;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** On random tables and queries, through Spark and the real writer, the result is DuckDB's. */
+class JoinPropertyTest {
+    /** Each is a pair of tables under all six types of join. */
+    private static final int CASES = 48;
+
+    private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    private static SparkSession spark;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @BeforeAll
+    static void start() {
+        spark = SparkSession.builder()
+                .master("local[" + THREADS + ", 4]")
+                .config("spark.ui.enabled", "false")
+                .config("spark.driver.host", "localhost")
+                .config("spark.log.level", "OFF")
+                .config("spark.plugins", Saboteur.class.getName())
+                .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
+                .config("spark.sql.session.timeZone", "UTC")
+                .config("spark.sql.timeType.enabled", "true")
+                .config("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS")
+                .getOrCreate();
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @Test
+    void anyProfileAndAnyTaskRunningTwiceGiveTheTrueResult() {
+        Coverage coverage = new Coverage();
+
+        Dice.check(CASES, THREADS, dice -> {
+            Tables tables =
+                    Tables.of(folder.resolve("case" + dice.seed()), dice).writtenBy(spark);
+            coverage.add(tables);
+            for (JoinType type : JoinType.values()) {
+                run(Trial.of(spark, tables, type, dice), dice, coverage);
+            }
+        });
+
+        if (!Dice.replaying()) {
+            assertThat(coverage.missing()).as("never tried").isEmpty();
+            assertThat(Saboteur.TASKS_FAILED).hasPositiveValue();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FULL", "ANTI"})
+    void lostMapOutputIsMadeAgainInEveryRound(JoinType type) {
+        Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
+        Query query = new Query(type, "l_k0 = r_k0 AND l_v + r_v = 190", "*");
+        Trial trial = Trial.of(
+                spark, tables, query, Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16, Setting.MAX_FAN_OUT, 2));
+
+        JoinReport report =
+                trial.withProfile(truth -> Profile.EMPTY, Saboteur.losingMapOutputBefore("(join|pad) .*|route [^1]"));
+
+        assertThat(report.stages())
+                .filteredOn(stage -> stage.retries() > 0)
+                .extracting(StageSpan::name)
+                .contains("join 1", "route 2", "route 3", "pad " + report.rounds());
+    }
+
+    /** The key is random, or only a hot key's payload is; either way the two runs must not be mixed. */
+    @ParameterizedTest
+    @CsvSource({"chance() % 50, id", "id % 2, chance()"})
+    void anInputThatCannotBeRepeatedIsDetected(String key, String payload) {
+        SparkSession session = spark.newSession();
+        session.conf().set(Setting.MIN_TASK_ROWS.key(), 16);
+        session.udf()
+                .register(
+                        "chance",
+                        functions
+                                .udf(() -> new Random().nextLong(), DataTypes.LongType)
+                                .asNondeterministic());
+        PlannedJoin join = PlannedJoin.of(session.sql("""
+                SELECT * FROM (SELECT %s AS k, %s AS v FROM range(0, 500, 1, 2)) l
+                FULL JOIN range(50) r ON l.k = r.id""".formatted(key, payload)));
+        ResultLayout layout = ParquetLayouts.of(join.schema(), join.columns());
+        SinkFactory<ArrayList<DataFile>> nowhere = (attempt, memoryBytes) ->
+                new ResultWriter(layout, () -> new NewFile(attempt, OutputStream.nullOutputStream()));
+
+        assertThatThrownBy(() -> join.run(nowhere, Saboteur.losingMapOutputBefore("join 1")))
+                .satisfies(
+                        failure -> assertThat(EvenJoinException.within(failure).map(EvenJoinException::code))
+                                .contains(ErrorCode.INPUT_CHANGED));
+    }
+
+    private static void run(Trial trial, Dice dice, Coverage coverage) {
+        spark.sparkContext().setLocalProperty(Saboteur.ARMED, dice.oneIn(3) ? "yes" : null);
+        dice.<Runnable>pick(
+                        () -> coverage.add(trial.committed(JoinProgress.NONE)),
+                        () -> coverage.add(trial.committed(JoinProgress.NONE)),
+                        () -> coverage.addUnprofiled(trial.withProfile(truth -> Profile.EMPTY, JoinProgress.NONE)),
+                        () -> coverage.add(trial.withProfile(truth -> lieAbout(truth, dice), JoinProgress.NONE)),
+                        () -> {
+                            trial.underSql();
+                            coverage.addUnderSql(trial);
+                        })
+                .run();
+        spark.sparkContext().setLocalProperty(Saboteur.ARMED, null);
+    }
+
+    /** Forgets keys, invents keys, swaps their sides, and gets their counts far wrong. */
+    private static Profile lieAbout(Profile truth, Dice dice) {
+        List<KeyCount> keys = truth.keys().stream()
+                .map(key -> new KeyCount(
+                        dice.oneIn(3) ? dice.number() : key.hash(),
+                        dice.pick(0L, key.rightRows(), 30 * key.leftRows()),
+                        dice.pick(0L, key.leftRows(), 30 * key.rightRows())))
+                .toList();
+        return new Profile(truth.rows().map(rows -> dice.pick(0L, rows, 9 * rows)), truth.unseenRows(), keys);
+    }
+}

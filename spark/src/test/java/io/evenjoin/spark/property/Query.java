@@ -1,0 +1,49 @@
+package io.evenjoin.spark.property;
+
+import io.evenjoin.core.spec.JoinType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A join of two {@link Tables}, in SQL that Spark and DuckDB both read. */
+record Query(JoinType type, String on, String select) {
+    private static final String[] CONDITIONS = {
+        "l_v > 30",
+        "r_v < 60 OR r_v IS NULL",
+        "l_v > 100",
+        "l_v < r_v",
+        "l_v <> r_v",
+        "l_v + r_v = 100",
+        "l_v > 90 OR r_v > 90",
+        "l_id % 2 = r_id % 2",
+        "l_time BETWEEN r_time AND r_time + INTERVAL 5 SECOND",
+        "r_time BETWEEN l_time - INTERVAL 1 MINUTE AND l_time + INTERVAL 1 SECOND",
+        "l_time >= r_time AND l_time < r_time + INTERVAL 2 SECOND",
+        "l_time - INTERVAL 9 MINUTE > r_time",
+        "l_time <= r_time",
+        "l_time > r_time AND l_time < r_time",
+        "l_v BETWEEN r_v - 1 AND r_v + 1",
+        "r_v > l_v AND r_v <= l_id",
+        "l_x < r_x",
+        "l_x BETWEEN r_x AND r_x",
+        "l_v / 2 >= r_v AND l_v / 2 < r_v + 1.5"
+    };
+
+    static Query of(JoinType type, Tables tables, Dice dice) {
+        List<String> conjuncts = new ArrayList<>();
+        for (int part = 0; part < tables.key().size(); part++) {
+            String equals = dice.oneIn(4) ? "IS NOT DISTINCT FROM" : "=";
+            conjuncts.add(
+                    dice.pick("l_k%1$d %2$s r_k%1$d", "r_k%1$d %2$s l_k%1$d").formatted(part, equals));
+        }
+        Stream.generate(() -> dice.pick(CONDITIONS))
+                .limit(dice.pick(0, 0, 1, 1, 2))
+                .forEach(conjuncts::add);
+        String few = type.emitsPairs() ? dice.pick("r_v, l_id, l_k0 AS renamed", "r_id", "l_v") : "l_v";
+        return new Query(type, "(" + String.join(") AND (", conjuncts) + ")", dice.oneIn(5) ? few : "*");
+    }
+
+    String sql() {
+        return "SELECT %s FROM l %s JOIN r ON %s".formatted(select, type, on);
+    }
+}

@@ -1,0 +1,115 @@
+package io.evenjoin.spark.property;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.spark.JoinOutcome;
+import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.ParquetLayouts;
+import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.FileSource;
+import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.parquet.ResultLayout;
+import io.evenjoin.storage.parquet.ResultWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/** One query, run in one of the ways that a caller can, and held against DuckDB. */
+record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Integer> sizes, Path out) {
+    /** With sizes so small that a few hundred rows take every path. */
+    static Trial of(SparkSession parent, Tables tables, JoinType type, Dice dice) {
+        Map<Setting, Integer> sizes = Map.of(
+                Setting.CORES, dice.pick(1, 2, 4),
+                Setting.BATCH_ROWS, dice.pick(1, 7, 64, 4096),
+                Setting.MIN_TASK_ROWS, dice.pick(4, 16, 16),
+                Setting.MAX_FAN_OUT, dice.pick(2, 2, 64),
+                Setting.SAMPLE_STRIDE, dice.pick(1, 4, 1000),
+                Setting.TASK_MEMORY_BYTES, dice.pick(12_000, 64 << 20));
+        return of(parent, tables, Query.of(type, tables, dice), sizes);
+    }
+
+    static Trial of(SparkSession parent, Tables tables, Query query, Map<Setting, Integer> sizes) {
+        SparkSession spark = parent.newSession();
+        sizes.forEach((setting, value) -> spark.conf().set(setting.key(), (long) value));
+        for (Side side : Side.values()) {
+            spark.read().parquet(tables.path(side)).createOrReplaceTempView(side.of("l", "r"));
+        }
+        return new Trial(
+                spark,
+                tables,
+                query,
+                sizes,
+                tables.folder().resolve(query.type().name()));
+    }
+
+    /** As the command line does. */
+    JoinReport committed(JoinProgress progress) {
+        WriteRequest request =
+                new WriteRequest(out.toString(), false, tables.path(Side.LEFT), tables.path(Side.RIGHT), Map.of());
+        JoinReport report = CommittedJoin.run(spark.sql(query.sql()), request, progress)
+                .manifest()
+                .report();
+        check(filesIn(out));
+        return report;
+    }
+
+    /** Only the files that the winners name are read. */
+    JoinReport withProfile(UnaryOperator<Profile> distortion, JoinProgress progress) {
+        PlannedJoin join = PlannedJoin.of(spark.sql(query.sql()));
+        ResultLayout layout = ParquetLayouts.of(join.schema(), join.columns());
+        String folder = out.toString();
+        JoinOutcome<ArrayList<DataFile>> outcome = join.run(
+                distortion.apply(join.profile()),
+                (attempt, memoryBytes) -> new ResultWriter(layout, files(folder), memoryBytes),
+                progress);
+        check(Stream.concat(
+                        Stream.of(ResultWriter.writeEmpty(layout, files(folder))),
+                        outcome.receipts().stream().flatMap(List::stream))
+                .map(file -> out.resolve(file.name()))
+                .toList());
+        return outcome.report();
+    }
+
+    /** As rows, for another operator to take. */
+    void underSql() {
+        Dataset<Row> rows = spark.sql(query.sql()).coalesce(4);
+        rows.write().parquet(out.toString());
+        check(filesIn(out));
+    }
+
+    boolean isPlannedOnOurOperator() {
+        return spark.sql(query.sql()).queryExecution().executedPlan().toString().contains("EvenJoin");
+    }
+
+    private void check(List<Path> files) {
+        try {
+            Reference.check(tables, query, files);
+        } catch (AssertionError | IllegalStateException e) {
+            throw new AssertionError(query.sql() + "\n" + sizes + "\n" + tables + e.getMessage(), e);
+        }
+    }
+
+    private static FileSource files(String folder) {
+        return () -> {
+            Path file = Files.createTempFile(Files.createDirectories(Path.of(folder)), "part", ".parquet");
+            return new NewFile(file.getFileName().toString(), Files.newOutputStream(file));
+        };
+    }
+
+    private static List<Path> filesIn(Path folder) {
+        return List.of(folder.resolve("*.parquet"));
+    }
+}
