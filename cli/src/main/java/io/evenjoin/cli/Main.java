@@ -6,12 +6,13 @@ import io.evenjoin.cli.batch.BatchCommand;
 import io.evenjoin.cli.cluster.ClusterCommand;
 import io.evenjoin.cli.cluster.node.NodeCommand;
 import io.evenjoin.cli.console.Console;
-import io.evenjoin.cli.console.Failures;
+import io.evenjoin.cli.console.UsageErrors;
 import io.evenjoin.cli.generate.GenerateCommand;
 import io.evenjoin.cli.join.ExplainCommand;
 import io.evenjoin.cli.join.JoinCommand;
 import io.evenjoin.cli.report.ReportCommand;
 import io.evenjoin.cli.verify.VerifyCommand;
+import io.evenjoin.spark.watch.JobFailures;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -55,11 +56,11 @@ public final class Main {
                     .setErr(err)
                     .setCaseInsensitiveEnumValuesAllowed(true)
                     .setExpandAtFiles(false)
-                    .setParameterExceptionHandler((failure, ignored) -> console.fail(Failures.ofUsage(failure)))
-                    .setExecutionExceptionHandler((failure, command, parsed) -> console.fail(Failures.of(failure)))
+                    .setParameterExceptionHandler((failure, ignored) -> console.fail(UsageErrors.of(failure)))
+                    .setExecutionExceptionHandler((failure, command, parsed) -> console.fail(JobFailures.of(failure)))
                     .execute(args);
         } catch (VirtualMachineError | LinkageError failure) {
-            return console.fail(Failures.of(failure));
+            return console.fail(JobFailures.of(failure));
         }
     }
 

@@ -1,6 +1,6 @@
 package io.evenjoin.cli.batch;
 
-import io.evenjoin.cli.console.Failures;
+import io.evenjoin.cli.console.UsageErrors;
 import io.evenjoin.cli.join.JobOptions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -28,7 +28,7 @@ record BatchFile(List<Line> lines) {
                         .setExpandAtFiles(false)
                         .parseArgs(words.toArray(String[]::new));
             } catch (CommandLine.ParameterException failure) {
-                throw Failures.ofUsage(failure);
+                throw UsageErrors.of(failure);
             }
             return options;
         }

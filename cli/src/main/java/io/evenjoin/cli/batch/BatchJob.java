@@ -1,10 +1,10 @@
 package io.evenjoin.cli.batch;
 
-import io.evenjoin.cli.console.Failures;
 import io.evenjoin.cli.console.Summary;
 import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.join.JoinSummary;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.spark.write.WriteRequest;
 import java.util.Optional;
 
@@ -46,7 +46,7 @@ final class BatchJob {
         try {
             state = new Done(job.run((stage, fraction) -> state = new Running(stage, fraction)));
         } catch (Exception | VirtualMachineError failure) {
-            state = new Failed(Failures.of(failure));
+            state = new Failed(JobFailures.of(failure));
         }
     }
 

@@ -1,11 +1,11 @@
 package io.evenjoin.cli.batch;
 
-import io.evenjoin.cli.console.Failures;
 import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ final class Rehearsal {
             job.checkOutput();
             jobs.add(new BatchJob(line.number(), job));
         } catch (RuntimeException failure) {
-            EvenJoinException error = Failures.of(failure);
+            EvenJoinException error = JobFailures.of(failure);
             if (error.code().kind() != ErrorKind.USER) {
                 throw error;
             }

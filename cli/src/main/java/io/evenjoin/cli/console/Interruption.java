@@ -2,6 +2,7 @@ package io.evenjoin.cli.console;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.watch.JobFailures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -47,7 +48,7 @@ public final class Interruption {
     }
 
     private Exception explain(Exception failure) {
-        if (received.get() == null || Failures.of(failure).code() == ErrorCode.COMMIT_UNKNOWN) {
+        if (received.get() == null || JobFailures.of(failure).code() == ErrorCode.COMMIT_UNKNOWN) {
             return failure;
         }
         return new EvenJoinException(

@@ -4,7 +4,6 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.lit;
 
-import io.evenjoin.cli.console.Failures;
 import io.evenjoin.cli.console.Suggestions;
 import io.evenjoin.cli.spec.JoinDefinition;
 import io.evenjoin.cli.spec.Names;
@@ -12,6 +11,7 @@ import io.evenjoin.cli.spec.OutputColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.watch.JobFailures;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -118,7 +118,7 @@ final class JoinQuery {
         }
         return new EvenJoinException(
                 ErrorCode.BAD_CONDITION,
-                "--where \"" + where + "\" cannot be used: " + Failures.gist(rejection),
+                "--where \"" + where + "\" cannot be used: " + JobFailures.gist(rejection),
                 "Write a Spark SQL condition, such as \"left.a < right.b\". Odd names go in backticks.",
                 rejection);
     }

@@ -1,14 +1,20 @@
 package io.evenjoin.cli.session;
 
 import io.evenjoin.cli.cluster.client.ClusterClient;
+import io.evenjoin.cli.cluster.layout.Patience;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
 
 /** A Spark application that starts in the background, while its command looks at the inputs. */
 public final class Session implements AutoCloseable {
+    private static final Duration LONGEST_START = Duration.ofSeconds(30);
+    private static final Duration LULL = Duration.ofMillis(1500);
+
     private final CompletableFuture<SparkSession> spark;
     private final Configuration hadoop;
     private final Optional<ClusterClient> cluster;
@@ -31,7 +37,26 @@ public final class Session implements AutoCloseable {
 
     /** Call it as late as possible: the executors start meanwhile. */
     public void awaitWorkers(Consumer<String> tell) {
-        cluster.ifPresent(client -> client.awaitTurn(spark().sparkContext(), tell));
+        SparkContext context = spark().sparkContext();
+        cluster.ifPresentOrElse(client -> client.awaitTurn(context, tell), () -> awaitSteadyExecutors(context));
+    }
+
+    /** Another cluster does not say how many executors are coming. They start together, so a lull means that all have. */
+    private static void awaitSteadyExecutors(SparkContext context) {
+        if (context.isLocal() || context.executorAllocationManager().isDefined()) {
+            return;
+        }
+        Patience overall = new Patience(LONGEST_START);
+        Patience lull = new Patience(LULL);
+        for (int seen = 0; overall.waitsLonger() && !context.isStopped(); ) {
+            int executors = context.getExecutorIds().size();
+            if (executors == 0 || executors > seen) {
+                lull.renew();
+            } else if (!lull.waitsLonger()) {
+                return;
+            }
+            seen = executors;
+        }
     }
 
     /** From any thread: fails the jobs that are running, and all later ones. */

@@ -5,6 +5,7 @@ import static java.util.Map.entry;
 import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.FaultSettings;
 import io.evenjoin.spark.PlannedJoin;
 import io.evenjoin.storage.commit.Manifest;
 import java.net.URL;
@@ -48,13 +49,19 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
                     "--master '" + master + "' is no Spark master.",
                     "Give one such as spark://host:7077, or local[8] for 8 cores of this machine.");
         }
-        return new SparkSettings(EVERYWHERE, Optional.empty())
-                .with(Map.of("spark.master", master))
-                .with(master.matches("local(\\[.*])?") ? EMBEDDED : Map.of("spark.jars", engineJars()));
+        SparkSettings settings = new SparkSettings(EVERYWHERE, Optional.empty())
+                .with(FaultSettings.OF_HDFS_CLIENT)
+                .with(Map.of("spark.master", master));
+        return master.matches("local(\\[.*])?")
+                ? settings.with(EMBEDDED)
+                : settings.with(FaultSettings.OF_CLUSTER).with(Map.of("spark.jars", engineJars()));
     }
 
     public static SparkSettings defaultsFor(ClusterClient cluster) {
-        return new SparkSettings(EVERYWHERE, Optional.of(cluster)).with(cluster.settings());
+        return new SparkSettings(EVERYWHERE, Optional.of(cluster))
+                .with(FaultSettings.OF_HDFS_CLIENT)
+                .with(FaultSettings.OF_CLUSTER)
+                .with(cluster.settings());
     }
 
     public SparkSettings with(Map<String, String> overrides) {

@@ -2,9 +2,9 @@ package io.evenjoin.cli.table;
 
 import static org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS;
 
-import io.evenjoin.cli.console.Failures;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.watch.JobFailures;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -57,7 +57,7 @@ public record Table(TableFiles files, List<Footer> footers) {
         try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options)) {
             return new Footer(file.getPath(), reader.getFooter());
         } catch (IOException | RuntimeException failure) {
-            throw Failures.ofReading(file.getPath().toString(), failure);
+            throw JobFailures.ofReading(file.getPath().toString(), failure);
         }
     }
 
@@ -76,7 +76,7 @@ public record Table(TableFiles files, List<Footer> footers) {
             } catch (Exception failure) {
                 throw new EvenJoinException(
                         ErrorCode.UNREADABLE_COLUMN,
-                        "Spark cannot read the columns of " + footer.getFile() + ": " + Failures.gist(failure),
+                        "Spark cannot read the columns of " + footer.getFile() + ": " + JobFailures.gist(failure),
                         "Rewrite the column as a type that Spark reads, the same in all the table's files.",
                         failure);
             }

@@ -3,7 +3,6 @@ package io.evenjoin.cli.verify;
 import static io.evenjoin.cli.duckdb.DuckDb.identifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.evenjoin.cli.console.Failures;
 import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.spec.JoinDefinition;
 import io.evenjoin.cli.spec.OutputColumn;
@@ -13,6 +12,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.storage.commit.Input;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.parquet.DataFile;
@@ -126,7 +126,7 @@ public final class Verifier {
         } catch (SQLException rejection) {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION,
-                    "DuckDB does not understand the condition " + condition.sql() + ": " + Failures.gist(rejection),
+                    "DuckDB does not understand the condition " + condition.sql() + ": " + JobFailures.gist(rejection),
                     "Restate it in DuckDB's SQL with `verify --where`.",
                     rejection);
         }

@@ -1,7 +1,6 @@
 package io.evenjoin.cli.verify;
 
 import io.evenjoin.cli.console.Console;
-import io.evenjoin.cli.console.Failures;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.ProgressDisplay;
 import io.evenjoin.cli.console.Summary;
@@ -11,6 +10,7 @@ import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
+import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.storage.commit.Manifest;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -91,7 +91,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private static Exception explained(SQLException failure) {
-        String gist = Failures.gist(failure);
+        String gist = JobFailures.gist(failure);
         if (gist.startsWith("Out of Memory") || gist.contains("No space left")) {
             return new EvenJoinException(
                     ErrorCode.JOB_FAILED,

@@ -33,7 +33,7 @@ final class Placer implements IntFunction<List<String>> {
     @Override
     public synchronized List<String> apply(int task) {
         List<Worker> workers = roster.usable();
-        if (workers.size() < 2) {
+        if (workers.isEmpty() || roster.isEmbedded()) {
             return List.of();
         }
         if (!allowed.containsKey(task) || (workers != placedOn && !workers.equals(placedOn))) {

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.run;
 
 import io.evenjoin.core.plan.Worker;
+import io.evenjoin.spark.lookout.Reachability;
 import io.evenjoin.spark.rows.Expressions;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,14 +41,18 @@ final class Roster {
         return List.copyOf(throughout);
     }
 
-    /** Returns whether a worker was lost since the last call. */
+    boolean isEmbedded() {
+        return spark.isLocal();
+    }
+
+    /** Returns whether tasks must be placed anew: a worker was lost since the last call, or there was none. */
     boolean refresh() {
         List<Worker> before = usable;
         usable = ask();
         Set<Worker> now = new HashSet<>(usable);
         seen.addAll(usable);
         throughout.retainAll(now);
-        return !now.containsAll(before);
+        return !now.containsAll(before) || (before.isEmpty() && !now.isEmpty());
     }
 
     /** The scheduler knows which executors take tasks, and the block manager knows their hosts. */
@@ -55,7 +60,7 @@ final class Roster {
         if (spark.isLocal()) {
             return List.of(EMBEDDED);
         }
-        Set<String> active = new HashSet<>(Expressions.list(spark.getExecutorIds()));
+        Set<String> active = Reachability.usable(spark);
         List<BlockManagerId> managers = Expressions.list(
                 spark.env().blockManager().master().getMemoryStatus().keys().toSeq());
         return managers.stream()

@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.round.Loads;
+import io.evenjoin.spark.lookout.Reachability;
 import io.evenjoin.spark.rows.Expressions;
 import java.io.Serializable;
 import java.util.List;
@@ -24,18 +25,21 @@ import scala.runtime.BoxedUnit;
 /**
  * Runs stages under our placement. Spark would hold a lost worker's tasks for it, so when one is lost the job is
  * cancelled, and its unfinished tasks are placed and submitted again. Finished tasks stay finished, and of two results
- * for one task the first wins.
+ * for one task the first wins. A worker that is cut off counts as lost, and its shuffle output with it.
  */
 final class Supervisor {
     private static final long POLL_MILLIS = 200;
+    private static final String INTERRUPT_ON_CANCEL = "spark.job.interruptOnCancel";
 
     private final SparkContext spark;
+    private final MapOutputTrackerMaster tracker;
     private final Roster roster;
     private final Loads loads;
     private final Timeline timeline;
 
     Supervisor(SparkContext spark, Roster roster, Loads loads, Timeline timeline) {
         this.spark = spark;
+        this.tracker = (MapOutputTrackerMaster) spark.env().mapOutputTracker();
         this.roster = roster;
         this.loads = loads;
         this.timeline = timeline;
@@ -64,7 +68,7 @@ final class Supervisor {
     }
 
     void shuffle(String stage, MappedRdd<?, ?> mappers, ShuffleDependency<?, ?, ?> shuffle, List<Demand> demands) {
-        MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) spark.env().mapOutputTracker();
+
         Supplier<List<Integer>> unfinished = () -> tracker.containsShuffle(shuffle.shuffleId())
                 ? Expressions.list(tracker.findMissingPartitions(shuffle.shuffleId())
                                 .get())
@@ -86,10 +90,23 @@ final class Supervisor {
         boolean finished = demands.isEmpty();
         while (!finished) {
             roster.refresh();
-            finished =
-                    await(submit.get(), () -> timeline.advance(unfinished.get().size()));
+            Reachability.cutOff().forEach(tracker::removeOutputsOnExecutor);
+            finished = await(
+                    submitInterruptibly(submit),
+                    () -> timeline.advance(unfinished.get().size()));
         }
         timeline.end();
+    }
+
+    /** A cancelled task may be waiting for the very worker that was lost. */
+    private SimpleFutureAction<?> submitInterruptibly(Supplier<SimpleFutureAction<?>> submit) {
+        String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
+        spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
+        try {
+            return submit.get();
+        } finally {
+            spark.setLocalProperty(INTERRUPT_ON_CANCEL, before);
+        }
     }
 
     /** Returns false if the job was cancelled to be placed anew. Its failure is thrown as Spark would throw it. */

@@ -30,13 +30,7 @@ public final class JobFailures {
 
     /** Blames the file only if nothing points elsewhere. */
     public static EvenJoinException ofReading(String file, Throwable failure) {
-        if (has(failure, BlockMissingException.class)) {
-            return new EvenJoinException(
-                    ErrorCode.TOO_FEW_MACHINES,
-                    "No copy of some part of " + file + " can be reached.",
-                    "Bring back the data nodes that hold it, and run the same command again.",
-                    failure);
-        }
+
         if (has(failure, FileNotFoundException.class)) {
             return new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
@@ -63,7 +57,14 @@ public final class JobFailures {
     }
 
     static Optional<EvenJoinException> unreachableInput(Throwable failure) {
-        return has(failure, BlockMissingException.class) ? Optional.of(of(failure)) : Optional.empty();
+        return chain(failure)
+                .filter(BlockMissingException.class::isInstance)
+                .findFirst()
+                .map(missing -> new EvenJoinException(
+                        ErrorCode.TOO_FEW_MACHINES,
+                        "No copy of some part of " + ((BlockMissingException) missing).getFile() + " can be reached.",
+                        "Bring back the data nodes that hold it, and run the same command again.",
+                        failure));
     }
 
     static boolean pointsAtMachines(Throwable failure) {
@@ -100,6 +101,7 @@ public final class JobFailures {
                 ? "Give it more memory, as in EVENJOIN_HEAP=8g."
                 : "Run it again. With EVENJOIN_LOG=warn it shows the stack trace and Spark's log.";
         return StorageFailure.diskFull(failure)
+                .or(() -> unreachableInput(failure))
                 .orElseGet(() ->
                         new EvenJoinException(ErrorCode.JOB_FAILED, "The command failed: " + reason, remedy, failure));
     }

@@ -2,6 +2,7 @@ package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.lookout.Reachability;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.spark.SparkContext;
@@ -40,7 +41,7 @@ final class Quorum implements Alarm {
     }
 
     private int workers() {
-        return spark.isLocal() ? 1 : spark.getExecutorIds().size();
+        return spark.isLocal() ? 1 : Reachability.usable(spark).size();
     }
 
     private long needed() {

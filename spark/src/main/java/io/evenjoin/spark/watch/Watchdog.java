@@ -3,6 +3,7 @@ package io.evenjoin.spark.watch;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.lookout.Reachability;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.commit.Destination;
@@ -23,6 +24,7 @@ import org.apache.spark.sql.SparkSession;
  */
 public final class Watchdog implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration STARTING_POLL = Duration.ofMillis(20);
     /** For a stopped job to clean up, or to finish a commit that is under way. */
     private static final Duration GRACE = Duration.ofSeconds(15);
 
@@ -45,10 +47,14 @@ public final class Watchdog implements AutoCloseable {
                 Setting.PATIENCE_SECONDS.number(session.sessionState().conf()));
     }
 
-    /** On the job's thread: waits until there are enough workers to begin. */
+    /** On the job's thread: waits until there are enough workers, and those that have registered can take tasks. */
     public void awaitWorkers() {
         while (!quorum.isMet()) {
             Retries.pause(POLL);
+        }
+        Outage starting = new Outage(GRACE);
+        while (someAreStarting() && !starting.hasOutlastedPatience()) {
+            Retries.pause(STARTING_POLL);
         }
     }
 
@@ -80,6 +86,13 @@ public final class Watchdog implements AutoCloseable {
     @Override
     public void close() {
         alarms.forEach(Alarm::close);
+    }
+
+    /** Every started executor has a block manager, and so has the driver. */
+    private boolean someAreStarting() {
+        return !spark.isLocal()
+                && spark.getExecutorMemoryStatus().size()
+                        <= Reachability.usable(spark).size();
     }
 
     private Optional<EvenJoinException> alarm() {

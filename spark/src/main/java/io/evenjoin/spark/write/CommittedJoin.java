@@ -16,7 +16,6 @@ import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.Job;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -26,7 +25,7 @@ public final class CommittedJoin {
     private static final double DONE_BEFORE_COMMIT = 0.97;
 
     private final SparkSession spark;
-    private final Configuration hadoop;
+
     private final Destination destination;
     private final IfExists ifExists;
     private final Job job;
@@ -36,8 +35,7 @@ public final class CommittedJoin {
 
     private CommittedJoin(Dataset<Row> joined, WriteRequest request, JoinProgress progress) {
         this.spark = joined.sparkSession();
-        this.hadoop = spark.sessionState().newHadoopConf();
-        this.destination = Destination.of(hadoop, request.out());
+        this.destination = Destination.of(spark.sessionState().newHadoopConf(), request.out());
         this.ifExists = request.overwrite() ? IfExists.OVERWRITE : IfExists.KEEP;
         this.limit = request.limit();
         this.joined = joined;
@@ -81,17 +79,15 @@ public final class CommittedJoin {
         }
         try (Commit commit = (Commit) admission) {
             PlannedJoin join = PlannedJoin.of(joined);
-            try (StagedSinks sinks = StagedSinks.of(spark, hadoop, commit.staging(), join)) {
-                watchdog.awaitWorkers();
-                BoundedJoin bounded =
-                        new BoundedJoin(spark.sparkContext(), join, limit.at(destination), limit.refusal());
-                JoinOutcome<? extends List<DataFile>> outcome = bounded.run(sinks, progress);
-                progress.update("commit", DONE_BEFORE_COMMIT);
-                List<DataFile> written =
-                        outcome.receipts().stream().flatMap(List::stream).toList();
-                List<DataFile> files = written.isEmpty() ? List.of(sinks.writeEmpty()) : written;
-                return gate.guard(() -> commit.publish(files, outcome.report(), step -> reach(step, gate)));
-            }
+            StagedSinks sinks = new StagedSinks(commit.staging(), ParquetLayouts.of(join.schema(), join.columns()));
+            watchdog.awaitWorkers();
+            BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(destination), limit.refusal());
+            JoinOutcome<? extends List<DataFile>> outcome = bounded.run(sinks, progress);
+            progress.update("commit", DONE_BEFORE_COMMIT);
+            List<DataFile> written =
+                    outcome.receipts().stream().flatMap(List::stream).toList();
+            List<DataFile> files = written.isEmpty() ? List.of(sinks.writeEmpty()) : written;
+            return gate.guard(() -> commit.publish(files, outcome.report(), step -> reach(step, gate)));
         }
     }
 

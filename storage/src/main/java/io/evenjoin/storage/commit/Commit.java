@@ -67,7 +67,7 @@ public final class Commit implements Admission, AutoCloseable {
     }
 
     public Staging staging() {
-        return new Staging(store.root(), folder.attempts(), folder.jobId());
+        return Staging.of(store.root(), folder, destination.hadoop());
     }
 
     /**

@@ -6,6 +6,18 @@ import java.util.concurrent.ThreadFactory;
 public final class Daemons {
     private Daemons() {}
 
+    /** For something whose content no longer matters. */
+    public static void closeInBackground(AutoCloseable abandoned) {
+        Runnable close = () -> {
+            try {
+                abandoned.close();
+            } catch (Exception e) {
+                System.getLogger(Daemons.class.getName()).log(System.Logger.Level.DEBUG, "Could not close", e);
+            }
+        };
+        named("evenjoin-close").newThread(close).start();
+    }
+
     public static ThreadFactory named(String name) {
         return work -> {
             Thread thread = new Thread(work, name);

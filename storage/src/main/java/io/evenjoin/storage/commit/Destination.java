@@ -108,6 +108,10 @@ public final class Destination {
         return location.toString();
     }
 
+    Configuration hadoop() {
+        return hadoop;
+    }
+
     Store store() {
         return store;
     }

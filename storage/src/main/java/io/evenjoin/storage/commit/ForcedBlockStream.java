@@ -64,11 +64,15 @@ final class ForcedBlockStream extends OutputStream {
             return;
         }
         closed = true;
-        try (out) {
+        try {
             if (out.getPos() % blockBytes != 0) {
                 forceAndCount();
             }
+        } catch (IOException | RuntimeException e) {
+            Daemons.closeInBackground(out);
+            throw e;
         }
+        out.close();
     }
 
     private void forceAndCount() throws IOException {

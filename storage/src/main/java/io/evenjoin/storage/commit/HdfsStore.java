@@ -117,7 +117,7 @@ final class HdfsStore implements Store {
 
     @Override
     public List<Entry> listDurable(String folder) throws IOException {
-        return copies.await(resolve(folder)).stream().map(HdfsStore::entry).toList();
+        return copies.ensure(resolve(folder)).stream().map(HdfsStore::entry).toList();
     }
 
     /** The name node forces its edit log before it answers any call. */

@@ -6,32 +6,65 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 
-/** Where a job's tasks write. Nothing written here counts until {@link Commit#publish} is given its name. */
-public record Staging(URI root, String folder, String jobId) implements Serializable {
-    /** On a local disk, Hadoop's configuration is never asked for. */
-    public boolean isLocal() {
-        return isLocal(root);
+/**
+ * Where a job's tasks write. Nothing written here counts until {@link Commit#publish} is given its name.
+ *
+ * @param hadoopSettings those that are not Hadoop's defaults. They are few enough to travel with each task, whereas a
+ *     broadcast might have to be fetched from a worker that has since been cut off.
+ */
+public record Staging(URI root, String folder, String jobId, Map<String, String> hadoopSettings)
+        implements Serializable {
+    static Staging of(URI root, JobFolder folder, Configuration hadoop) {
+        Map<String, String> settings = new HashMap<>();
+        if (!isLocal(root)) {
+            hadoop.forEach(setting -> settings.put(setting.getKey(), setting.getValue()));
+            Defaults.HADOOP.forEach(setting -> settings.remove(setting.getKey(), setting.getValue()));
+        }
+        return new Staging(root, folder.attempts(), folder.jobId(), settings);
     }
 
     /** @param attemptName unique within the job */
-    public FileSource filesOf(String attemptName, Supplier<Configuration> hadoop) {
+    public FileSource filesOf(String attemptName) {
         AtomicInteger files = new AtomicInteger();
         return () -> {
             // With the job's id in every name, a reader that listed an overwritten result can open no file of the new.
             String name = "part-" + attemptName + "-" + files.getAndIncrement() + "-" + jobId + ".parquet";
-            return new NewFile(name, store(root, hadoop).create(folder + "/" + name));
+            return new NewFile(name, store(root, this::hadoop).create(folder + "/" + name));
         };
+    }
+
+    public boolean isLocal() {
+        return isLocal(root);
     }
 
     static Store store(URI root, Supplier<Configuration> hadoop) throws IOException {
         return isLocal(root) ? new LocalStore(Path.of(root.getPath())) : HdfsStore.at(root, hadoop.get());
     }
 
+    private Configuration hadoop() {
+        Configuration hadoop = new Configuration(Defaults.HADOOP);
+        hadoop.setClassLoader(Staging.class.getClassLoader());
+        hadoopSettings.forEach(hadoop::set);
+        return hadoop;
+    }
+
     private static boolean isLocal(URI root) {
         return root.getScheme().equals(Location.LOCAL);
+    }
+
+    /** Parsed once in a process, and never for a local disk. No machine's own site files count. */
+    private static final class Defaults {
+        static final Configuration HADOOP = new Configuration(false);
+
+        static {
+            HADOOP.addResource("core-default.xml");
+            HADOOP.size();
+        }
     }
 }

@@ -56,7 +56,7 @@ abstract class CommitContract extends CommitFaultContract {
         Random random = new Random(1);
         random.nextBytes(bytes);
         try (Commit commit = site.begin("big", KEEP)) {
-            var file = commit.staging().filesOf("a", site::hadoop).create();
+            var file = commit.staging().filesOf("a").create();
             try (OutputStream stream = file.stream()) {
                 stream.write(bytes[0]);
                 for (int done = 1, step; done < bytes.length; done += step) {
@@ -156,7 +156,7 @@ abstract class CommitContract extends CommitFaultContract {
         FileSource zombie;
         OutputStream halfWritten;
         try (Commit commit = site.begin("first", KEEP)) {
-            zombie = commit.staging().filesOf("zombie", site::hadoop);
+            zombie = commit.staging().filesOf("zombie");
             halfWritten = zombie.create().stream();
             List<DataFile> winners = List.of(site.write(commit, "a", "first"), site.write(commit, "b", "first"));
             commit.publish(winners, Site.report(2), step -> tryToWrite(() -> zombie.create().stream()));

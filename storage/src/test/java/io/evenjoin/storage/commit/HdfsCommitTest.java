@@ -4,10 +4,12 @@ import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.storage.detour.DetouringFileSystem;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
@@ -33,6 +35,8 @@ class HdfsCommitTest extends CommitContract {
     @BeforeAll
     static void startHdfs(@TempDir File scratch) throws IOException {
         hadoop = new Configuration();
+        hadoop.set("fs.hdfs.impl", DetouringFileSystem.class.getName());
+        hadoop.set("dfs.heartbeat.interval", "1s");
         hadoop.setInt("dfs.blocksize", BLOCK_BYTES);
         hadoop.setInt("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 2);
         hadoop.setInt("dfs.client.block.write.locateFollowingBlock.retries", 15);
@@ -79,10 +83,7 @@ class HdfsCommitTest extends CommitContract {
         DistributedFileSystem hdfs = cluster.getFileSystem();
         try (Commit commit = site.begin("first", KEEP)) {
             DataFile file = site.write(commit, "a", "first");
-            Path staged = new Path(site.root(), commit.staging().folder() + "/" + file.name());
-            LocatedBlock block = hdfs.getClient()
-                    .getLocatedBlocks(staged.toUri().getPath(), 0)
-                    .get(0);
+            LocatedBlock block = firstBlock(commit.staging().folder(), file);
             cluster.corruptBlockOnDataNodes(block.getBlock());
             hdfs.getClient().reportBadBlocks(new LocatedBlock[] {block});
 
@@ -92,6 +93,29 @@ class HdfsCommitTest extends CommitContract {
                     () -> commit.publish(List.of(file), Site.report(1), step -> {}));
         }
         assertThat(site.names()).isEmpty();
+    }
+
+    @Test
+    void writesAFileAgainIfItHasOnlyOneCopyLeft() throws IOException {
+        DistributedFileSystem hdfs = cluster.getFileSystem();
+        try (Commit commit = site.begin("first", KEEP)) {
+            List<DataFile> files = List.of(site.write(commit, "a", "first"), site.write(commit, "b", "first"));
+            LocatedBlock block = firstBlock(commit.staging().folder(), files.get(0));
+
+            hdfs.setReplication(
+                    new Path(
+                            site.root(),
+                            commit.staging().folder() + "/" + files.get(0).name()),
+                    (short) 1);
+            for (Patience patience = new Patience(Duration.ofMinutes(1));
+                    firstBlock(commit.staging().folder(), files.get(0)).getLocations().length > 1; ) {
+                assertThat(patience.pause()).isTrue();
+            }
+            commit.publish(files, Site.report(2), step -> {});
+
+            assertThat(firstBlock("out", files.get(0)).getBlock()).isNotEqualTo(block.getBlock());
+        }
+        assertThat(site.read()).isEqualTo("first");
     }
 
     @Test
@@ -107,6 +131,11 @@ class HdfsCommitTest extends CommitContract {
         } finally {
             cluster.setLeasePeriod(60_000, Long.MAX_VALUE);
         }
+    }
+
+    private LocatedBlock firstBlock(String folder, DataFile file) throws IOException {
+        String path = new Path(site.root(), folder + "/" + file.name()).toUri().getPath();
+        return cluster.getFileSystem().getClient().getLocatedBlocks(path, 0).get(0);
     }
 
     private static long syncs() throws ReflectiveOperationException {

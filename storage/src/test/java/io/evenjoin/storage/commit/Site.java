@@ -72,7 +72,7 @@ record Site(Configuration hadoop, Path root) {
 
     DataFile write(Commit commit, String attempt, String word) {
         try {
-            NewFile file = commit.staging().filesOf(attempt, () -> hadoop).create();
+            NewFile file = commit.staging().filesOf(attempt).create();
             try (OutputStream stream = file.stream()) {
                 stream.write(word.getBytes(UTF_8));
             }

@@ -23,6 +23,7 @@ public final class Settings {
         String minCopies = Integer.toString(Math.min(2, cluster.copies()));
         settings.put("dfs.replication", Integer.toString(cluster.copies()));
         settings.put("dfs.namenode.replication.min", minCopies);
+        settings.put("evenjoin.commit.copies", minCopies);
         settings.put("dfs.client.block.write.replace-datanode-on-failure.min-replication", minCopies);
         if (cluster.hasStandbys()) {
             settings.putAll(ofNameService(cluster));

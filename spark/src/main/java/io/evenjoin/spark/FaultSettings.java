@@ -1,0 +1,50 @@
+package io.evenjoin.spark;
+
+import static java.util.Map.entry;
+
+import io.evenjoin.spark.lookout.LookoutPlugin;
+import io.evenjoin.storage.detour.DetouringFileSystem;
+import java.util.Map;
+
+/**
+ * The Spark settings with which a job outlives failing machines in good time. They must be set before Spark starts; the
+ * command line does so on any cluster. With the defaults, one frozen worker holds a job up for ten minutes.
+ */
+public final class FaultSettings {
+    public static final Map<String, String> OF_CLUSTER = Map.of(
+            "spark.plugins", LookoutPlugin.class.getName(),
+            // The lookouts act first. These only end what they have worked around, and so can be generous.
+            "spark.executor.heartbeatInterval", "5s",
+            "spark.network.timeout", "30s",
+            "spark.network.timeoutInterval", "5s",
+            "spark.shuffle.io.connectionCreationTimeout", "5s",
+            "spark.shuffle.io.retryWait", "1s",
+            // Each machine of a minority that fails in turn may cost a stage one attempt.
+            "spark.stage.maxConsecutiveAttempts", "10");
+
+    public static final Map<String, String> OF_HDFS_CLIENT = Map.ofEntries(
+            hadoop("fs.hdfs.impl", DetouringFileSystem.class.getName()),
+            hadoop("dfs.client.socket-timeout", 10_000),
+            hadoop("dfs.datanode.socket.write.timeout", 10_000),
+            // A block with no copy in reach fails its task soon, which tells the watchdog.
+            hadoop("dfs.client.max.block.acquire.failures", 1),
+            hadoop("dfs.client.retry.window.base", 500),
+            // A pipeline goes on with those that are left. We count them, and rerun the task if they are too few.
+            hadoop("dfs.client.block.write.replace-datanode-on-failure.policy", "NEVER"),
+            // Closing a file waits for the data nodes' reports, by default in steps of 400 ms and more.
+            hadoop("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 10),
+            hadoop("dfs.client.block.write.locateFollowingBlock.max.delay.ms", 1000),
+            hadoop("dfs.client.block.write.locateFollowingBlock.retries", 30),
+            // A name node that restarts is waited for, once a second; one that is frozen or cut off, not for long.
+            hadoop("dfs.client.retry.policy.enabled", true),
+            hadoop("dfs.client.retry.policy.spec", "1000,5"),
+            hadoop("ipc.client.connect.timeout", 3000),
+            hadoop("ipc.client.connect.max.retries.on.timeouts", 3),
+            hadoop("ipc.client.rpc-timeout.ms", 15_000));
+
+    private FaultSettings() {}
+
+    private static Map.Entry<String, String> hadoop(String key, Object value) {
+        return entry("spark.hadoop." + key, value.toString());
+    }
+}

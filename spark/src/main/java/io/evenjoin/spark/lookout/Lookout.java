@@ -1,0 +1,47 @@
+package io.evenjoin.spark.lookout;
+
+import io.evenjoin.storage.commit.Daemons;
+import io.evenjoin.storage.detour.Detours;
+import java.lang.System.Logger.Level;
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.storage.BlockManagerId;
+
+/** An executor's part of {@link LookoutPlugin}. */
+final class Lookout implements ExecutorPlugin {
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-lookout"));
+    private Set<String> unreachable = Set.of();
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Should it die, the driver finds this worker silent.
+    public void init(PluginContext context, Map<String, String> fromDriver) {
+        timer.scheduleWithFixedDelay(() -> look(context), 0, Reachability.TICK.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void shutdown() {
+        timer.shutdownNow();
+    }
+
+    private void look(PluginContext context) {
+        try {
+            BlockManagerId shuffle = SparkEnv.get().blockManager().shuffleServerId();
+            String address = InetAddress.getByName(shuffle.host()).getHostAddress();
+            Peer self = new Peer(context.executorID(), address, shuffle.port());
+            Orders orders = (Orders) context.ask(new Sighting(self, unreachable));
+            Detours.avoid(orders.addressesToAvoid());
+            unreachable = Knocks.unanswered(orders.peersToTry());
+        } catch (Exception | OutOfMemoryError e) {
+            unreachable = Set.of();
+            System.getLogger(Lookout.class.getName()).log(Level.WARNING, "Could not report to the driver: " + e);
+        }
+    }
+}

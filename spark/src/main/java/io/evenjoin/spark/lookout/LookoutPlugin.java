@@ -1,0 +1,29 @@
+package io.evenjoin.spark.lookout;
+
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.SparkPlugin;
+
+/**
+ * Finds workers that are frozen or cut off, within seconds; name it in {@code spark.plugins}. Spark needs a long
+ * silence to give an executor up, because it cannot take that back, and never notices one that has lost only its peers.
+ *
+ * <pre>
+ *   each executor's Lookout, every second                 the driver's Reachability
+ *     "I am here, and could not reach these"   ------&gt;    Verdicts: who is cut off?
+ *     connects to a few peers                  &lt;------    "try these next; keep HDFS away from those"
+ * </pre>
+ *
+ * A worker that is cut off gets no tasks, and its shuffle output is made again. It is used again when it is back.
+ */
+public final class LookoutPlugin implements SparkPlugin {
+    @Override
+    public DriverPlugin driverPlugin() {
+        return new Reachability();
+    }
+
+    @Override
+    public ExecutorPlugin executorPlugin() {
+        return new Lookout();
+    }
+}

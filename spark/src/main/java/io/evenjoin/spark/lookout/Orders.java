@@ -1,0 +1,8 @@
+package io.evenjoin.spark.lookout;
+
+import java.io.Serializable;
+import java.util.List;
+import java.util.Set;
+
+/** The driver's answer to a {@link Sighting}. */
+record Orders(List<Peer> peersToTry, Set<String> addressesToAvoid) implements Serializable {}

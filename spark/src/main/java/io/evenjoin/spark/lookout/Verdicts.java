@@ -1,0 +1,129 @@
+package io.evenjoin.spark.lookout;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Decides who is cut off. Time passes only by {@link #tick}, so a pause of the driver counts against no worker.
+ *
+ * <p>A broken link has two ends, and each blames the other. The worker with the most broken links is put in doubt, and
+ * so on until the rest can all reach each other. With A and B cut from C, D and E, that is A and B:
+ *
+ * <pre>
+ *   broken   C D E
+ *        A   x x x   3      C, D and E have 2 each
+ *        B   x x x   3
+ * </pre>
+ *
+ * A silent worker is in doubt too. One that stays in doubt for some ticks is cut off. Each time that it comes back, it
+ * is given twice as many, so that long garbage collections or a flapping link cannot keep a job from finishing.
+ */
+final class Verdicts {
+    /** A lookout whose peers do not answer reports only every third tick. */
+    private static final int SILENT_AFTER_TICKS = 4;
+
+    /** An executor registers some time before its lookout starts. */
+    private static final int STARTING_TICKS = 10;
+
+    private static final int FIRST_PATIENCE_TICKS = 3;
+    private static final int MOST_PATIENCE_TICKS = 24;
+
+    private final Map<String, Standing> workers = new HashMap<>();
+
+    private static final class Standing {
+        Set<String> unreachable = Set.of();
+        int silentTicks = -STARTING_TICKS;
+        int doubtedTicks;
+        int patienceTicks = FIRST_PATIENCE_TICKS;
+
+        boolean isSilent() {
+            return silentTicks >= SILENT_AFTER_TICKS;
+        }
+
+        boolean isCutOff() {
+            return doubtedTicks > patienceTicks;
+        }
+
+        void clear() {
+            if (isCutOff()) {
+                patienceTicks = Math.min(2 * patienceTicks, MOST_PATIENCE_TICKS);
+            }
+            doubtedTicks = 0;
+        }
+    }
+
+    void hear(String worker, Set<String> unreachable) {
+        Standing standing = workers.computeIfAbsent(worker, first -> new Standing());
+        standing.unreachable = unreachable;
+        standing.silentTicks = 0;
+    }
+
+    /** @param registered the workers that Spark still has */
+    void tick(Set<String> registered) {
+        workers.keySet().retainAll(registered);
+        registered.forEach(worker -> workers.computeIfAbsent(worker, first -> new Standing()).silentTicks++);
+        Set<String> doubted = coverBrokenLinks();
+        workers.forEach((worker, standing) -> {
+            if (standing.isSilent() || doubted.contains(worker)) {
+                standing.doubtedTicks++;
+            } else {
+                standing.clear();
+            }
+        });
+    }
+
+    Set<String> cutOff() {
+        return where(Standing::isCutOff);
+    }
+
+    Set<String> doubted() {
+        return where(standing -> standing.doubtedTicks > 0);
+    }
+
+    /** Both ends of every broken link. Everyone tries them next, which shows the end that is at fault. */
+    Set<String> suspects() {
+        return brokenLinks().keySet();
+    }
+
+    private Set<String> coverBrokenLinks() {
+        Map<String, Set<String>> links = brokenLinks();
+        // Between equals, the one already in doubt stays so: neither would ever be cut off if they took turns.
+        Comparator<String> blame = Comparator.<String>comparingInt(
+                        worker -> links.get(worker).size())
+                .thenComparingInt(worker -> workers.get(worker).doubtedTicks)
+                .thenComparing(Comparator.naturalOrder());
+        Set<String> cover = new HashSet<>();
+        while (!links.isEmpty()) {
+            String worst = links.keySet().stream().max(blame).orElseThrow();
+            cover.add(worst);
+            links.remove(worst).forEach(other -> links.get(other).remove(worst));
+            links.values().removeIf(Set::isEmpty);
+        }
+        return cover;
+    }
+
+    private Map<String, Set<String>> brokenLinks() {
+        Map<String, Set<String>> links = new HashMap<>();
+        workers.forEach((worker, standing) -> {
+            for (String peer : standing.isSilent() ? Set.<String>of() : standing.unreachable) {
+                if (workers.containsKey(peer)) {
+                    links.computeIfAbsent(worker, any -> new HashSet<>()).add(peer);
+                    links.computeIfAbsent(peer, any -> new HashSet<>()).add(worker);
+                }
+            }
+        });
+        return links;
+    }
+
+    private Set<String> where(Predicate<Standing> test) {
+        return workers.keySet().stream()
+                .filter(worker -> test.test(workers.get(worker)))
+                .collect(toSet());
+    }
+}

@@ -1,0 +1,85 @@
+package io.evenjoin.spark.lookout;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+
+class VerdictsTest {
+    private static final Set<String> WORKERS = Set.of("A", "B", "C", "D", "E");
+
+    private final Verdicts verdicts = new Verdicts();
+
+    @Test
+    void cutsOffTheSmallerSideOfAPartition() {
+        Set<String> minority = Set.of("D", "E");
+        pass(4, Set.of(), (from, to) -> minority.contains(from) != minority.contains(to));
+
+        assertThat(verdicts.cutOff()).isEqualTo(minority);
+    }
+
+    @Test
+    void cutsOffAWorkerThatCanReachNobodyAndNotThoseItBlames() {
+        pass(4, Set.of(), (from, to) -> from.equals("A"));
+
+        assertThat(verdicts.cutOff()).containsExactly("A");
+    }
+
+    @Test
+    void cutsOffOneEndOfASingleBrokenLink() {
+        pass(4, Set.of(), (from, to) -> from.equals("B") && to.equals("C"));
+
+        assertThat(verdicts.cutOff()).hasSize(1).isSubsetOf("B", "C");
+    }
+
+    @Test
+    void forgivesBriefSilenceAndLostPackets() {
+        for (int round = 0; round < 10; round++) {
+            pass(1, Set.of());
+            pass(2, Set.of("A"));
+            pass(3, Set.of("A"), (from, to) -> to.equals("B"));
+            assertThat(verdicts.cutOff()).isEmpty();
+        }
+    }
+
+    @Test
+    void takesASilentWorkerBackAndIsMorePatientWithItNextTime() {
+        pass(1, Set.of());
+        pass(6, Set.of("A"));
+        assertThat(verdicts.cutOff()).containsExactly("A");
+
+        pass(1, Set.of());
+        pass(8, Set.of("A"));
+        assertThat(verdicts.cutOff()).isEmpty();
+        pass(1, Set.of("A"));
+        assertThat(verdicts.cutOff()).containsExactly("A");
+    }
+
+    @Test
+    void givesANewWorkerTimeToStart() {
+        pass(15, Set.of("A"));
+
+        assertThat(verdicts.cutOff()).isEmpty();
+    }
+
+    private void pass(int ticks, Set<String> silent) {
+        pass(ticks, silent, (from, to) -> false);
+    }
+
+    private void pass(int ticks, Set<String> silent, BiPredicate<String, String> cut) {
+        for (int tick = 0; tick < ticks; tick++) {
+            for (String from : WORKERS) {
+                if (!silent.contains(from)) {
+                    verdicts.hear(
+                            from,
+                            WORKERS.stream()
+                                    .filter(to -> !to.equals(from) && cut.test(from, to))
+                                    .collect(toSet()));
+                }
+            }
+            verdicts.tick(WORKERS);
+        }
+    }
+}

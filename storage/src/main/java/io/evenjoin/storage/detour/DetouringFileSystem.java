@@ -1,0 +1,32 @@
+package io.evenjoin.storage.detour;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Proxy;
+import java.net.URI;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+
+/** HDFS with {@link Detours}. Name it in {@code fs.hdfs.impl}. */
+public final class DetouringFileSystem extends DistributedFileSystem {
+    /** The client has no hook between it and the name node, so we take the name node's place. */
+    @Override
+    public void initialize(URI uri, Configuration conf) throws IOException {
+        super.initialize(uri, conf);
+        try {
+            Field nameNode = DFSClient.class.getDeclaredField("namenode");
+            nameNode.setAccessible(true);
+            nameNode.set(
+                    getClient(),
+                    Proxy.newProxyInstance(
+                            ClientProtocol.class.getClassLoader(),
+                            new Class<?>[] {ClientProtocol.class, Closeable.class},
+                            new Detours(getClient().getNamenode())));
+        } catch (ReflectiveOperationException anotherHadoop) {
+            LOG.warn("Reads and writes will not go around unreachable data nodes", anotherHadoop);
+        }
+    }
+}
