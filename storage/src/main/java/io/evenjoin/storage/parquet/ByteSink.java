@@ -1,19 +1,14 @@
 package io.evenjoin.storage.parquet;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Words;
 import java.io.OutputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /** A growing array of bytes, with little-endian numbers, that hot loops may also write to directly. */
 final class ByteSink extends OutputStream {
-    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
-    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
-
     /** Spare bytes after the end, so that loops can read and write whole words. */
-    private static final int SLACK_BYTES = 32;
+    private static final int SLACK_BYTES = BytesColumn.SLACK_BYTES;
 
     private static final int MAX_BYTES = Integer.MAX_VALUE - 8;
 
@@ -67,7 +62,7 @@ final class ByteSink extends OutputStream {
     /** Writes the low bytes of a number. */
     void writeNumber(long value, int bytes) {
         int at = extend(bytes);
-        LONG.set(array, at, value);
+        Words.put(array, at, value);
     }
 
     void writeVarint(long value) {
@@ -80,7 +75,8 @@ final class ByteSink extends OutputStream {
 
     /** Fills the four bytes at {@code at} with the number of bytes after them. */
     void writeLengthAt(int at) {
-        INT.set(array, at, size - at - Integer.BYTES);
+        long rest = Words.get(array, at) & ~Words.mask(Integer.BYTES);
+        Words.put(array, at, rest | (size - at - Integer.BYTES));
     }
 
     /** Copies the bytes from {@code start} on until they stand there so many times. */

@@ -1,7 +1,6 @@
 package io.evenjoin.storage.parquet;
 
-import static io.evenjoin.storage.parquet.ByteSink.LONG;
-
+import io.evenjoin.core.batch.Words;
 import java.util.Arrays;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
@@ -117,8 +116,8 @@ final class ChunkStatistics {
     private static long prefix(Values values, int index) {
         int from = values.contentOffset(index);
         int length = values.offset(index + 1) - from;
-        long mask = length >= Long.BYTES ? -1L : (1L << (Byte.SIZE * length)) - 1;
-        return Long.reverseBytes((long) LONG.get(values.array(), from) & mask) ^ Long.MIN_VALUE;
+        long mask = Words.mask(Math.min(length, Long.BYTES));
+        return Long.reverseBytes(Words.get(values.array(), from) & mask) ^ Long.MIN_VALUE;
     }
 
     private static int compare(Values values, int one, int other) {

@@ -1,7 +1,6 @@
 package io.evenjoin.storage.parquet;
 
-import static io.evenjoin.storage.parquet.ByteSink.LONG;
-
+import io.evenjoin.core.batch.Words;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.Encoding;
@@ -107,13 +106,13 @@ final class DeltaEncoder implements ValueEncoder {
             pending |= delta << pendingBits;
             pendingBits += bitWidth;
             if (pendingBits >= Long.SIZE) {
-                LONG.set(target, at, pending);
+                Words.put(target, at, pending);
                 at += Long.BYTES;
                 pendingBits -= Long.SIZE;
                 pending = pendingBits == 0 ? 0 : delta >>> (bitWidth - pendingBits);
             }
         }
-        LONG.set(target, at, pending);
+        Words.put(target, at, pending);
         return bitWidth;
     }
 

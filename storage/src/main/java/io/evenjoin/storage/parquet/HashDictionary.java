@@ -1,7 +1,6 @@
 package io.evenjoin.storage.parquet;
 
-import static io.evenjoin.storage.parquet.ByteSink.LONG;
-
+import io.evenjoin.core.batch.Words;
 import java.util.Arrays;
 import org.apache.parquet.schema.PrimitiveType;
 
@@ -99,13 +98,11 @@ final class HashDictionary implements Dictionary {
     }
 
     private boolean holds(int id, Values values, int index) {
-        return Arrays.equals(
-                entries.array(),
-                entries.offset(id),
-                entries.offset(id + 1),
-                values.array(),
-                values.offset(index),
-                values.offset(index + 1));
+        int from = values.contentOffset(index);
+        int entry = entries.contentOffset(id);
+        int length = values.offset(index + 1) - from;
+        return entries.offset(id + 1) - entry == length
+                && Words.equal(entries.array(), entry, values.array(), from, length);
     }
 
     private static long keyOf(Values values, int index) {
@@ -113,14 +110,14 @@ final class HashDictionary implements Dictionary {
         int from = values.contentOffset(index);
         int length = values.offset(index + 1) - from;
         if (length < Long.BYTES) {
-            return (long) length << 56 | ((long) LONG.get(bytes, from) & ((1L << (Byte.SIZE * length)) - 1));
+            return (long) length << 56 | (Words.get(bytes, from) & Words.mask(length));
         }
         int lastWord = from + length - Long.BYTES;
         long hash = length;
         for (int at = from; at < lastWord; at += Long.BYTES) {
-            hash = mix(hash ^ (long) LONG.get(bytes, at));
+            hash = mix(hash ^ Words.get(bytes, at));
         }
-        return mix(hash ^ (long) LONG.get(bytes, lastWord)) | Long.MIN_VALUE;
+        return mix(hash ^ Words.get(bytes, lastWord)) | Long.MIN_VALUE;
     }
 
     private static long mix(long word) {

@@ -1,6 +1,6 @@
 package io.evenjoin.storage.parquet;
 
-import static io.evenjoin.storage.parquet.ByteSink.LONG;
+import io.evenjoin.core.batch.Words;
 
 /**
  * Parquet's hybrid of run-length and bit-packed runs, for levels, dictionary ids and booleans. What one call writes
@@ -97,7 +97,7 @@ final class Hybrid {
             for (int i = 0; i < GROUP; i++) {
                 word |= (long) values[group + i] << (i * bitWidth);
             }
-            LONG.set(target, at, word);
+            Words.put(target, at, word);
         }
     }
 
@@ -109,7 +109,7 @@ final class Hybrid {
         for (int i = from; i < to; i++) {
             pending |= (long) values[i] << pendingBits;
             pendingBits += bitWidth;
-            LONG.set(target, at, pending);
+            Words.put(target, at, pending);
             at += pendingBits >>> 3;
             pending >>>= pendingBits & ~7;
             pendingBits &= 7;

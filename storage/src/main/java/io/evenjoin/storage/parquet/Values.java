@@ -1,11 +1,9 @@
 package io.evenjoin.storage.parquet;
 
-import static io.evenjoin.storage.parquet.ByteSink.INT;
-import static io.evenjoin.storage.parquet.ByteSink.LONG;
-
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Words;
 import java.util.Arrays;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -67,8 +65,8 @@ final class Values {
 
     /** A number's bits, sign-extended. */
     long number(int index) {
-        byte[] array = bytes.array();
-        return width == Long.BYTES ? (long) LONG.get(array, index * width) : (int) INT.get(array, index * width);
+        long word = Words.get(bytes.array(), index * width);
+        return width == Long.BYTES ? word : (int) word;
     }
 
     long heldBytes() {
@@ -113,7 +111,7 @@ final class Values {
         int at = bytes.extend((long) rowCount * step);
         byte[] target = bytes.array();
         for (int i = 0; i < rowCount; i++, at += step) {
-            LONG.set(target, at, source[rows[i]]);
+            Words.put(target, at, source[rows[i]]);
         }
     }
 
@@ -137,8 +135,8 @@ final class Values {
         for (int i = 0; i < rowCount; i++) {
             int at = ends[first + i - 1];
             int length = ends[first + i] - at - Integer.BYTES;
-            INT.set(target, at, length);
-            System.arraycopy(source, column.offsets()[rows[i]], target, at + Integer.BYTES, length);
+            Words.put(target, at, length);
+            Words.copy(source, column.offsets()[rows[i]], target, at + Integer.BYTES, length);
         }
     }
 
