@@ -21,7 +21,7 @@ record Limits(
         long fileBytes) {
     private static final int KIB = 1 << 10;
     private static final int MIB = 1 << 20;
-    private static final int GROUPS_PER_ATTEMPT = 16;
+    private static final int GROUPS_PER_ATTEMPT = 4;
     private static final int GROUPS_PER_FILE = 4;
     private static final int MIN_GROUP_BYTES = 4 * MIB;
     private static final int TYPICAL_STAGES_PER_GROUP = 32;
@@ -51,9 +51,9 @@ record Limits(
     }
 
     /**
-     * The most rows of a row group, in an attempt with so many rows so far. Readers divide their work by bytes, files
-     * and row groups, and a tile has hardly any bytes; so its rows are dealt into several files. But the larger a row
-     * group, the less a tile's row costs, so the bound grows with the attempt.
+     * The most rows of a row group, in an attempt with so many rows so far. Readers divide their work by bytes and row
+     * groups, and a tile has hardly any bytes; so its rows are dealt into several. But the larger a row group, the less
+     * a tile's row costs, so the bound grows with the attempt.
      */
     int groupRows(long attemptRows) {
         return clamp(attemptRows / GROUPS_PER_ATTEMPT, minGroupRows, maxGroupRows);
@@ -67,8 +67,8 @@ record Limits(
         return new ChunkShape(1, tilePageBytes);
     }
 
-    long fileRows(long attemptRows) {
-        return (long) GROUPS_PER_FILE * groupRows(attemptRows);
+    long fileRows() {
+        return (long) GROUPS_PER_FILE * maxGroupRows;
     }
 
     /** Two row groups, of pairs and of small tiles; and, in arrays that double, their stages, a block and a page. */

@@ -89,7 +89,7 @@ final class ResultFiles implements AutoCloseable {
     }
 
     private boolean hasRoom(ParquetFile file, long rows) {
-        return file.rows() + rows <= limits.fileRows(expectedRows)
+        return file.rows() + rows <= limits.fileRows()
                 && file.bytes() < limits.fileBytes()
                 && file.chunks() < MAX_FILE_CHUNKS;
     }
