@@ -29,7 +29,8 @@ final class ByteSink extends OutputStream {
         int start = size;
         long needed = size + bytes + SLACK_BYTES;
         if (needed > array.length) {
-            array = Arrays.copyOf(array, Math.max(Math.toIntExact(needed), (int) Math.min(MAX_BYTES, 2L * size)));
+            long roomy = Math.min(MAX_BYTES, Math.max(2L * size, needed + needed / 8));
+            array = Arrays.copyOf(array, Math.toIntExact(Math.max(needed, roomy)));
         }
         size += (int) bytes;
         return start;

@@ -14,6 +14,8 @@ final class EncodingTrial {
     /** With fewer distinct values, their own ids are cheaper than a {@link DeBruijnDictionary} of all rows. */
     private static final int MIN_DE_BRUIJN_VALUES = 256;
 
+    private static final int GLANCE_VALUES = 1000;
+
     /** Compressing a byte takes about as long as storing this share of one. */
     private static final double RAW_BYTE_COST = 0.03;
 
@@ -58,11 +60,26 @@ final class EncodingTrial {
         if (needsRuns(values, stretches)) {
             return attempt(suitsDeBruijn(ids) ? deBruijnEncoder() : ids);
         }
-        Choice best = withDictionaryCost(attempt(ids), dictionary).orCheaper(attempt(new PlainEncoder()));
+        Choice best = attempt(new PlainEncoder());
+        if (mayRepeat()) {
+            best = withDictionaryCost(attempt(ids), dictionary).orCheaper(best);
+        }
         boolean integers = type == PrimitiveTypeName.INT32 || type == PrimitiveTypeName.INT64;
         // Deltas are worked out anew for every repeat, where the others copy bytes.
         boolean repeats = expandedBytes(values, stretches) > 2L * values.offset(values.count());
         return integers && !repeats ? best.orCheaper(attempt(new DeltaEncoder())) : best;
+    }
+
+    /** Spares the trial its dearest candidate when the first values are many, and none comes back but at once. */
+    private boolean mayRepeat() {
+        if (values.count() < 2 * GLANCE_VALUES) {
+            return true;
+        }
+        int[] ids = pageEncoder.ids().scratch(GLANCE_VALUES);
+        HashDictionary glance = new HashDictionary(values.type());
+        glance.lookUp(values, ids, GLANCE_VALUES);
+        return glance.entries().count() <= GLANCE_VALUES / MAX_EXPANSION
+                || HashDictionary.coverage(ids, GLANCE_VALUES) > 0;
     }
 
     private boolean suitsDeBruijn(DictionaryEncoder ids) {

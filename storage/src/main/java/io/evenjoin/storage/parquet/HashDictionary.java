@@ -12,6 +12,9 @@ final class HashDictionary implements Dictionary {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
     private static final int INITIAL_ENTRIES = 16;
 
+    /** Up to here the table grows in long strides, since every trial fills one. */
+    private static final int SMALL_ENTRIES = 8192;
+
     /** A sparse table is faster for its fewer mispredicted probes. */
     private static final int SLOTS_PER_ENTRY = 4;
 
@@ -53,7 +56,11 @@ final class HashDictionary implements Dictionary {
 
     @Override
     public void lookUp(Values values, int[] ids) {
-        for (int i = 0; i < values.count(); i++) {
+        lookUp(values, ids, values.count());
+    }
+
+    void lookUp(Values values, int[] ids, int count) {
+        for (int i = 0; i < count; i++) {
             ids[i] = idOf(values, i, numbers ? values.number(i) : keyOf(values, i));
         }
     }
@@ -82,7 +89,7 @@ final class HashDictionary implements Dictionary {
     }
 
     private void grow() {
-        keys = Arrays.copyOf(keys, 2 * keys.length);
+        keys = Arrays.copyOf(keys, keys.length * (keys.length < SMALL_ENTRIES ? 8 : 2));
         slots = new int[SLOTS_PER_ENTRY * keys.length];
         for (int id = 0; id < entries.count(); id++) {
             int slot = slotOf(keys[id]);

@@ -21,7 +21,7 @@ final class IntSink {
         int start = size;
         size += count;
         if (size > array.length) {
-            array = Arrays.copyOf(array, Math.max(size, 2 * start));
+            array = Arrays.copyOf(array, Math.max(size + size / 8, 2 * start));
         }
         return start;
     }

@@ -15,30 +15,34 @@ import org.apache.parquet.format.Util;
 
 /** Turns a page's body into a page: compressed, checksummed and under its header. */
 final class PageCompressor implements AutoCloseable {
-    private static final int LEVEL = 1;
+    /** The fastest level that codes single bytes by their frequency; on most columns no higher one does better. */
+    static final int LEVEL = 1;
 
-    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL);
+    /** Level 1 is distracted by short matches, such as numbers' high bytes, and then misses a long repeat of values. */
+    static final int LEVEL_FOR_REPEATS = 3;
+
+    private final ZstdCompressCtx zstd = new ZstdCompressCtx();
     private final ByteSink compressed = new ByteSink();
     private final ByteSink headerBytes = new ByteSink();
 
-    Page dataPage(ByteSink body, int entries, Encoding encoding) {
+    Page dataPage(ByteSink body, int entries, Encoding encoding, int level) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DATA_PAGE)
                 .setData_page_header(new DataPageHeader(entries, encoding, Encoding.RLE, Encoding.RLE));
-        return page(header, body.array(), body.size());
+        return page(header, body.array(), body.size(), level);
     }
 
     Page dictionaryPage(Values entries) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DICTIONARY_PAGE)
                 .setDictionary_page_header(new DictionaryPageHeader(entries.count(), Encoding.PLAIN));
-        return page(header, entries.array(), entries.offset(entries.count()));
+        return page(header, entries.array(), entries.offset(entries.count()), LEVEL);
     }
 
-    private Page page(PageHeader header, byte[] body, int bodyBytes) {
+    private Page page(PageHeader header, byte[] body, int bodyBytes, int level) {
         compressed.truncate(0);
         compressed.extend(Zstd.compressBound(bodyBytes));
-        int size = zstd.compressByteArray(compressed.array(), 0, compressed.size(), body, 0, bodyBytes);
+        int size = zstd.setLevel(level).compressByteArray(compressed.array(), 0, compressed.size(), body, 0, bodyBytes);
         CRC32 crc = new CRC32();
         crc.update(compressed.array(), 0, size);
         serialise(header.setUncompressed_page_size(bodyBytes)

@@ -76,7 +76,9 @@ final class PageEncoder implements AutoCloseable {
             writeAllDefined(leaf.descriptor().getMaxDefinitionLevel(), entries);
         }
         encoder.write(page, body);
-        return compressor.dataPage(body, entries, encoder.encoding());
+        boolean repeats = page.stream().anyMatch(stretch -> stretch.entries() > 1 && stretch.repeats() > 1);
+        int level = repeats && !encoder.hasRuns() ? PageCompressor.LEVEL_FOR_REPEATS : PageCompressor.LEVEL;
+        return compressor.dataPage(body, entries, encoder.encoding(), level);
     }
 
     private void writeLevels(int[] levels, int maxLevel, List<Stretch> page) {

@@ -18,6 +18,9 @@ record Slice(Selection selection, List<Span> spans) {
     static Slice listed(Selection rows, int minRunRows) {
         int[] positions = rows.positions();
         int to = rows.to();
+        if (nextRun(positions, rows.from(), to, minRunRows) == to) {
+            return new Slice(rows, List.of(new Span(rows.rows(), 1)));
+        }
         int[] kept = new int[rows.rows()];
         List<Span> spans = new ArrayList<>();
         int count = 0;
