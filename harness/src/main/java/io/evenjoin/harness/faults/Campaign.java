@@ -66,6 +66,10 @@ final class Campaign {
             audit(cluster.store(), earlierOuts, episode.outs());
             earlierOuts = episode.outs();
         }
+        if (whole) {
+            recorder().record(cluster.awaitWhole());
+            recorder().record(cluster.inspectStaging());
+        }
     }
 
     List<String> clientNames() {

@@ -52,7 +52,6 @@ final class WatchCommand implements Callable<Void> {
                     store,
                     Files.readString(secretFile).strip());
             campaign.play(cluster, List.of(Scenario.OUTSIDE));
-            campaign.recorder().record(cluster.awaitWhole());
         }
         return null;
     }

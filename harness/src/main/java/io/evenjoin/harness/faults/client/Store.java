@@ -6,8 +6,8 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -73,15 +73,17 @@ public final class Store implements AutoCloseable {
         }
     }
 
-    /** The data files that are part of no result. */
-    public List<String> strayFiles(Collection<String> outs) throws IOException {
+    /** The data files that are part of no result, and were written before {@code cutoff}. */
+    public List<String> strayFiles(Instant cutoff) throws IOException {
         List<String> stray = new ArrayList<>();
         for (var files = hdfs.listFiles(new Path(RESULTS), true); files.hasNext(); ) {
             FileStatus file = files.next();
             Path folder = file.getPath().getParent();
-            boolean inResult = outs.contains(folder.getName())
+            boolean inResult = folder.getName().startsWith("result-")
                     && folder.getParent().toUri().getPath().equals(RESULTS);
-            if (!inResult && file.getPath().getName().endsWith(".parquet")) {
+            if (!inResult
+                    && file.getModificationTime() < cutoff.toEpochMilli()
+                    && file.getPath().getName().endsWith(".parquet")) {
                 stray.add(file.getPath().toUri().getPath());
             }
         }
