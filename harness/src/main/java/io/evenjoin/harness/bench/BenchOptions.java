@@ -50,7 +50,15 @@ final class BenchOptions {
     @Option(names = "--dir", description = "Where to make the scratch folder.")
     Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
-    @Option(names = "--master", description = "Runs evenjoin and Spark on this cluster. Needs --store and --cores.")
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIR",
+            description = "Runs evenjoin and Spark on a cluster of evenjoin's. Give --cores too.")
+    Optional<Path> cluster = Optional.empty();
+
+    @Option(
+            names = "--master",
+            description = "Runs evenjoin and Spark on any other cluster. Give --store and --cores too.")
     Optional<String> master = Optional.empty();
 
     @Option(

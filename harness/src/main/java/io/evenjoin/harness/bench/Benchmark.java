@@ -1,7 +1,6 @@
 package io.evenjoin.harness.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,16 +23,17 @@ final class Benchmark {
     private final Commands commands;
     private long latestResultBytes;
 
-    private Benchmark(BenchOptions options, Scratch scratch) {
+    private Benchmark(BenchOptions options, Scratch scratch) throws IOException, InterruptedException {
         this.options = options;
         this.scratch = scratch;
         shell = new Shell(scratch.root().resolve("log"));
         duckDb = new DuckDb(scratch.spill());
         Peers peers = new Peers(shell);
-        store = options.store
+        Site site = Site.of(options, shell, scratch);
+        store = site.storeUrl()
                 .<Store>map(url -> new Store.Remote(url + "/" + scratch.root().getFileName(), peers, shell))
                 .orElseGet(Store.Local::new);
-        commands = new Commands(options, scratch, store, peers);
+        commands = new Commands(options, site, scratch, store, peers);
     }
 
     static Results run(String name, String script, BenchOptions options)
@@ -64,15 +64,14 @@ final class Benchmark {
 
     private Job generate(String script) throws IOException, InterruptedException, SQLException {
         Path file = Files.writeString(scratch.root().resolve("workload.sql"), script);
-        shell.require(List.of(
+        JsonNode join = shell.json(List.of(
                 Shell.HOME + "/evenjoin",
                 "generate",
                 file.toString(),
                 "--scale=" + options.scale.toPlainString(),
                 "--seed=" + options.seed,
                 "--out=" + scratch.root()));
-        List<String> output = shell.output();
-        JsonNode join = new ObjectMapper().readTree(output.get(output.size() - 1));
+
         return new Job(
                 duckDb.describe(scratch.left()),
                 duckDb.describe(scratch.right()),
@@ -116,6 +115,7 @@ final class Benchmark {
         Shell.Exit exit =
                 shell.time(commands.join(engine, answer.job(), result), Duration.ofSeconds(options.timeoutSeconds));
         if (exit.code().isEmpty()) {
+            showFailure();
             return new Run.TimedOut(options.timeoutSeconds);
         }
         if (exit.code().getAsInt() != 0) {

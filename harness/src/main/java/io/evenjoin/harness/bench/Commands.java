@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** Each engine's command line. */
-record Commands(BenchOptions options, Scratch scratch, Store store, Peers peers) {
+record Commands(BenchOptions options, Site site, Scratch scratch, Store store, Peers peers) {
     List<String> join(Engine engine, Job job, Path result) throws IOException, InterruptedException {
         String left = sparkScan(scratch.left());
         String right = sparkScan(scratch.right());
@@ -29,7 +29,7 @@ record Commands(BenchOptions options, Scratch scratch, Store store, Peers peers)
     }
 
     List<String> readInSpark(Path result) throws IOException, InterruptedException {
-        return spark(Engine.SPARK, "local[*]", "SELECT bit_xor(xxhash64(*)) FROM parquet.`" + result + "`");
+        return spark(Engine.SPARK, Site.LOCAL_SPARK, "SELECT bit_xor(xxhash64(*)) FROM parquet.`" + result + "`");
     }
 
     List<String> readInDuckDb(Path result) {
@@ -44,24 +44,24 @@ record Commands(BenchOptions options, Scratch scratch, Store store, Peers peers)
         command.addAll(List.of("--on", String.join(",", job.keys()), "--out", store.locate(result)));
         command.addAll(List.of("--how", job.how().name().toLowerCase(Locale.ROOT)));
         job.where().ifPresent(where -> command.addAll(List.of("--where", where)));
-        options.master.ifPresent(master -> command.addAll(List.of("--master", master)));
+        command.addAll(site.evenJoinOptions());
         options.settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
         return command;
     }
 
     private List<String> sparkJoin(Engine engine, String query, Path result) throws IOException, InterruptedException {
         String write = "INSERT OVERWRITE DIRECTORY '" + store.locate(result) + "' USING parquet " + query;
-        return spark(engine, options.master.orElse("local[*]"), write);
+        return spark(engine, site.sparkJvmOptions(), write);
     }
 
-    private List<String> spark(Engine engine, String master, String sql) throws IOException, InterruptedException {
+    private List<String> spark(Engine engine, List<String> where, String sql) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(Shell.JAVA, "@" + Shell.HOME + "/config/spark-jvm.options"));
         command.add(options.heap.map(heap -> "-Xmx" + heap).orElse("-XX:MaxRAMPercentage=50"));
         if (engine != Engine.SPARK) {
             command.add("-XX:+UseParallelGC");
         }
         Map<String, String> settings = SparkSettings.of(engine, options.cores, memoryBytes() / 2);
-        settings.put("spark.master", master);
+        command.addAll(where);
         settings.put("spark.local.dir", scratch.spill().toString());
         settings.put("spark.sql.warehouse.dir", scratch.spill().toString());
         settings.putAll(options.settings);

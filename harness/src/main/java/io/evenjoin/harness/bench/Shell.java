@@ -1,5 +1,7 @@
 package io.evenjoin.harness.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +42,13 @@ record Shell(Path log) {
             throw new IOException(command.get(0) + " failed:\n" + Files.readString(log));
         }
         return exit.seconds();
+    }
+
+    /** Runs one of evenjoin's commands, which all end with a line of JSON. */
+    JsonNode json(List<String> command) throws IOException, InterruptedException {
+        require(command);
+        List<String> lines = output();
+        return new ObjectMapper().readTree(lines.get(lines.size() - 1));
     }
 
     List<String> output() throws IOException {
