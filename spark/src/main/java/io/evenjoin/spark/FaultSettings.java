@@ -35,9 +35,9 @@ public final class FaultSettings {
             hadoop("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 10),
             hadoop("dfs.client.block.write.locateFollowingBlock.max.delay.ms", 1000),
             hadoop("dfs.client.block.write.locateFollowingBlock.retries", 30),
-            // A name node that restarts is waited for, once a second; one that is frozen or cut off, not for long.
+            // A call waits for a name node that is restarting, frozen or cut off, for 70 to 100 s in all.
             hadoop("dfs.client.retry.policy.enabled", true),
-            hadoop("dfs.client.retry.policy.spec", "1000,5"),
+            hadoop("dfs.client.retry.policy.spec", "2000,5"),
             hadoop("ipc.client.connect.timeout", 3000),
             hadoop("ipc.client.connect.max.retries.on.timeouts", 3),
             hadoop("ipc.client.rpc-timeout.ms", 15_000));

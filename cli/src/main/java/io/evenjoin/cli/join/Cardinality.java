@@ -7,6 +7,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
+import io.evenjoin.spark.watch.Watchdog;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -34,12 +35,12 @@ record Cardinality(String text) {
         String[] names = IntStream.range(0, keys.columns().length)
                 .mapToObj(i -> "key" + i)
                 .toArray(String[]::new);
-        List<Row> repeated = keys.toDF(names)
+        Dataset<Row> duplicates = keys.toDF(names)
                 .groupBy(names[0], Arrays.copyOfRange(names, 1, names.length))
                 .count()
                 .where("count > 1")
-                .orderBy(col("count").desc())
-                .takeAsList(1);
+                .orderBy(col("count").desc());
+        List<Row> repeated = Watchdog.watchReading(keys.sparkSession(), () -> duplicates.takeAsList(1));
         if (!repeated.isEmpty()) {
             Row worst = repeated.get(0);
             String key = IntStream.range(0, names.length)

@@ -8,6 +8,7 @@ import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.spec.JoinOptions;
 import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.watch.Watchdog;
 import io.evenjoin.spark.write.SizeLimit;
 import io.evenjoin.storage.commit.Destination;
 import java.io.IOException;
@@ -63,7 +64,11 @@ public final class ExplainCommand implements Callable<Integer> {
             Inputs inputs = Inputs.open(session.hadoop(), join.spec());
             PlannedJoin planned = PlannedJoin.of(inputs.query(session.spark()).joined());
             session.awaitWorkers(console::tell);
-            return new Explanation(inputs, planned.schema(), planned.predict(), ceiling(session));
+            return new Explanation(
+                    inputs,
+                    planned.schema(),
+                    Watchdog.watchReading(session.spark(), planned::predict),
+                    ceiling(session));
         }
     }
 

@@ -5,6 +5,8 @@ import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.ProgressDisplay;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.spark.watch.JobFailures;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -26,6 +28,8 @@ import picocli.CommandLine.Spec;
                 Exit codes: 0 committed, 2 bad usage or input, 3 refused as too large,
                 4 failed and safe to retry, 5 outcome unknown (run it again to settle it).""")
 public final class JoinCommand implements Callable<Integer> {
+    private static final int SESSIONS = 3;
+
     @Spec
     private CommandSpec command;
 
@@ -38,12 +42,23 @@ public final class JoinCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         Console console = Console.of(command);
-        try (Session session = new Session(sparkOptions.settings())) {
-            JoinSummary summary = Interruption.guard(() -> join(session, console), session::stop);
-            console.tell(summary.sentence());
-            console.conclude(summary.json());
+        for (int attempt = 1; ; attempt++) {
+            try (Session session = new Session(sparkOptions.settings())) {
+                try {
+                    JoinSummary summary = Interruption.guard(() -> join(session, console), session::stop);
+                    console.tell(summary.sentence());
+                    console.conclude(summary.json());
+                    return 0;
+                } catch (Exception failure) {
+                    if (attempt == SESSIONS
+                            || !session.isLost()
+                            || JobFailures.of(failure).code() != ErrorCode.JOB_FAILED) {
+                        throw failure;
+                    }
+                    console.tell("The cluster has dropped the job. Submitting it again.");
+                }
+            }
         }
-        return 0;
     }
 
     private JoinSummary join(Session session, Console console) throws IOException {

@@ -2,9 +2,13 @@ package io.evenjoin.cli.session;
 
 import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.cli.cluster.layout.Patience;
+import io.evenjoin.storage.commit.Daemons;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.SparkContext;
@@ -13,16 +17,20 @@ import org.apache.spark.sql.SparkSession;
 /** A Spark application that starts in the background, while its command looks at the inputs. */
 public final class Session implements AutoCloseable {
     private static final Duration LONGEST_START = Duration.ofSeconds(30);
+    private static final long ASK_MASTER_SECONDS = 3;
     private static final Duration LULL = Duration.ofMillis(1500);
 
     private final CompletableFuture<SparkSession> spark;
     private final Configuration hadoop;
     private final Optional<ClusterClient> cluster;
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(Daemons.named("watch-master"));
 
     public Session(SparkSettings settings) {
         spark = CompletableFuture.supplyAsync(settings::start, task -> new Thread(task, "start-spark").start());
         hadoop = settings.hadoop();
         cluster = settings.cluster();
+        cluster.ifPresent(this::stopOnceForgotten);
     }
 
     public Configuration hadoop() {
@@ -59,8 +67,28 @@ public final class Session implements AutoCloseable {
         }
     }
 
+    /** Whether the cluster has ended the application, or forgotten it. Only a new session gets workers again. */
+    public boolean isLost() {
+        return !timer.isShutdown()
+                && spark.isDone()
+                && !spark.isCompletedExceptionally()
+                && spark.join().sparkContext().isStopped();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // If Spark never starts, there is nothing to watch.
+    private void stopOnceForgotten(ClusterClient client) {
+        Runnable check = () -> {
+            SparkContext context = spark.join().sparkContext();
+            if (context.getExecutorIds().isEmpty() && client.hasForgotten(context)) {
+                context.stop();
+            }
+        };
+        timer.scheduleWithFixedDelay(check, ASK_MASTER_SECONDS, ASK_MASTER_SECONDS, TimeUnit.SECONDS);
+    }
+
     /** From any thread: fails the jobs that are running, and all later ones. */
     public void stop() {
+        timer.shutdown();
         spark.thenAccept(SparkSession::stop).exceptionally(neverStarted -> null).join();
     }
 

@@ -75,6 +75,9 @@ public final class Reachability implements DriverPlugin {
         Peer from = sighting.from();
         everSeen.put(from.id(), from);
         verdicts.hear(from.id(), sighting.unreachable());
+        if (sighting.diskFilled()) {
+            verdicts.hearOfFullDisk(from.id());
+        }
         Stream<Peer> failed = sighting.unreachable().stream().map(everSeen::get).filter(peers::contains);
         List<Peer> toTry = Stream.of(failed, suspects.stream(), randomPeers())
                 .flatMap(some -> some)

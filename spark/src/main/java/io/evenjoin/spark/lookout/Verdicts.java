@@ -34,12 +34,15 @@ final class Verdicts {
     private static final int FIRST_PATIENCE_TICKS = 3;
     private static final int MOST_PATIENCE_TICKS = 24;
 
+    private static final int FULL_DISK_TICKS = 600;
+
     private final Map<String, Standing> workers = new HashMap<>();
 
     private static final class Standing {
         Set<String> unreachable = Set.of();
         int silentTicks = -STARTING_TICKS;
         int doubtedTicks;
+        int fullDiskTicks;
         int patienceTicks = FIRST_PATIENCE_TICKS;
 
         boolean isSilent() {
@@ -64,12 +67,17 @@ final class Verdicts {
         standing.silentTicks = 0;
     }
 
+    void hearOfFullDisk(String worker) {
+        workers.get(worker).fullDiskTicks = FULL_DISK_TICKS;
+    }
+
     /** @param registered the workers that Spark still has */
     void tick(Set<String> registered) {
         workers.keySet().retainAll(registered);
         registered.forEach(worker -> workers.computeIfAbsent(worker, first -> new Standing()).silentTicks++);
         Set<String> doubted = coverBrokenLinks();
         workers.forEach((worker, standing) -> {
+            standing.fullDiskTicks = Math.max(0, standing.fullDiskTicks - 1);
             if (standing.isSilent() || doubted.contains(worker)) {
                 standing.doubtedTicks++;
             } else {
@@ -79,11 +87,11 @@ final class Verdicts {
     }
 
     Set<String> cutOff() {
-        return where(Standing::isCutOff);
+        return whereOrFull(Standing::isCutOff);
     }
 
     Set<String> doubted() {
-        return where(standing -> standing.doubtedTicks > 0);
+        return whereOrFull(standing -> standing.doubtedTicks > 0);
     }
 
     /** Both ends of every broken link. Everyone tries them next, which shows the end that is at fault. */
@@ -119,6 +127,12 @@ final class Verdicts {
             }
         });
         return links;
+    }
+
+    /** Workers with full disks sit out only while they are a minority. Otherwise the user must hear of the disks. */
+    private Set<String> whereOrFull(Predicate<Standing> test) {
+        Predicate<Standing> full = standing -> standing.fullDiskTicks > 0;
+        return where(2 * where(full).size() < workers.size() ? test.or(full) : test);
     }
 
     private Set<String> where(Predicate<Standing> test) {

@@ -45,14 +45,20 @@ final class Roster {
         return spark.isLocal();
     }
 
-    /** Returns whether tasks must be placed anew: a worker was lost since the last call, or there was none. */
-    boolean refresh() {
-        List<Worker> before = usable;
+    void refresh() {
         usable = ask();
-        Set<Worker> now = new HashSet<>(usable);
         seen.addAll(usable);
+        throughout.retainAll(new HashSet<>(usable));
+    }
+
+    /**
+     * Whether tasks must be placed anew: a worker has been lost since the last {@link #refresh}, or there was none. One
+     * that came and went since then had no tasks, and must not cost the others theirs, however often it crashes.
+     */
+    boolean isOutOfDate() {
+        Set<Worker> now = new HashSet<>(ask());
         throughout.retainAll(now);
-        return !now.containsAll(before) || (before.isEmpty() && !now.isEmpty());
+        return usable.isEmpty() ? !now.isEmpty() : !now.containsAll(usable);
     }
 
     /** The scheduler knows which executors take tasks, and the block manager knows their hosts. */

@@ -121,7 +121,7 @@ final class Supervisor {
         try {
             while (!ended.await(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
                 onPoll.run();
-                if (roster.refresh()) {
+                if (roster.isOutOfDate()) {
                     job.cancel();
                     ended.await();
                     return false;

@@ -2,7 +2,6 @@ package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.commit.Committed;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -10,13 +9,13 @@ import java.util.function.Supplier;
  * The point of no return, between a job's thread and its watchdog. Either the gate is shut first, and the job can never
  * commit however long it lingers; or the job passes first, and nobody may say that it failed.
  */
-public final class Gate {
+public final class Gate<T> {
     private boolean shut;
     private boolean passed;
-    private Committed committed;
+    private T committed;
 
     /** Runs a commit that calls {@link #pass} before its first step that a reader could see. */
-    public Committed guard(Supplier<Committed> commit) {
+    public T guard(Supplier<T> commit) {
         try {
             return remember(commit.get());
         } catch (EvenJoinException failure) {
@@ -44,11 +43,11 @@ public final class Gate {
         return shut;
     }
 
-    synchronized Optional<Committed> committed() {
+    synchronized Optional<T> committed() {
         return Optional.ofNullable(committed);
     }
 
-    private synchronized Committed remember(Committed result) {
+    private synchronized T remember(T result) {
         committed = result;
         return result;
     }

@@ -6,6 +6,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.StorageFailure;
 import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
@@ -96,7 +97,15 @@ public final class JobFailures {
     }
 
     private static EvenJoinException ofUnexpected(Throwable failure) {
-        String reason = rootCause(failure).toString().lines().findFirst().orElse("");
+        // Hadoop names the machine in the exception that it wraps around a socket's.
+        String reason = chain(failure)
+                .filter(IOException.class::isInstance)
+                .findFirst()
+                .orElseGet(() -> rootCause(failure))
+                .toString()
+                .lines()
+                .findFirst()
+                .orElse("");
         String remedy = has(failure, OutOfMemoryError.class)
                 ? "Give it more memory, as in EVENJOIN_HEAP=8g."
                 : "Run it again. With EVENJOIN_LOG=warn it shows the stack trace and Spark's log.";

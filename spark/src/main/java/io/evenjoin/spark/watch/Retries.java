@@ -10,21 +10,21 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
 
 /** Starts a whole job over where Spark gives up: a few times in any case, and for a patience if machines are missing. */
-public final class Retries {
+final class Retries {
     private static final int ATTEMPTS = 3;
-    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration PAUSE = Duration.ofSeconds(3);
 
     private final SparkContext spark;
     private final Duration patience;
     private final JoinProgress progress;
 
-    public Retries(SparkSession session, JoinProgress progress) {
+    Retries(SparkSession session, JoinProgress progress) {
         this.spark = session.sparkContext();
         this.patience = Watchdog.patience(session);
         this.progress = progress;
     }
 
-    public <T> T run(Gate gate, Supplier<T> job) {
+    <T> T run(Gate<T> gate, Supplier<T> job) {
         long firstFailureNanos = 0;
         for (int attempt = 1; ; attempt++) {
             try {
@@ -61,6 +61,8 @@ public final class Retries {
     private boolean isWorthRetrying(EvenJoinException failure, int attempt, boolean patient) {
         return switch (failure.code()) {
             case INPUT_CHANGED -> attempt < ATTEMPTS;
+            // If it was a few workers' disks, the lookouts have set those workers aside by now.
+            case DISK_FULL -> attempt == 1 && !spark.isLocal();
             case TOO_FEW_MACHINES -> attempt < ATTEMPTS || patient;
             case JOB_FAILED, COUNTS_DISAGREE ->
                 (attempt < ATTEMPTS && !spark.isLocal()) || (patient && JobFailures.pointsAtMachines(failure));

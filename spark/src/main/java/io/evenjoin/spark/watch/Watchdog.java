@@ -2,12 +2,13 @@ package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.Setting;
 import io.evenjoin.spark.lookout.Reachability;
-import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.commit.Destination;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -15,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
 
@@ -28,18 +30,35 @@ public final class Watchdog implements AutoCloseable {
     /** For a stopped job to clean up, or to finish a commit that is under way. */
     private static final Duration GRACE = Duration.ofSeconds(15);
 
+    private final SparkSession session;
     private final SparkContext spark;
-    private final Destination destination;
+
     private final Quorum quorum;
     private final List<Alarm> alarms;
 
-    public Watchdog(SparkSession session, Destination destination) {
+    private Watchdog(SparkSession session) {
         Duration patience = patience(session);
         this.spark = session.sparkContext();
-        this.destination = destination;
+        this.session = session;
         this.quorum = new Quorum(
                 spark, Setting.MIN_WORKERS.number(session.sessionState().conf()), patience);
-        this.alarms = List.of(quorum, new SilentStore(destination, patience), new MissingInput(spark, patience));
+        this.alarms = new ArrayList<>(List.of(quorum, new MissingInput(spark, patience)));
+    }
+
+    public static Watchdog forWriting(SparkSession session, Destination destination) {
+        Watchdog watchdog = new Watchdog(session);
+        watchdog.alarms.add(new SilentStore(destination, patience(session)));
+        return watchdog;
+    }
+
+    /** Watches work that commits nothing. */
+    public static <T> T watchReading(SparkSession session, Supplier<T> work) {
+        try (Watchdog watchdog = new Watchdog(session)) {
+            return watchdog.watch(JoinProgress.NONE, gate -> {
+                watchdog.awaitWorkers();
+                return work.get();
+            });
+        }
     }
 
     static Duration patience(SparkSession session) {
@@ -58,14 +77,16 @@ public final class Watchdog implements AutoCloseable {
         }
     }
 
-    public Committed watch(Function<Gate, Committed> work) {
-        Gate gate = new Gate();
-        FutureTask<Committed> job = new FutureTask<>(() -> work.apply(gate));
+    /** Runs the work, again if that may help, and returns its result, which must not be null. */
+    public <T> T watch(JoinProgress progress, Function<Gate<T>, T> work) {
+        Retries retries = new Retries(session, progress);
+        Gate<T> gate = new Gate<>();
+        FutureTask<T> job = new FutureTask<>(() -> retries.run(gate, () -> work.apply(gate)));
         Thread thread = Daemons.named("evenjoin-job").newThread(job);
         thread.start();
         try {
             while (true) {
-                Optional<Committed> result = await(job, POLL);
+                Optional<T> result = await(job, POLL);
                 if (result.isPresent()) {
                     return result.get();
                 }
@@ -103,12 +124,12 @@ public final class Watchdog implements AutoCloseable {
         return alarms.stream().flatMap(alarm -> alarm.check().stream()).findFirst();
     }
 
-    private Committed stop(FutureTask<Committed> job, Thread thread, Gate gate, EvenJoinException reason) {
+    private <T> T stop(FutureTask<T> job, Thread thread, Gate<T> gate, EvenJoinException reason) {
         if (gate.shut()) {
             thread.interrupt();
         }
         try {
-            Optional<Committed> result = await(job, GRACE);
+            Optional<T> result = await(job, GRACE);
             if (result.isPresent()) {
                 return result.get();
             }
@@ -120,15 +141,15 @@ public final class Watchdog implements AutoCloseable {
         return gate.committed().orElseThrow(() -> gate.shut() ? reason : unknown(reason));
     }
 
-    private EvenJoinException unknown(EvenJoinException reason) {
+    private static EvenJoinException unknown(EvenJoinException reason) {
         return new EvenJoinException(
                 ErrorCode.COMMIT_UNKNOWN,
-                "The result may or may not be committed to " + destination + ". " + reason.problem(),
+                "The result may or may not be committed. " + reason.problem(),
                 "Run the same command again, which settles it.",
                 reason);
     }
 
-    private static Optional<Committed> await(FutureTask<Committed> job, Duration limit) throws InterruptedException {
+    private static <T> Optional<T> await(FutureTask<T> job, Duration limit) throws InterruptedException {
         try {
             return Optional.of(job.get(limit.toMillis(), TimeUnit.MILLISECONDS));
         } catch (TimeoutException stillRunning) {

@@ -5,7 +5,6 @@ import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.PlannedJoin;
 import io.evenjoin.spark.size.BoundedJoin;
 import io.evenjoin.spark.watch.Gate;
-import io.evenjoin.spark.watch.Retries;
 import io.evenjoin.spark.watch.Watchdog;
 import io.evenjoin.storage.commit.Admission;
 import io.evenjoin.storage.commit.Commit;
@@ -25,7 +24,6 @@ public final class CommittedJoin {
     private static final double DONE_BEFORE_COMMIT = 0.97;
 
     private final SparkSession spark;
-
     private final Destination destination;
     private final IfExists ifExists;
     private final Job job;
@@ -66,13 +64,12 @@ public final class CommittedJoin {
     }
 
     private Committed run() {
-        try (Watchdog watchdog = new Watchdog(spark, destination)) {
-            Retries retries = new Retries(spark, progress);
-            return watchdog.watch(gate -> retries.run(gate, () -> attempt(watchdog, gate)));
+        try (Watchdog watchdog = Watchdog.forWriting(spark, destination)) {
+            return watchdog.watch(progress, gate -> attempt(watchdog, gate));
         }
     }
 
-    private Committed attempt(Watchdog watchdog, Gate gate) {
+    private Committed attempt(Watchdog watchdog, Gate<Committed> gate) {
         Admission admission = destination.admit(job, ifExists);
         if (admission instanceof Committed earlier) {
             return earlier;
@@ -91,7 +88,7 @@ public final class CommittedJoin {
         }
     }
 
-    private void reach(CommitStep step, Gate gate) {
+    private void reach(CommitStep step, Gate<?> gate) {
         progress.update("commit: " + step.label(), step == CommitStep.PUBLISHED ? 1 : DONE_BEFORE_COMMIT);
         if (step == CommitStep.CHECKED) {
             gate.pass();

@@ -58,6 +58,17 @@ class VerdictsTest {
     }
 
     @Test
+    void setsWorkersWithFullDisksAsideWhileTheyAreAMinority() {
+        pass(1, Set.of());
+        verdicts.hearOfFullDisk("A");
+        verdicts.hearOfFullDisk("B");
+        assertThat(verdicts.cutOff()).containsOnly("A", "B");
+
+        verdicts.hearOfFullDisk("C");
+        assertThat(verdicts.cutOff()).isEmpty();
+    }
+
+    @Test
     void givesANewWorkerTimeToStart() {
         pass(15, Set.of("A"));
 

@@ -30,6 +30,8 @@ import java.util.function.Consumer;
 public final class Commit implements Admission, AutoCloseable {
     private static final String SUCCESS_MARKER = "_SUCCESS";
 
+    private static final int WRITE_ATTEMPTS = 2;
+
     private enum State {
         OPEN,
         UNKNOWN,
@@ -125,13 +127,27 @@ public final class Commit implements Admission, AutoCloseable {
     }
 
     private void complete(Manifest manifest) throws IOException {
-        try (OutputStream json = store.create(folder.result() + "/" + Manifest.FILE_NAME)) {
-            json.write(manifest.toJson());
-        }
+        write(folder.result() + "/" + Manifest.FILE_NAME, manifest.toJson());
         store.create(folder.result() + "/" + SUCCESS_MARKER).close();
         Occupant staged = Occupant.of(store.listDurable(folder.result()));
         if (staged.entries().size() != manifest.files().size() || !staged.isExactly(manifest.files())) {
             throw countsDisagree("The staged files' names or sizes are not those that the tasks reported");
+        }
+    }
+
+    /** Tries again, because a data node that fails just now should cost this file and not the whole job. */
+    private void write(String file, byte[] content) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try (OutputStream stream = store.create(file)) {
+                stream.write(content);
+            } catch (IOException e) {
+                if (attempt == WRITE_ATTEMPTS || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+                store.delete(file);
+                continue;
+            }
+            return;
         }
     }
 

@@ -14,6 +14,9 @@ import org.apache.hadoop.hdfs.client.HdfsDataOutputStream;
  * that have confirmed a sync.
  */
 final class ForcedBlockStream extends OutputStream {
+    private static final long FEWEST_BLOCKS_IN_FREE_SPACE = 512;
+    private static final long SMALLEST_BLOCK_BYTES = 8 << 20;
+
     private final Path file;
     private final HdfsDataOutputStream out;
     private final long blockBytes;
@@ -28,7 +31,7 @@ final class ForcedBlockStream extends OutputStream {
     }
 
     static OutputStream create(DistributedFileSystem hdfs, Path file, int requiredCopies) throws IOException {
-        long blockBytes = hdfs.getDefaultBlockSize(file);
+        long blockBytes = blockBytes(hdfs, file);
         HdfsDataOutputStream out = (HdfsDataOutputStream) hdfs.createFile(file)
                 .overwrite(false)
                 .replicate() // An erasure-coded file cannot be synced.
@@ -73,6 +76,15 @@ final class ForcedBlockStream extends OutputStream {
             throw e;
         }
         out.close();
+    }
+
+    /**
+     * A data node reserves a whole block for each open file, also for those of killed tasks, until they time out. On
+     * small disks a dozen of them would leave no room for the reruns.
+     */
+    private static long blockBytes(DistributedFileSystem hdfs, Path file) throws IOException {
+        long share = Long.highestOneBit(hdfs.getStatus().getRemaining() / FEWEST_BLOCKS_IN_FREE_SPACE);
+        return Math.min(hdfs.getDefaultBlockSize(file), Math.max(share, SMALLEST_BLOCK_BYTES));
     }
 
     private void forceAndCount() throws IOException {

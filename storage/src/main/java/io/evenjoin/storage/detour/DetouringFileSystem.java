@@ -8,6 +8,7 @@ import java.net.URI;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.HAUtilClient;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 
 /** HDFS with {@link Detours}. Name it in {@code fs.hdfs.impl}. */
@@ -15,7 +16,7 @@ public final class DetouringFileSystem extends DistributedFileSystem {
     /** The client has no hook between it and the name node, so we take the name node's place. */
     @Override
     public void initialize(URI uri, Configuration conf) throws IOException {
-        super.initialize(uri, conf);
+        super.initialize(uri, withoutRetriesIfStandby(uri, conf));
         try {
             Field nameNode = DFSClient.class.getDeclaredField("namenode");
             nameNode.setAccessible(true);
@@ -28,5 +29,15 @@ public final class DetouringFileSystem extends DistributedFileSystem {
         } catch (ReflectiveOperationException anotherHadoop) {
             LOG.warn("Reads and writes will not go around unreachable data nodes", anotherHadoop);
         }
+    }
+
+    /** Waiting for a name node to come back would only delay the turn to its standby. */
+    private static Configuration withoutRetriesIfStandby(URI uri, Configuration conf) {
+        if (!HAUtilClient.isLogicalUri(conf, uri)) {
+            return conf;
+        }
+        Configuration changed = new Configuration(conf);
+        changed.setBoolean("dfs.client.retry.policy.enabled", false);
+        return changed;
     }
 }

@@ -80,6 +80,15 @@ public final class ClusterClient {
         }
     }
 
+    /** Whether the active master knows nothing of this application, as after a power loss. It gets no workers again. */
+    public boolean hasForgotten(SparkContext spark) {
+        return folder.leaders()
+                .master()
+                .filter(master ->
+                        master.jobs().stream().noneMatch(job -> job.id().equals(spark.applicationId())))
+                .isPresent();
+    }
+
     /** A job's id starts with the time at which it came. Of two that both hold workers, the later one waits. */
     private static long jobsAhead(Master master, String ownId) {
         boolean holdsWorkers = master.jobs().stream().anyMatch(job -> job.id().equals(ownId) && job.cores() > 0);
