@@ -54,7 +54,7 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
 
     boolean clientKilled() {
         return faults.stream()
-                .filter(fault -> fault.kind() == FaultKind.KILL || fault.kind() == FaultKind.TERMINATE)
+                .filter(fault -> fault.kind() == FaultKind.KILL)
                 .anyMatch(fault -> fault.machines().contains(job.client()));
     }
 

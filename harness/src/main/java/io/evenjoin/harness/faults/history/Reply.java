@@ -16,7 +16,7 @@ public record Reply(int exitCode, String lastLine, String message) {
     public static final int FAILED = 4;
     public static final int UNKNOWN = 5;
     public static final int KILLED = 128 + 9;
-    public static final int TERMINATED = 128 + 15;
+
     /** Not an exit code: the harness gave up waiting. */
     public static final int HUNG = -1;
 
