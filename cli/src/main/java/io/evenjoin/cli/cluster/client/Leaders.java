@@ -23,7 +23,11 @@ public record Leaders(Cluster cluster) {
 
     public record Job(String id, int cores) {}
 
-    public record Master(String host, List<Worker> workers, List<Job> jobs) {}
+    public record Master(String host, List<Worker> workers, List<Job> jobs) {
+        public boolean lists(String workerHost) {
+            return workers.stream().anyMatch(worker -> worker.host().equals(workerHost));
+        }
+    }
 
     public record NameNode(String host, int dataNodes, boolean takesWrites) {}
 

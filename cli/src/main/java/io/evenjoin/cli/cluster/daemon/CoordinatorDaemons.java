@@ -81,8 +81,8 @@ public final class CoordinatorDaemons {
             jvm.withProperty("spark.deploy.recoveryMode", "ZOOKEEPER")
                     .withProperty("spark.deploy.zookeeper.url", zooKeeper());
         } else {
-            // FILESYSTEM does not force its files, and a master never becomes active over one that is torn.
-            jvm.withProperty("spark.deploy.recoveryMode", "ROCKSDB")
+            jvm.withProperty("spark.deploy.recoveryMode", "CUSTOM")
+                    .withProperty("spark.deploy.recoveryMode.factory", DurableRecovery.class.getName())
                     .withProperty("spark.deploy.recoveryDirectory", folder.store(MASTER));
         }
         return jvm.start(EvictingMaster.class.getName(), node.host(), port(Port.MASTER), port(Port.MASTER_WEB));

@@ -53,7 +53,9 @@ public final class WorkerDaemons {
                 "dfs.datanode.http.internal-proxy.port", port(Port.DATA_NODE_LOCAL_WEB),
                 "hadoop.rpc.socket.factory.class.default", OwnAddressSockets.class.getName()));
         jvms.writeConf("executor-jvm.options", executorOptions());
-        return List.of(new Daemon(WORKER, this::startWorker), new Daemon(DATA_NODE, this::startDataNode));
+        return List.of(
+                new Daemon(WORKER, this::startWorker, new Membership(node)::watch),
+                new Daemon(DATA_NODE, this::startDataNode));
     }
 
     private String executorOptions() throws IOException {

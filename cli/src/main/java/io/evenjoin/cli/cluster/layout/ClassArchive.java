@@ -1,6 +1,5 @@
 package io.evenjoin.cli.cluster.layout;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
@@ -26,29 +26,36 @@ public record ClassArchive(Installation installation) {
 
     /** Makes the archive unless it fits already. Of several processes, one does so and the others wait. */
     public void ensure(Consumer<String> tell) throws InterruptedException {
-        try (FileChannel lock = FileChannel.open(sibling(".lock"), CREATE, WRITE)) {
+        try (FileChannel lock = FileChannel.open(sibling(".lock"), CREATE, WRITE);
+                InputStream packed = new GZIPInputStream(Files.newInputStream(installation.conf("classes.txt.gz")))) {
+            byte[] names = packed.readAllBytes();
             lock.lock();
-            if (!Files.exists(file()) || !java("-Xshare:on", "-XX:SharedArchiveFile=" + file(), "-version")) {
+            if (!fits(names)) {
                 tell.accept("Archiving classes, once for this installation, so that jobs start sooner.");
-                create();
+                create(names);
             }
         } catch (IOException failure) {
             tell.accept("Jobs will start more slowly, without an archive of classes: " + failure);
         }
     }
 
-    private void create() throws IOException, InterruptedException {
-        Path list = sibling(".list");
+    private boolean fits(byte[] names) throws IOException, InterruptedException {
+        return Files.exists(file())
+                && Files.exists(list())
+                && Arrays.equals(Files.readAllBytes(list()), names)
+                && java("-Xshare:on", "-XX:SharedArchiveFile=" + file(), "-version");
+    }
+
+    private void create(byte[] names) throws IOException, InterruptedException {
         Path staged = sibling(".new");
         Files.deleteIfExists(file());
-        try (InputStream names = new GZIPInputStream(Files.newInputStream(installation.conf("classes.txt.gz")))) {
-            Files.copy(names, list, REPLACE_EXISTING);
-            if (!java("-Xshare:dump", "-XX:SharedClassListFile=" + list, "-XX:SharedArchiveFile=" + staged)) {
+        Files.write(list(), names);
+        try {
+            if (!java("-Xshare:dump", "-XX:SharedClassListFile=" + list(), "-XX:SharedArchiveFile=" + staged)) {
                 throw new IOException("this JVM could not write one");
             }
             SafeFiles.publish(staged, file());
         } finally {
-            Files.deleteIfExists(list);
             Files.deleteIfExists(staged);
         }
     }
@@ -66,6 +73,10 @@ public record ClassArchive(Installation installation) {
 
     private Path file() {
         return sibling(".jsa");
+    }
+
+    private Path list() {
+        return sibling(".txt");
     }
 
     private Path sibling(String extension) {

@@ -23,9 +23,12 @@ public final class SafeFiles {
         write(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
     }
 
-    /** Leaves a file alone that already holds the text, so that a node can restart on a full disk. */
     public static void write(Path file, String text) throws IOException {
-        byte[] bytes = text.getBytes(UTF_8);
+        write(file, text.getBytes(UTF_8));
+    }
+
+    /** Leaves a file alone that already holds the bytes, so that a node can restart on a full disk. */
+    public static void write(Path file, byte[] bytes) throws IOException {
         if (Files.exists(file) && Arrays.equals(Files.readAllBytes(file), bytes)) {
             return;
         }

@@ -45,6 +45,7 @@ final class Supervisor {
         try {
             Process process = daemon.starter().start();
             log.accept("Started the " + daemon.kind() + " as process " + process.pid() + ".");
+            daemon.watcher().watch(process);
             log.accept("The " + daemon.kind() + " ended with exit code " + process.waitFor() + ".");
         } catch (IOException | RuntimeException failure) {
             log.accept("The " + daemon.kind() + " could not be started: " + failure);
