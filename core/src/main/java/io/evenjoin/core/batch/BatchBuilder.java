@@ -27,10 +27,10 @@ public final class BatchBuilder {
         }
     }
 
-    /** Appends the source's rows at the first {@code count} positions. */
-    public void gather(Batch source, int[] positions, int count) {
+    /** Appends the source's rows at {@code positions[from .. to)}. */
+    public void gather(Batch source, int[] positions, int from, int to) {
         for (int i = 0; i < columns.length; i++) {
-            columns[i].gather(source.column(i), positions, count);
+            columns[i].gather(source.column(i), positions, from, to);
         }
     }
 

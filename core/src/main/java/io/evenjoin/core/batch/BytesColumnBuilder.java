@@ -57,15 +57,21 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     }
 
     @Override
-    void gather(Column source, int[] positions, int count) {
+    void gather(Column source, int[] positions, int from, int to) {
         BytesColumn column = (BytesColumn) source;
-        reserve(count);
-        gatherNulls(source, positions, count);
-        for (int i = 0; i < count; i++) {
-            int length = column.length(positions[i]);
-            int at = appendValue(length);
-            Words.copy(column.bytes(), column.offsets()[positions[i]], bytes, at, length);
+        reserve(to - from);
+        gatherNulls(source, positions, from, to);
+        int end = offsets[rows];
+        for (int i = from, row = rows; i < to; i++) {
+            end = Math.addExact(end, column.length(positions[i]));
+            offsets[++row] = end;
         }
+        reserveBytes(end - offsets[rows], to - from);
+        for (int i = from, row = rows; i < to; i++, row++) {
+            int start = offsets[row];
+            Words.copy(column.bytes(), column.offsets()[positions[i]], bytes, start, offsets[row + 1] - start);
+        }
+        rows += to - from;
     }
 
     @Override

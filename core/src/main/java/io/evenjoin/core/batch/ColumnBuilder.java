@@ -19,8 +19,8 @@ public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColum
     /** Appends the first {@code count} rows of the source. */
     abstract void append(Column source, int count);
 
-    /** Appends the source's rows at the first {@code count} positions. */
-    abstract void gather(Column source, int[] positions, int count);
+    /** Appends the source's rows at {@code positions[from .. to)}. */
+    abstract void gather(Column source, int[] positions, int from, int to);
 
     /** Fills an empty builder with the source's row {@code i} at {@code targets[i]}, which must be a permutation. */
     abstract void scatter(Column source, int[] targets, int count);
@@ -65,12 +65,12 @@ public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColum
         }
     }
 
-    final void gatherNulls(Column source, int[] positions, int count) {
-        boolean[] from = source.nulls();
-        if (from != null) {
-            boolean[] to = writableNulls();
-            for (int i = 0; i < count; i++) {
-                to[rows + i] = from[positions[i]];
+    final void gatherNulls(Column source, int[] positions, int from, int to) {
+        boolean[] isNull = source.nulls();
+        if (isNull != null) {
+            boolean[] target = writableNulls();
+            for (int i = from, row = rows; i < to; i++, row++) {
+                target[row] = isNull[positions[i]];
             }
         }
     }

@@ -35,14 +35,14 @@ public final class LongColumnBuilder extends ColumnBuilder {
     }
 
     @Override
-    void gather(Column source, int[] positions, int count) {
-        reserve(count);
-        gatherNulls(source, positions, count);
-        long[] from = ((LongColumn) source).values();
-        for (int i = 0; i < count; i++) {
-            values[rows + i] = from[positions[i]];
+    void gather(Column source, int[] positions, int from, int to) {
+        reserve(to - from);
+        gatherNulls(source, positions, from, to);
+        long[] sourceValues = ((LongColumn) source).values();
+        for (int i = from, row = rows; i < to; i++, row++) {
+            values[row] = sourceValues[positions[i]];
         }
-        rows += count;
+        rows += to - from;
     }
 
     @Override

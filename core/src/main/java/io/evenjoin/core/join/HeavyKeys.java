@@ -47,7 +47,7 @@ record HeavyKeys(JoinSpec spec, double maxPairs) {
 
     private long routingHash(SpoolJoin join, int leftRow) {
         BatchBuilder row = new BatchBuilder(spec.shapes().left(), 1);
-        row.gather(join.wholeBatch(Side.LEFT), new int[] {leftRow}, 1);
+        row.gather(join.wholeBatch(Side.LEFT), new int[] {leftRow}, 0, 1);
         long[] hash = new long[1];
         spec.keys().left().hash(row.build(), Key.ROUTING_SEED, hash);
         return hash[0];

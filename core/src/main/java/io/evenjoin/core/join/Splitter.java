@@ -34,7 +34,7 @@ record Splitter(JoinSpec spec, Workspace workspace) {
     }
 
     private List<Both<Spool>> divide(Both<Spool> spools, int count, LongToIntFunction partOfHash) {
-        List<Both<Spool>> parts = Stream.generate(() -> spec.shapes().map(shapes -> new Spool(shapes, workspace)))
+        List<Both<Spool>> parts = Stream.generate(() -> Both.of(side -> new Spool(spec, side, workspace)))
                 .limit(count)
                 .toList();
         for (Side side : Side.values()) {
@@ -46,12 +46,14 @@ record Splitter(JoinSpec spec, Workspace workspace) {
 
     private void divide(Side side, Iterator<Batch> batches, List<Both<Spool>> parts, LongToIntFunction partOfHash) {
         long bufferBytes = Math.min(MAX_BUFFER_BYTES, workspace.workingBytes() / SlotBuffer.COPIES);
-        int batchRows = spec.tuning().batchRows();
-        SlotBuffer buffer = new SlotBuffer(spec.shapes().on(side), parts.size(), bufferBytes, batchRows);
-        long[] hashes = new long[batchRows];
-        int[] slots = new int[batchRows];
+
+        SlotBuffer buffer = new SlotBuffer(
+                spec.shapes().on(side), parts.size(), bufferBytes, spec.tuning().batchRows());
+
         while (batches.hasNext()) {
             Batch batch = batches.next();
+            long[] hashes = new long[batch.rows()];
+            int[] slots = new int[batch.rows()];
             spec.keys().on(side).hash(batch, Key.ROUTING_SEED, hashes);
             for (int row = 0; row < batch.rows(); row++) {
                 slots[row] = partOfHash.applyAsInt(hashes[row]);

@@ -11,6 +11,7 @@ import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Tally;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.Tuning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -19,26 +20,47 @@ import java.util.List;
 /** One side's blocks in a task, in memory as far as they fit and on disk beyond. Rows are numbered from zero. */
 public final class Spool {
     private final List<Shape> shapes;
+    private final Tuning tuning;
     private final Workspace workspace;
     private final List<Entry> entries = new ArrayList<>();
     private Tally tally = Tally.NONE;
     private Slice loadedSlice;
     private Batch loaded;
 
-    /** @param packed null if spilled */
-    private record Entry(Block.Header header, byte[] packed, long offset, int length) {}
+    private record Entry(Block.Header header, Content content) {}
+
+    private sealed interface Content {}
+
+    private record Held(byte[] packed) implements Content {}
+
+    private record Spilled(long offset, int length) implements Content {}
+
+    private record Unpacked(Batch batch) implements Content {}
 
     /** The blocks {@code [from, to)}. */
     record Slice(int from, int to, int firstRow, int rows) {}
 
-    Spool(List<Shape> shapes, Workspace workspace) {
-        this.shapes = shapes;
+    Spool(JoinSpec spec, Side side, Workspace workspace) {
+        shapes = spec.shapes().on(side);
+        tuning = spec.tuning();
         this.workspace = workspace;
+    }
+
+    /** Rows that are unpacked already. */
+    static Spool of(JoinSpec spec, Side side, Batch batch, Workspace workspace) {
+        Spool spool = new Spool(spec, side, workspace);
+        if (batch.rows() > 0) {
+            spool.tally = new Tally(batch.rows(), batch.sizeBytes(0, batch.rows()), 0);
+            spool.entries.add(new Entry(new Block.Header(side, 0, 0, 0, spool.tally), new Unpacked(batch)));
+            spool.loadedSlice = new Slice(0, 1, 0, batch.rows());
+            spool.loaded = batch;
+        }
+        return spool;
     }
 
     /** Takes in a fetch, checks it against what the mappers first reported, and puts it in its stable order. */
     public static Both<Spool> receive(JoinSpec spec, Fetch fetch, Iterator<Block> blocks, Workspace workspace) {
-        Both<Spool> spools = spec.shapes().map(shapes -> new Spool(shapes, workspace));
+        Both<Spool> spools = Both.of(side -> new Spool(spec, side, workspace));
         blocks.forEachRemaining(block -> spools.on(block.header().side()).add(block));
         for (Side side : Side.values()) {
             Spool spool = spools.on(side);
@@ -54,9 +76,12 @@ public final class Spool {
         return spools;
     }
 
-    /** All the rows, a block at a time. Each batch is valid until the next is asked for. */
+    /**
+     * All the rows, a few blocks at a time. Each batch is valid until the next is asked for. Where one ends must not depend
+     * on the memory granted, or a mapper that reads them would not repeat its blocks.
+     */
     public Iterator<Batch> batches() {
-        BatchBuilder builder = new BatchBuilder(shapes, 0);
+        BatchBuilder builder = new BatchBuilder(shapes, (int) Math.min(rows(), 2L * tuning.batchRows()));
         Iterator<Entry> remaining = entries.iterator();
         return new Iterator<>() {
             @Override
@@ -67,7 +92,9 @@ public final class Spool {
             @Override
             public Batch next() {
                 builder.clear();
-                unpack(remaining.next(), builder);
+                do {
+                    unpack(remaining.next(), builder);
+                } while (remaining.hasNext() && builder.sizeBytes() < tuning.cacheBytes() / 2);
                 return builder.build();
             }
         };
@@ -75,10 +102,10 @@ public final class Spool {
 
     void add(Block block) {
         byte[] packed = block.packed();
-        entries.add(
-                workspace.tryHold(packed.length)
-                        ? new Entry(block.header(), packed, 0, packed.length)
-                        : new Entry(block.header(), null, workspace.spill(packed), packed.length));
+        Content content = workspace.tryHold(packed.length)
+                ? new Held(packed)
+                : new Spilled(workspace.spill(packed), packed.length);
+        entries.add(new Entry(block.header(), content));
         tally = tally.plus(block.header().tally());
     }
 
@@ -132,14 +159,25 @@ public final class Spool {
 
     /** Gives the memory back. */
     void discard() {
-        entries.stream().filter(entry -> entry.packed() != null).forEach(entry -> workspace.release(entry.length()));
+        for (Entry entry : entries) {
+            if (entry.content() instanceof Held held) {
+                workspace.release(held.packed().length);
+            }
+        }
         entries.clear();
         loaded = null;
         loadedSlice = null;
     }
 
     private void unpack(Entry entry, BatchBuilder builder) {
-        byte[] packed = entry.packed() != null ? entry.packed() : workspace.read(entry.offset(), entry.length());
-        builder.unpack(packed, entry.header().rows());
+        if (entry.content() instanceof Held held) {
+            builder.unpack(held.packed(), entry.header().rows());
+        } else if (entry.content() instanceof Spilled spilled) {
+            builder.unpack(
+                    workspace.read(spilled.offset(), spilled.length()),
+                    entry.header().rows());
+        } else {
+            builder.append(((Unpacked) entry.content()).batch());
+        }
     }
 }

@@ -21,7 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Joins one {@link TilePlan}. Every path ends in the same {@link SpoolJoin}; they differ in who pads.
  *
  * <pre>
- *   blocks --> spools --+-- bucket: split until it fits, pass heavy keys on --+--> pairs --+--> owned side: padding
+ *   blocks --> spools --+-- bucket: split to cache size, pass heavy keys on --+--> pairs --+--> owned side: padding
  *                       +-- chunks of a hot key ------------------------------+            +--> shared side: its matches
  *                       +-- rows to pad, with their matches from other tiles -+
  * </pre>
@@ -88,6 +88,12 @@ public final class TileJoin {
                 return joinBucket(bucket, part, mostlyOneKey ? MAX_SPLIT_DEPTH + 1 : depth + 1);
             });
         }
+        List<Both<Spool>> parts =
+                bytes > workspace.workingBytes() ? List.of(spools) : new Clusterer(spec, workspace).cluster(spools);
+        return Pieces.ofEach(parts, part -> joinPart(bucket, part));
+    }
+
+    private Pieces joinPart(TilePlan.Bucket bucket, Both<Spool> spools) {
         SpoolJoin join = spoolJoin(spools);
         List<KeyCount> heavy = new HeavyKeys(spec, bucket.maxKeyPairs()).in(join, spools);
         if (heavy.isEmpty()) {

@@ -11,10 +11,11 @@ import java.util.List;
 
 /**
  * Profiles one task's rows: it keeps the key hash of one row in every stride, and counts repeats by sorting. The row is
- * chosen anew within each stride, so neither a run of equal keys nor a periodic pattern can hide.
+ * chosen anew within each stride, so neither a run of equal keys nor a periodic pattern can hide. The stride doubles
+ * whenever the sample is full.
  */
 public final class KeySampler {
-    private static final int MAX_SAMPLES = 1 << 17;
+    private static final int MAX_SAMPLES = 1 << 16;
     private static final int MAX_KEYS = 1024;
 
     private final Side side;

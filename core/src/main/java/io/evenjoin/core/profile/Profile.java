@@ -17,6 +17,18 @@ import java.util.Map;
 public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys) implements Serializable {
     public static final Profile EMPTY = new Profile(new Both<>(0L, 0L), new Both<>(0L, 0L), List.of());
 
+    /** Takes the rows of one side that this describes for a fair part of that many. */
+    public Profile scaledTo(long allRows) {
+        double factor = (double) allRows / (double) Math.max(1, rows.left() + rows.right());
+        return new Profile(
+                rows.map(each -> each == 0 ? 0 : allRows),
+                unseenRows.map(each -> Math.round(each * factor)),
+                keys.stream()
+                        .map(key -> new KeyCount(
+                                key.hash(), Math.round(key.leftRows() * factor), Math.round(key.rightRows() * factor)))
+                        .toList());
+    }
+
     /** The profile of all the rows that these describe. */
     public static Profile merge(Collection<Profile> parts) {
         Map<Long, KeyCount> keys = new HashMap<>();

@@ -108,7 +108,7 @@ final class Router {
             }
         }
         BatchBuilder hot = new BatchBuilder(spec.shapes().on(side), count);
-        hot.gather(batch, hotRows, count);
+        hot.gather(batch, hotRows, 0, count);
         KeyGroups groups = KeyGroups.of(
                 Both.of(each -> hot.build()), Both.of(each -> spec.keys().on(side)));
         KeyGroups.Members members = groups.members().left();

@@ -48,7 +48,7 @@ public record Specimen(int rows, byte[] packed) implements Serializable {
                 .filter(row -> hashes[row] == hash)
                 .limit(most)
                 .toArray();
-        target.gather(batch, positions, positions.length);
+        target.gather(batch, positions, 0, positions.length);
         return positions.length;
     }
 }

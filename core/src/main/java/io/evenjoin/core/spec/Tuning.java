@@ -20,6 +20,11 @@ public record Tuning(int cores, long taskMemoryBytes, int batchRows, int minTask
         }
     }
 
+    /** The size of the parts that a bucket is joined in: about half of a core's own cache. */
+    public long cacheBytes() {
+        return batchRows * 160L;
+    }
+
     /** A smaller product is cheaper to list than to handle as a tile. */
     public int minTilePairs() {
         return batchRows / 4;

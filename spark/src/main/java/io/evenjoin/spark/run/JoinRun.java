@@ -24,8 +24,10 @@ import io.evenjoin.spark.SinkFactory;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.PieceRows;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.SparkContext;
@@ -67,11 +69,18 @@ public final class JoinRun implements AutoCloseable {
 
     public Profile profile() {
         int stride = spec.tuning().sampleStride();
-        List<Profile> parts = passOverKeys("profile", (rows, layout) -> {
+        Both<SideLayout> keys = operands.layouts().map(SideLayout::keysOnly);
+        Scans scans = Scans.of(spark, tables, keys, spec.tuning(), Coverage.SAMPLE);
+        List<Profile> parts = new ArrayList<>(passOver("profile", scans, keys, (rows, layout) -> {
             KeySampler sampler = new KeySampler(rows.side(), layout.key(), stride);
             rows.batches().forEachRemaining(sampler::add);
             return sampler.profile();
-        });
+        }));
+        for (int task = 0; task < parts.size(); task++) {
+            parts.set(
+                    task,
+                    scans.knownRows().get(task).map(parts.get(task)::scaledTo).orElse(parts.get(task)));
+        }
         rowsByScanTask = parts.stream()
                 .map(part -> part.rows().left() + part.rows().right())
                 .toList();
@@ -130,8 +139,9 @@ public final class JoinRun implements AutoCloseable {
 
     private List<KeyCensus> census(Profile profile) {
         KeyCensus.Request request = new Forecaster(planner(profile), profile).request();
-        return passOverKeys(
+        return passOver(
                 "count",
+                operands.layouts().map(SideLayout::keysOnly),
                 (rows, layout) -> KeyCensus.take(request, rows.side(), layout.key(), layout.labels(), rows.batches()));
     }
 
@@ -147,12 +157,11 @@ public final class JoinRun implements AutoCloseable {
                         rows.batches()));
     }
 
-    private <T> List<T> passOverKeys(String stage, Pass<T> pass) {
-        return passOver(stage, operands.layouts().map(SideLayout::keysOnly), pass);
+    private <T> List<T> passOver(String stage, Both<SideLayout> layouts, Pass<T> pass) {
+        return passOver(stage, Scans.of(spark, tables, layouts, spec.tuning(), Coverage.ALL), layouts, pass);
     }
 
-    private <T> List<T> passOver(String stage, Both<SideLayout> layouts, Pass<T> pass) {
-        Scans scans = Scans.of(spark, tables, layouts, spec.tuning());
+    private <T> List<T> passOver(String stage, Scans scans, Both<SideLayout> layouts, Pass<T> pass) {
         MappedRdd<Rows, T> tasks = new MappedRdd<>(scans.partitions(), (partition, context) -> {
             Rows rows = partition.next();
             return List.of(pass.over(rows, layouts.on(rows.side()))).iterator();
@@ -161,7 +170,7 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private <R extends Serializable> SparkStages<R> stages(SinkFactory<R> sinks) {
-        Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning());
+        Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning(), Coverage.ALL);
         return new SparkStages<>(
                 spark,
                 supervisor,

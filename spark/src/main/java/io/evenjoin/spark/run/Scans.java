@@ -7,10 +7,13 @@ import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
@@ -19,14 +22,25 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 
 /** Both tables as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
-record Scans(RDD<Rows> partitions) {
-    static Scans of(SparkContext spark, Both<Table> tables, Both<SideLayout> layouts, Tuning tuning) {
-        Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), tuning));
+record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows) {
+    static Scans of(
+            SparkContext spark, Both<Table> tables, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
+        Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), tuning, coverage));
+        List<Optional<Long>> knownRows = new ArrayList<>();
+        for (Side side : Side.values()) {
+            tables.on(side)
+                    .rowsByPartition(tuning)
+                    .ifPresentOrElse(
+                            rows -> rows.forEach(each -> knownRows.add(Optional.of(each))),
+                            () -> knownRows.addAll(
+                                    Collections.nCopies(sides.on(side).getNumPartitions(), Optional.empty())));
+        }
         return new Scans(
-                new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()));
+                new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()),
+                knownRows);
     }
 
-    /** @param rows how many each partition has, if that is known; otherwise they are taken to be equal */
+    /** @param rows how many each partition has, if they have been counted */
     List<Demand> demands(List<Long> rows) {
         List<Demand> demands = new ArrayList<>();
         Partition[] all = partitions.partitions();
@@ -34,13 +48,19 @@ record Scans(RDD<Rows> partitions) {
             List<String> hosts = new ArrayList<>();
             Expressions.list(partitions.context().getPreferredLocs(partitions, partition.index()))
                     .forEach(location -> hosts.add(location.host()));
-            demands.add(new Demand(rows.size() == all.length ? rows.get(partition.index()) : 1, 0, hosts));
+            int index = partition.index();
+            demands.add(new Demand(
+                    rows.size() == all.length
+                            ? rows.get(index)
+                            : knownRows.get(index).orElse(1L),
+                    0,
+                    hosts));
         }
         return demands;
     }
 
-    private static RDD<Rows> scan(Side side, Table table, SideLayout layout, Tuning tuning) {
-        RDD<Batch> scanned = table.scan(layout.scanned(), tuning);
+    private static RDD<Rows> scan(Side side, Table table, SideLayout layout, Tuning tuning, Coverage coverage) {
+        RDD<Batch> scanned = table.scan(layout.scanned(), tuning, coverage);
         boolean ordered = scanned.outputDeterministicLevel().equals(DeterministicLevel.DETERMINATE());
         return new MappedRdd<>(scanned, (batches, context) -> {
             UnaryOperator<Batch> completer = layout.completer(tuning.batchRows());

@@ -3,16 +3,25 @@ package io.evenjoin.spark.run;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.spec.Tuning;
 import java.util.List;
+import java.util.Optional;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 
 /** One input of a join. */
 public interface Table {
+    enum Coverage {
+        ALL,
+        /** A table that knows its {@link Table#rowsByPartition} may leave out rows, evenly over each partition. */
+        SAMPLE
+    }
     /**
      * These columns of every row, in batches of the tuning's size, each valid until the next is asked for. The
      * partitions are the same whatever the columns.
      */
-    RDD<Batch> scan(List<Attribute> columns, Tuning tuning);
+    RDD<Batch> scan(List<Attribute> columns, Tuning tuning, Coverage coverage);
+
+    /** How many rows each partition has, if that is known without reading them. */
+    Optional<List<Long>> rowsByPartition(Tuning tuning);
 
     /** Its size in files, or zero if that is unknown. */
     long storedBytes();

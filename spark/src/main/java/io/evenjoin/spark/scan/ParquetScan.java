@@ -4,11 +4,16 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.Slice;
 import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
+import io.evenjoin.storage.scan.Thinning;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -63,7 +68,7 @@ public final class ParquetScan {
     }
 
     /** Some of the scan's columns. Which task reads which rows does not depend on them. */
-    public RDD<Batch> batches(List<Attribute> columns, Tuning tuning) {
+    public RDD<Batch> batches(List<Attribute> columns, Tuning tuning, Coverage coverage) {
         List<Attribute> output = Expressions.list(scan.output());
         TaskReader reader = new TaskReader(
                 eligibility.columns(),
@@ -73,7 +78,10 @@ public final class ParquetScan {
                         .toList(),
                 tuning.batchRows(),
                 hadoop);
+        Map<InputFile, long[]> rowGroups = new HashMap<>();
+        readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
         List<Tuple2<List<Listing.Part>, Seq<String>>> tasks = Splits.even(readableFiles, tasks(tuning)).stream()
+                .map(split -> coverage == Coverage.SAMPLE ? Thinning.of(split, rowGroups::get) : split)
                 .map(split ->
                         new Tuple2<>(split.stream().map(listing::part).toList(), Expressions.seq(listing.hosts(split))))
                 .toList();
@@ -82,6 +90,12 @@ public final class ParquetScan {
                 .toJavaRDD()
                 .flatMap(reader::read)
                 .rdd();
+    }
+
+    public List<Long> rowsByTask(Tuning tuning) {
+        return Splits.even(readableFiles, tasks(tuning)).stream()
+                .map(split -> split.stream().mapToLong(Slice::rows).sum())
+                .toList();
     }
 
     private int tasks(Tuning tuning) {

@@ -22,10 +22,13 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
   private val files = filesUnder(child, droppedIfNull)
   private lazy val parquet = files.flatMap(ParquetScan.of(_).toScala)
 
-  override def scan(columns: java.util.List[Attribute], tuning: Tuning): RDD[Batch] = {
+  override def scan(columns: java.util.List[Attribute], tuning: Tuning, coverage: Table.Coverage): RDD[Batch] = {
     val stored = if (files.isEmpty) columns else Expressions.list(columns.asScala.toSeq.map(origin(child, _)))
-    parquet.map(_.batches(stored, tuning)).getOrElse(throughSpark(stored, tuning.batchRows))
+    parquet.map(_.batches(stored, tuning, coverage)).getOrElse(throughSpark(stored, tuning.batchRows))
   }
+
+  override def rowsByPartition(tuning: Tuning): java.util.Optional[java.util.List[java.lang.Long]] =
+    parquet.map(_.rowsByTask(tuning)).toJava
 
   override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
 

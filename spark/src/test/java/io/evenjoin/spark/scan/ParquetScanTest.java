@@ -8,6 +8,7 @@ import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.run.Table.Coverage;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -258,7 +259,7 @@ class ParquetScanTest {
         List<Attribute> columns =
                 Expressions.list(table.queryExecution().sparkPlan().output());
         for (Tuning tuning : List.of(tuning(1, 4096), tuning(7, 100), tuning(2, 1))) {
-            List<String> actual = scan.batches(columns, tuning)
+            List<String> actual = scan.batches(columns, tuning, Coverage.ALL)
                     .toJavaRDD()
                     .flatMap(batch -> text(batch).iterator())
                     .collect();
