@@ -1,9 +1,9 @@
 package io.evenjoin.spark.lookout;
 
+import org.slf4j.LoggerFactory;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.detour.Detours;
-import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.util.Map;
 import java.util.Set;
@@ -55,7 +55,7 @@ final class Lookout implements ExecutorPlugin {
             unreachable = Knocks.unanswered(orders.peersToTry());
         } catch (Exception | OutOfMemoryError e) {
             unreachable = Set.of();
-            System.getLogger(Lookout.class.getName()).log(Level.WARNING, "Could not report to the driver: " + e);
+            LoggerFactory.getLogger(Lookout.class).warn("Could not report to the driver: " + e);
         }
     }
 }

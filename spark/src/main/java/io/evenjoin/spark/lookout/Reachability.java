@@ -3,9 +3,9 @@ package io.evenjoin.spark.lookout;
 import static java.util.stream.Collectors.toSet;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import org.slf4j.LoggerFactory;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.detour.Detours;
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,7 +114,7 @@ public final class Reachability implements DriverPlugin {
         Detours.avoid(addressesToAvoid);
         if (!verdicts.cutOff().equals(cutOff)) {
             cutOff = verdicts.cutOff();
-            System.getLogger(Reachability.class.getName()).log(Level.WARNING, "Executors now cut off: " + cutOff);
+            LoggerFactory.getLogger(Reachability.class).warn("Executors now cut off: " + cutOff);
         }
     }
 

@@ -1,9 +1,9 @@
 package io.evenjoin.spark.watch;
 
+import org.slf4j.LoggerFactory;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.JoinProgress;
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
@@ -36,7 +36,7 @@ final class Retries {
                 if (spark.isStopped() || gate.isShut() || !isWorthRetrying(failure, attempt, patient)) {
                     throw failure;
                 }
-                System.getLogger(Retries.class.getName()).log(Level.WARNING, "Starting the job over", failure);
+                LoggerFactory.getLogger(Retries.class).warn("Starting the job over", failure);
                 pause(failure.code() == ErrorCode.INPUT_CHANGED ? Duration.ZERO : PAUSE);
                 progress.update("start over after " + failure.code(), 0);
             }

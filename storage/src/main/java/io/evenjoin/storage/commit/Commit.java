@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import static java.util.stream.Collectors.toSet;
 
+import org.slf4j.LoggerFactory;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
@@ -9,7 +10,6 @@ import io.evenjoin.storage.parquet.DataFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.System.Logger.Level;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -109,7 +109,7 @@ public final class Commit implements Admission, AutoCloseable {
                 new Sweeper(store).sweep();
             }
         } catch (IOException e) {
-            System.getLogger(Commit.class.getName()).log(Level.WARNING, "The next job removes " + folder.staging(), e);
+            LoggerFactory.getLogger(Commit.class).warn("The next job removes " + folder.staging(), e);
         } finally {
             if (interrupted) {
                 Thread.currentThread().interrupt();

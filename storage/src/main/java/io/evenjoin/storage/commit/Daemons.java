@@ -1,5 +1,6 @@
 package io.evenjoin.storage.commit;
 
+import org.slf4j.LoggerFactory;
 import java.util.concurrent.ThreadFactory;
 
 /** Threads that may be stuck on a disk or a network, and must not keep the process alive. */
@@ -12,7 +13,7 @@ public final class Daemons {
             try {
                 abandoned.close();
             } catch (Exception e) {
-                System.getLogger(Daemons.class.getName()).log(System.Logger.Level.DEBUG, "Could not close", e);
+                LoggerFactory.getLogger(Daemons.class).debug("Could not close", e);
             }
         };
         named("evenjoin-close").newThread(close).start();

@@ -1,9 +1,9 @@
 package io.evenjoin.storage.commit;
 
+import org.slf4j.LoggerFactory;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +59,7 @@ final class Sweeper {
             return abandoned;
         } catch (IOException e) {
             // Another user's folder, perhaps. Litter is no reason to fail this job.
-            System.getLogger(Sweeper.class.getName()).log(Level.WARNING, "Could not remove " + folder.staging(), e);
+            LoggerFactory.getLogger(Sweeper.class).warn("Could not remove " + folder.staging(), e);
             return false;
         }
     }
