@@ -45,8 +45,8 @@ public final class Session implements AutoCloseable {
 
     /** Call it as late as possible: the executors start meanwhile. */
     public void awaitWorkers(Consumer<String> tell) {
-        SparkContext context = spark().sparkContext();
-        cluster.ifPresentOrElse(client -> client.awaitTurn(context, tell), () -> awaitSteadyExecutors(context));
+        cluster.ifPresentOrElse(
+                client -> client.awaitTurn(spark(), tell), () -> awaitSteadyExecutors(spark().sparkContext()));
     }
 
     /** Another cluster does not say how many executors are coming. They start together, so a lull means that all have. */

@@ -1,6 +1,5 @@
 package io.evenjoin.spark.lookout;
 
-import org.slf4j.LoggerFactory;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.detour.Detours;
@@ -17,6 +16,7 @@ import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.storage.BlockManagerId;
+import org.slf4j.LoggerFactory;
 
 /** An executor's part of {@link LookoutPlugin}. */
 final class Lookout implements ExecutorPlugin {

@@ -3,7 +3,6 @@ package io.evenjoin.spark.lookout;
 import static java.util.stream.Collectors.toSet;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
-import org.slf4j.LoggerFactory;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.detour.Detours;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
+import org.slf4j.LoggerFactory;
 
 /** The driver's part of {@link LookoutPlugin}. */
 public final class Reachability implements DriverPlugin {

@@ -2,57 +2,52 @@ package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.lookout.Reachability;
+import io.evenjoin.spark.Setting;
 import java.time.Duration;
 import java.util.Optional;
-import org.apache.spark.SparkContext;
+import org.apache.spark.sql.SparkSession;
 
 /** A job needs a majority of the most workers that it has had, unless the user has named a number. */
-final class Quorum implements Alarm {
-    private final SparkContext spark;
+public final class Quorum {
     private final long minWorkers;
     private final Outage outage;
     private int mostWorkers;
 
     /** @param minWorkers 0 for a majority */
-    Quorum(SparkContext spark, long minWorkers, Duration patience) {
-        this.spark = spark;
+    Quorum(long minWorkers, Duration patience) {
         this.minWorkers = minWorkers;
-        this.outage = new Outage(spark.isLocal() ? Duration.ZERO : patience);
+        this.outage = new Outage(patience);
     }
 
-    synchronized boolean isMet() {
-        int workers = workers();
-        // Spark releases idle executors of its own accord under dynamic allocation, and starts none until it has tasks.
-        if (minWorkers == 0 && spark.executorAllocationManager().isDefined()) {
-            return true;
-        }
-        mostWorkers = Math.max(mostWorkers, workers);
-        return workers >= needed();
+    public static Quorum of(SparkSession session) {
+        return new Quorum(
+                Setting.MIN_WORKERS.number(session.sessionState().conf()),
+                session.sparkContext().isLocal() ? Duration.ZERO : Watchdog.patience(session));
     }
 
-    @Override
-    public synchronized Optional<EvenJoinException> check() {
-        if (isMet()) {
+    /** To be called about every second or more often. Gives the error once the workers have been too few for long. */
+    public synchronized Optional<EvenJoinException> check(int workers) {
+        if (isMetBy(workers)) {
             outage.end();
             return Optional.empty();
         }
-        return outage.hasOutlastedPatience() ? Optional.of(tooFew()) : Optional.empty();
+        return outage.hasOutlastedPatience() ? Optional.of(tooFew(workers)) : Optional.empty();
     }
 
-    private int workers() {
-        return spark.isLocal() ? 1 : Reachability.usable(spark).size();
+    synchronized boolean isMetBy(int workers) {
+        mostWorkers = Math.max(mostWorkers, workers);
+        return workers >= needed();
     }
 
     private long needed() {
         return minWorkers > 0 ? minWorkers : mostWorkers / 2 + 1;
     }
 
-    private EvenJoinException tooFew() {
+    private EvenJoinException tooFew(int workers) {
         return new EvenJoinException(
                 ErrorCode.TOO_FEW_MACHINES,
                 "The job needs %d workers, but has had fewer for %s: now %d, and %d at most."
-                        .formatted(needed(), outage, workers(), mostWorkers),
+                        .formatted(needed(), outage, workers, mostWorkers),
                 "Bring workers back, or lower --min-workers, and run the same command again.");
     }
 }

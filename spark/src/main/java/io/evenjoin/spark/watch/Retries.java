@@ -1,6 +1,5 @@
 package io.evenjoin.spark.watch;
 
-import org.slf4j.LoggerFactory;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.JoinProgress;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
+import org.slf4j.LoggerFactory;
 
 /** Starts a whole job over where Spark gives up: a few times in any case, and for a patience if machines are missing. */
 final class Retries {

@@ -40,9 +40,8 @@ public final class Watchdog implements AutoCloseable {
         Duration patience = patience(session);
         this.spark = session.sparkContext();
         this.session = session;
-        this.quorum = new Quorum(
-                spark, Setting.MIN_WORKERS.number(session.sessionState().conf()), patience);
-        this.alarms = new ArrayList<>(List.of(quorum, new MissingInput(spark, patience)));
+        this.quorum = Quorum.of(session);
+        this.alarms = new ArrayList<>(List.<Alarm>of(this::checkQuorum, new MissingInput(spark, patience)));
     }
 
     public static Watchdog forWriting(SparkSession session, Destination destination) {
@@ -68,7 +67,7 @@ public final class Watchdog implements AutoCloseable {
 
     /** On the job's thread: waits until there are enough workers, and those that have registered can take tasks. */
     public void awaitWorkers() {
-        while (!quorum.isMet()) {
+        while (!isElastic() && !quorum.isMetBy(workers())) {
             Retries.pause(POLL);
         }
         Outage starting = new Outage(GRACE);
@@ -109,11 +108,22 @@ public final class Watchdog implements AutoCloseable {
         alarms.forEach(Alarm::close);
     }
 
+    private Optional<EvenJoinException> checkQuorum() {
+        return isElastic() ? Optional.empty() : quorum.check(workers());
+    }
+
+    /** Under dynamic allocation, Spark starts no executor until it has tasks, and releases idle ones. */
+    private boolean isElastic() {
+        return spark.executorAllocationManager().isDefined();
+    }
+
+    private int workers() {
+        return spark.isLocal() ? 1 : Reachability.usable(spark).size();
+    }
+
     /** Every started executor has a block manager, and so has the driver. */
     private boolean someAreStarting() {
-        return !spark.isLocal()
-                && spark.getExecutorMemoryStatus().size()
-                        <= Reachability.usable(spark).size();
+        return !spark.isLocal() && spark.getExecutorMemoryStatus().size() <= workers();
     }
 
     private Optional<EvenJoinException> alarm() {

@@ -2,7 +2,6 @@ package io.evenjoin.storage.commit;
 
 import static java.util.stream.Collectors.toSet;
 
-import org.slf4j.LoggerFactory;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
 
 /**
  * One job's way from staged files to a result. {@link JobFolder} draws the folders.

@@ -1,7 +1,7 @@
 package io.evenjoin.storage.commit;
 
-import org.slf4j.LoggerFactory;
 import java.util.concurrent.ThreadFactory;
+import org.slf4j.LoggerFactory;
 
 /** Threads that may be stuck on a disk or a network, and must not keep the process alive. */
 public final class Daemons {

@@ -1,12 +1,12 @@
 package io.evenjoin.storage.commit;
 
-import org.slf4j.LoggerFactory;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.LoggerFactory;
 
 /** Removes what dead jobs left beside an output folder, those of its siblings too: last night's has another name. */
 final class Sweeper {

@@ -8,6 +8,7 @@ import io.evenjoin.cli.cluster.layout.Patience;
 import io.evenjoin.cli.cluster.layout.Settings;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.watch.Quorum;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
+import org.apache.spark.sql.SparkSession;
 
 /** What a command needs to use the cluster that {@code --cluster} names. */
 public final class ClusterClient {
@@ -59,7 +61,9 @@ public final class ClusterClient {
      * Waits, for as long as it takes, while other jobs hold the workers, and then for a short while until every worker
      * has started an executor: a job spreads its load over those that it starts with.
      */
-    public void awaitTurn(SparkContext spark, Consumer<String> tell) {
+    public void awaitTurn(SparkSession session, Consumer<String> tell) {
+        SparkContext spark = session.sparkContext();
+        Quorum quorum = Quorum.of(session);
         Patience patience = new Patience(PATIENCE_WITH_EXECUTORS);
         long toldAhead = 0;
         while (patience.waitsLonger() && !spark.isStopped()) {
@@ -68,6 +72,10 @@ public final class ClusterClient {
                     && spark.getExecutorIds().size() >= master.get().workers().size()) {
                 return;
             }
+            // Or else each job in the queue would find out in turn, and take a whole patience to do so.
+            master.flatMap(active -> quorum.check(active.workers().size())).ifPresent(tooFew -> {
+                throw tooFew;
+            });
             long ahead = master.map(active -> jobsAhead(active, spark.applicationId()))
                     .orElse(0L);
             if (ahead > 0) {

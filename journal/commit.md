@@ -1,0 +1,85 @@
+# The commit
+
+**Problem.** A result must appear whole or not at all, hold only the winning attempts' files, and survive a power loss a
+moment later. Spark's own committers give none of the three: they move files into the output one at a time, delete the
+old result before writing the new, and force nothing to disk. And every second spent here is added to the job's time.
+
+`storage/commit/Commit.java` and `JobFolder.java` draw what we built; `docs/commit.md` says what users see.
+
+## Shutting zombies out
+
+A killed task may wake and write at any time. Tasks create files without ever making a parent folder, so once their
+folder is gone they can add nothing, not even litter. How the winners get out of that folder differs:
+
+| 10,000 files, HDFS in one process (3 data nodes, edit log forced) | seconds |
+| --- | --- |
+| rename each winner, one after another | 58.7 |
+| **rename the folder once, list it, delete the losers** | 0.4 |
+| the whole commit that way, with the manifest and the check of every block | 2.4 |
+
+One run, on a machine with three times more runnable threads than cores: trust the ratio only. The one rename is safe
+because the name node resolves a path and creates the file under one lock. A kernel does not, and NFS creates by a
+folder's handle whatever its name is by then; so on a local disk we do move each file.
+
+## Getting the bytes to a local disk
+
+Four threads wrote 16 files of 48 MiB, pausing 15 ms after each MiB in place of computing. Five runs, busy machine:
+
+| | seconds until durable, median (range) |
+| --- | --- |
+| never force (not durable) | 3.38 (3.21 to 3.45) |
+| force all files at the commit | 3.66 (3.63 to 3.82) |
+| each task forces its file when it closes it | 3.49 (3.43 to 3.55) |
+| **other threads force every 8 MiB, and the commit waits for them** | 3.30 (3.18 to 3.41) |
+
+So durability costs nothing that we can measure while the disk keeps up. We expected a larger gap: this disk took the
+768 MiB in 0.3 s, six times its sustained rate, and a result of many gigabytes will not be so lucky.
+
+The simpler plan was to force in the background and let the driver force everything again. It is wrong: Linux reports a
+failed write-back once, so the second `fsync` succeeds. The commit waits for the very call that saw the error, and an
+executor in another process, which cannot hand that over, waits by itself.
+
+## Two forced copies on HDFS
+
+`SYNC_BLOCK` forces each block, but a pipeline may shrink to one machine without a word, and the copies that the name node
+makes later are not forced. Counting copies at the commit cannot tell these apart. So the writer calls `hsync` one byte
+before each block ends, while the pipeline still exists, and counts it.
+
+The commit counts again, because machines die meanwhile. Our first version believed the name node, which lists a dead
+data node for 630 s by default. Now only data nodes with a recent heartbeat count. With two of five workers dead, three
+in ten of the blocks written before have one copy left, so this is no rare case. Waiting for the name node takes 30 s to
+ten minutes, and starting over costs the whole job; the driver rewrites those files instead, up to 4 GiB.
+
+## Overwriting
+
+There is no atomic swap of folders on HDFS, and Java 17 cannot call Linux's. A pointer file or a link would make the
+output something other than a plain Parquet folder. So there are two renames, and a rule that anyone can apply after a
+crash: if the new result never left the job's folder, the old one goes back. We considered rolling forward, which would
+save the work, but then a job that had been reported as failed could appear later.
+
+The job's folder passes through `staging`, `fenced` and `trash`, and each is needed. Without `fenced`, a sweeper that finds
+no old result in a paused job's folder deletes the folder just after the job has moved one in. Without `trash`, a crash
+halfway through deleting leaves half an old result that looks ready to be put back.
+
+Fencing also settles a rename whose answer was lost: afterwards the rename can no longer happen, so one look tells. The
+outcome is unknown only if the file system stays away.
+
+`--overwrite` always joins anew, even on unchanged inputs: a needless join costs time, but a skipped one is wrong if the
+condition reads the clock. It replaces only a flat folder of Parquet files, so that `--out ~ --overwrite` harms nothing.
+
+## Who is dead?
+
+By age alone, a sweeper either leaves litter for days or kills a slow job. On a local disk a job holds a file lock. On
+HDFS it holds an empty file open, which the client renews and the name node times by its own clock, so we need no
+heartbeat and no agreement on time. A wrong verdict costs the victim its work and nothing else, since it is fenced first.
+
+## What the tests found
+
+One suite runs on a local disk and on a real HDFS. It crashes the job, fails a call, loses an answer, loses contact, runs
+a whole rival, or takes the job for dead, at each call that the job makes to the file system.
+
+- Java ends the URI of an existing folder with a slash, and Hadoop then calls its name "". On a local disk, a second run
+  took the result's own folder for its parent. The protocol was right, and its path handling was not.
+- The fault harness found the other two. A data node that froze under the manifest cost the whole job; the manifest now
+  gets a second try. And on 2 GB disks, the 128 MB that HDFS reserves for each open file of a killed task left no room
+  for the reruns, so that one job started over five times; blocks are now at most 1/512 of the free space.

@@ -1,0 +1,33 @@
+package io.evenjoin.spark.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class QuorumTest {
+    @Test
+    void needsAMajorityOfTheMostWorkersSoFar() {
+        Quorum quorum = new Quorum(0, Duration.ZERO);
+
+        assertThat(quorum.check(0)).isPresent();
+        assertThat(quorum.check(1)).isEmpty();
+        assertThat(quorum.check(6)).isEmpty();
+        assertThat(quorum.check(4)).isEmpty();
+        assertThat(quorum.check(3).orElseThrow()).hasMessageContainingAll("needs 4", "now 3", "6 at most");
+    }
+
+    @Test
+    void theUserMayAskForFewer() {
+        Quorum quorum = new Quorum(2, Duration.ZERO);
+
+        assertThat(quorum.check(9)).isEmpty();
+        assertThat(quorum.check(2)).isEmpty();
+        assertThat(quorum.check(1)).isPresent();
+    }
+
+    @Test
+    void waitsOutItsPatienceFirst() {
+        assertThat(new Quorum(2, Duration.ofHours(1)).check(0)).isEmpty();
+    }
+}
