@@ -5,6 +5,7 @@ import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.size.Prediction;
 import io.evenjoin.core.size.Scale;
+import io.evenjoin.core.spec.Packing;
 import io.evenjoin.spark.run.JoinRun;
 import io.evenjoin.spark.sql.ForcedJoin;
 import io.evenjoin.spark.write.ParquetLayouts;
@@ -19,15 +20,30 @@ import org.apache.spark.sql.types.StructType;
 public final class PlannedJoin {
     private final StructType schema;
     private final ForcedJoin join;
+    private final Packing packing;
 
-    private PlannedJoin(StructType schema, ForcedJoin join) {
+    private PlannedJoin(StructType schema, ForcedJoin join, Packing packing) {
         this.schema = schema;
         this.join = join;
+        this.packing = packing;
     }
 
     /** @param joined a join with an equality between its sides, perhaps under a selection of plain or renamed columns */
     public static PlannedJoin of(Dataset<Row> joined) {
-        return new PlannedJoin(joined.schema(), ForcedJoin.of(joined.queryExecution()));
+        return new PlannedJoin(joined.schema(), ForcedJoin.of(joined.queryExecution()), Packing.NONE);
+    }
+
+    /** The same join, giving its large products to its sinks as chunks. */
+    public PlannedJoin packed() {
+        return new PlannedJoin(
+                schema,
+                join,
+                new Packing(Math.max(
+                        0, Setting.MIN_PACKED_PAIRS.number(join.operator().conf()))));
+    }
+
+    public boolean isPacked() {
+        return packing.exists();
     }
 
     public StructType schema() {
@@ -59,7 +75,7 @@ public final class PlannedJoin {
     }
 
     public JoinRun newRun(JoinProgress progress) {
-        return join.operator().newRun(progress);
+        return join.operator().newRun(packing, progress);
     }
 
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {

@@ -10,6 +10,7 @@ public enum Setting {
     MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
     MAX_FAN_OUT("maxFanOut", "64", "The most lanes that one task deals a hot key's side into in one round."),
     SAMPLE_STRIDE("sampleStride", "4", "The profile looks at one row in this many, or fewer in a large task."),
+    MIN_PACKED_PAIRS("minPackedPairs", "1048576", "A packed result stores a smaller product as its pairs."),
     MIN_WORKERS(
             "minWorkers", "0", "The fewest workers that a committed join goes on with; 0 is a majority of its own."),
     PATIENCE_SECONDS(

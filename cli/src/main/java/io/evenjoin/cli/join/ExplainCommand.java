@@ -35,7 +35,7 @@ public final class ExplainCommand implements Callable<Integer> {
     private SparkOptions sparkOptions;
 
     @Mixin
-    private LimitOption limit;
+    private SizeOptions size;
 
     @Option(
             names = "--out",
@@ -64,16 +64,17 @@ public final class ExplainCommand implements Callable<Integer> {
             Inputs inputs = Inputs.open(session.hadoop(), join.spec());
             PlannedJoin planned = PlannedJoin.of(inputs.query(session.spark()).joined());
             session.awaitWorkers(console::tell);
+            PlannedJoin stored = size.isPacked() ? planned.packed() : planned;
             return new Explanation(
                     inputs,
                     planned.schema(),
-                    Watchdog.watchReading(session.spark(), planned::predict),
-                    ceiling(session));
+                    Watchdog.watchReading(session.spark(), stored::predict),
+                    size.isPacked() ? Optional.empty() : Optional.of(ceiling(session)));
         }
     }
 
     private Ceiling ceiling(Session session) {
-        SizeLimit given = limit.limit();
+        SizeLimit given = size.limit();
         return out.map(folder -> given.at(Destination.of(session.hadoop(), folder)))
                 .orElseGet(() -> Ceiling.ofRows(given.maxRows().orElse(Long.MAX_VALUE)));
     }

@@ -13,10 +13,11 @@ import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.core.size.Prediction;
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.Optional;
 import org.apache.spark.sql.types.StructType;
 
 /** A prediction, for people and for programs. */
-record Explanation(Inputs inputs, StructType schema, Prediction prediction, Ceiling ceiling) {
+record Explanation(Inputs inputs, StructType schema, Prediction prediction, Optional<Ceiling> ceiling) {
     private static final int MAX_KEYS_IN_JSON = 100;
 
     String text() {
@@ -42,9 +43,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Ceil
                 count(forecast().workers()),
                 size(),
                 Units.bytes(prediction.estimatedBytes()),
-                ceiling.breachIn(prediction)
-                        .map(breach -> "\nRefused  " + breach)
-                        .orElse(""),
+                breach().map(breach -> "\nRefused  " + breach).orElse(""),
                 String.join(", ", schema.names()),
                 HotKeyTable.of(forecast().hotKeys()));
     }
@@ -58,7 +57,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Ceil
                 .with(
                         "estimated_bytes",
                         BigDecimal.valueOf(prediction.estimatedBytes()).toBigInteger())
-                .with("would_be_refused", ceiling.breachIn(prediction).isPresent())
+                .with("would_be_refused", breach().isPresent())
                 .with(
                         "keys",
                         new Summary()
@@ -70,6 +69,10 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Ceil
                                 .limit(MAX_KEYS_IN_JSON)
                                 .map(Explanation::json)
                                 .toList());
+    }
+
+    private Optional<String> breach() {
+        return ceiling.flatMap(limit -> limit.breachIn(prediction));
     }
 
     private Forecast forecast() {

@@ -36,7 +36,7 @@ public final class JobOptions {
     private String cardinality = "m:m";
 
     @Mixin
-    private LimitOption limit;
+    private SizeOptions size;
 
     public JoinDefinition spec() {
         return join.spec();
@@ -54,7 +54,7 @@ public final class JobOptions {
                 inputs.left().files().root().toString(),
                 inputs.right().files().root().toString(),
                 manifestOptions(spark),
-                limit.limit());
+                size.limit());
         return new JoinJob(inputs, inputs.query(spark), declared, request);
     }
 
@@ -63,6 +63,9 @@ public final class JobOptions {
         String timeZone = spark.conf().get(SparkSettings.TIME_ZONE);
         if (!timeZone.equals("UTC")) {
             options.put(JoinDefinition.TIME_ZONE, timeZone);
+        }
+        if (size.isPacked()) {
+            options.put(WriteRequest.PACKED, "true");
         }
         return options;
     }

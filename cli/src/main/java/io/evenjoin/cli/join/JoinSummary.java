@@ -21,7 +21,10 @@ public record JoinSummary(Committed committed, String out) {
         return "Committed %s rows (%s) to %s.%s"
                 .formatted(
                         Units.count(manifest.rows()),
-                        Units.bytes((double) manifest.bytes()),
+                        (manifest.packed()
+                                        ? "packed into " + Units.count(manifest.storedRows()) + " stored rows, "
+                                        : "")
+                                + Units.bytes((double) manifest.bytes()),
                         out,
                         report.workers().size() > 1 ? load : "");
     }
@@ -42,6 +45,7 @@ public record JoinSummary(Committed committed, String out) {
     public Summary brief() {
         return Summary.withStatus("committed")
                 .with("rows", committed.manifest().rows())
+                .with("stored_rows", committed.manifest().storedRows())
                 .withRounded("load_ratio", committed.manifest().report().loadRatio())
                 .with("out", out)
                 .with("job_id", committed.manifest().jobId())

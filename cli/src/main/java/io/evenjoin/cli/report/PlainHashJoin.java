@@ -15,7 +15,7 @@ final class PlainHashJoin {
     static double[] loadRatios(JoinReport report) {
         double[] loads = new double[report.workers().size()];
         double total = 2.0 * (report.counts().left() + report.counts().right())
-                + report.counts().result();
+                + report.counts().result().doubleValue();
         if (total == 0) {
             return loads;
         }
@@ -23,8 +23,12 @@ final class PlainHashJoin {
         double pairs = report.hotKeys().stream()
                 .mapToDouble(key -> key.pairs().doubleValue())
                 .sum();
-        double rowsPerPair =
-                Math.min(1, (report.counts().hotInBoth() + report.counts().hotInOne()) / Math.max(1, pairs));
+        double rowsPerPair = Math.min(
+                1,
+                (report.counts().hotInBoth()
+                                + report.counts().hotInOne()
+                                + report.counts().packed().pairs().doubleValue())
+                        / Math.max(1, pairs));
         for (HotKey key : report.hotKeys()) {
             loads[Math.floorMod(key.hash(), loads.length)] += (double) (key.leftRows() + key.rightRows())
                     + rowsPerPair * key.pairs().doubleValue();

@@ -72,6 +72,7 @@ record ReportPage(String name, Manifest manifest, boolean redacted) {
         RowCounts counts = report().counts();
         return Html.join(Stream.of(
                 figure(count(manifest.rows()), "result rows, " + Units.bytes((double) manifest.bytes())),
+                manifest.packed() ? figure(count(manifest.storedRows()), "stored rows, packed") : Html.of(""),
                 figure(count(counts.left()), "left rows"),
                 figure(count(counts.right()), "right rows"),
                 figure(count(report().workers().size()), "workers"),
@@ -100,8 +101,12 @@ record ReportPage(String name, Manifest manifest, boolean redacted) {
     private Html paths() {
         RowCounts counts = report().counts();
         return Html.of(
-                "Of the result's rows, %s came from keys hot in both tables, %s from keys hot in one and %s from cold keys; %s are padding.",
-                count(counts.hotInBoth()), count(counts.hotInOne()), count(counts.cold()), count(counts.padding()));
+                "Of the result's rows, %s came from keys hot in both tables, %s from keys hot in one and %s from cold keys; %s are padding.%s",
+                count(counts.hotInBoth()),
+                count(counts.hotInOne()),
+                count(counts.cold()),
+                count(counts.padding()),
+                manifest.packed() ? " The other " + count(counts.packed().pairs()) + " are packed." : "");
     }
 
     private Html keys() {

@@ -13,12 +13,12 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.commit.Input;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.io.InputStream;
-import java.math.BigInteger;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -28,10 +28,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * Compares a result, as any Parquet reader would find it, with DuckDB's join of the inputs that its manifest names.
+ * Compares a result, as a reader would find it in its folder, with DuckDB's join of the inputs that its manifest names.
  * Every value of every row on both sides goes into a {@link Fingerprint}. Neither Spark nor the engine takes part.
  */
 public final class Verifier {
@@ -51,7 +52,7 @@ public final class Verifier {
     }
 
     /** @param restated the join's condition in DuckDB's SQL, where a translation will not do */
-    public Verdict verify(TableFiles result, Optional<String> restated) throws IOException, SQLException {
+    public Verdict verify(TableFiles visible, Optional<String> restated) throws IOException, SQLException {
         Map<Side, ReferenceSide> sides =
                 new EnumMap<>(Map.of(Side.LEFT, input(Side.LEFT), Side.RIGHT, input(Side.RIGHT)));
         Optional<Condition> condition =
@@ -61,7 +62,8 @@ public final class Verifier {
         }
         List<OutputColumn> columns = OutputColumn.of(
                 spec, sides.get(Side.LEFT).columns(), sides.get(Side.RIGHT).columns());
-        ResultScan scan = ResultScan.open(duckDb, result);
+        TableFiles flat = manifest.packed() ? ProductScan.files(visible, FileKind.FLAT) : visible;
+        ResultScan scan = ResultScan.open(duckDb, flat);
         requireColumns(columns, scan.columns());
         Map<Side, RowHash> hashes = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
@@ -72,10 +74,21 @@ public final class Verifier {
                 .fingerprint(done -> progress.update("joining the inputs in DuckDB", inputShare * done));
         Fingerprint found = scan.fingerprint(
                 hashes, done -> progress.update("reading the result", inputShare + (1 - inputShare) * done));
-        return judge(result, found, expected);
+        if (!manifest.packed()) {
+            return judge(Stream.of(visible), found, expected);
+        }
+        ProductScan products = ProductScan.open(duckDb, visible);
+        return judge(
+                Stream.of(
+                        visible,
+                        flat,
+                        products.chunks().left(),
+                        products.chunks().right()),
+                found.plus(products.fingerprint(hashes)),
+                expected);
     }
 
-    private Verdict judge(TableFiles result, Fingerprint found, Fingerprint expected) {
+    private Verdict judge(Stream<TableFiles> tables, Fingerprint found, Fingerprint expected) {
         List<String> discrepancies = new ArrayList<>();
         if (!found.rows().equals(expected.rows())) {
             discrepancies.add("The result has %s rows, and DuckDB's join has %s."
@@ -86,12 +99,13 @@ public final class Verifier {
         if (!discrepancies.isEmpty()) {
             discrepancies.addAll(changedInputs);
         }
-        if (!found.rows().equals(BigInteger.valueOf(manifest.rows()))) {
+        if (!found.rows().equals(manifest.rows())) {
             discrepancies.add("The manifest promises " + Units.count(manifest.rows()) + " rows.");
         }
         Set<String> listed = manifest.files().stream().map(DataFile::name).collect(Collectors.toSet());
-        Set<String> present =
-                result.files().stream().map(file -> file.getPath().getName()).collect(Collectors.toSet());
+        Set<String> present = tables.flatMap(table -> table.files().stream())
+                .map(file -> file.getPath().getName())
+                .collect(Collectors.toSet());
         if (!present.equals(listed)) {
             discrepancies.add("The folder's files are not those that the manifest lists.");
         }
@@ -112,7 +126,7 @@ public final class Verifier {
         double inputCost = 10.0
                 * (manifest.report().counts().left()
                         + manifest.report().counts().right());
-        return inputCost / (inputCost + manifest.rows() + 1);
+        return inputCost / (inputCost + manifest.storedRows() + 1);
     }
 
     private void prepare(Condition condition) throws IOException, SQLException {

@@ -25,6 +25,7 @@ record HeavyKeys(JoinSpec spec, double maxPairs) {
         }
         List<KeyCount> heavy = join.isWhole() ? counted(join) : sampled(spools);
         return heavy.stream()
+                .filter(key -> !isLightOncePacked(key))
                 .sorted(Comparator.comparingDouble(key -> -product(key.leftRows(), key.rightRows())))
                 .limit(MAX_KEYS)
                 .toList();
@@ -63,6 +64,10 @@ record HeavyKeys(JoinSpec spec, double maxPairs) {
         return Profile.merge(profiles).keys().stream()
                 .filter(key -> product(key.leftRows(), key.rightRows()) > maxPairs)
                 .toList();
+    }
+
+    private boolean isLightOncePacked(KeyCount key) {
+        return spec.packs(key.leftRows(), key.rightRows()) && spec.pairs(key.leftRows(), key.rightRows()) <= maxPairs;
     }
 
     private static double product(long leftRows, long rightRows) {

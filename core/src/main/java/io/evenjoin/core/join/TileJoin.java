@@ -1,14 +1,20 @@
 package io.evenjoin.core.join;
 
+import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.PackedRows;
+import io.evenjoin.core.result.PackedChunk;
+import io.evenjoin.core.result.PackedTile;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.spec.JoinSpec;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -38,6 +44,7 @@ public final class TileJoin {
     private final Map<Parcel.Id, RoaringBitmap> matched = new HashMap<>();
     private final List<KeyCount> passedOn = new ArrayList<>();
     private long pairs;
+    private PackedRows packed = PackedRows.NONE;
 
     private static final class Counter {
         long received;
@@ -62,6 +69,9 @@ public final class TileJoin {
         if (tile instanceof TilePlan.Bucket bucket) {
             return joinBucket(bucket, without(spools, bucket.passedOn()), 1);
         }
+        if (tile instanceof TilePlan.Packed chunk) {
+            return Pieces.ofEach(List.of(Side.values()), side -> store(chunk.product(), side, spools.on(side)));
+        }
         SpoolJoin join = spoolJoin(spools);
         if (tile instanceof TilePlan.Padding padding) {
             join.matches(Side.LEFT).addAll(padding.matched());
@@ -77,7 +87,8 @@ public final class TileJoin {
                 counters.map(rows -> new TileOutcome.Rows(rows.received, rows.alone, rows.settled, rows.passedOn)),
                 matched,
                 passedOn,
-                workspace.spilledBytes());
+                workspace.spilledBytes(),
+                packed);
     }
 
     private Pieces joinBucket(TilePlan.Bucket bucket, Both<Spool> spools, int depth) {
@@ -116,11 +127,31 @@ public final class TileJoin {
     }
 
     private Pieces emit(SpoolJoin join, Both<Spool> spools) {
-        return counting(join.pairs(), rows -> pairs += rows)
-                .then(() -> settle(join, Side.LEFT))
+        Pieces matching = join.pairs();
+        Pieces stored = () -> packOrCount(matching.next());
+        return stored.then(() -> settle(join, Side.LEFT))
                 .then(() -> settle(join, Side.RIGHT))
                 .thenRun(spools.left()::discard)
                 .thenRun(spools.right()::discard);
+    }
+
+    private Piece packOrCount(Piece piece) {
+        if (piece instanceof Tile whole
+                && spec.packs(whole.left().rows(), whole.right().rows())) {
+            PackedTile chunks = new PackedTile(whole);
+            packed = packed.plus(new PackedRows(chunks.rows(), BigInteger.valueOf(whole.rows())));
+            return chunks;
+        }
+        pairs += piece == null ? 0 : piece.rows();
+        return piece;
+    }
+
+    private Pieces store(long product, Side side, Spool spool) {
+        Iterator<Batch> batches = spool.batches();
+        return counting(() -> batches.hasNext() ? new PackedChunk(product, side, batches.next()) : null, rows -> {
+            packed = packed.plus(new PackedRows(rows, BigInteger.ZERO));
+            counters.on(side).settled += rows;
+        });
     }
 
     private Pieces settle(SpoolJoin join, Side side) {

@@ -2,6 +2,7 @@ package io.evenjoin.core.join;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.PackedRows;
 import io.evenjoin.core.shuffle.Parcel;
 import java.io.Serializable;
 import java.util.List;
@@ -11,13 +12,26 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * What became of a tile's rows.
  *
- * @param pairs the pairs emitted
+ * @param pairs the pairs emitted, apart from packed ones
  * @param matched for a side that this tile does not own, the rows that found a match here
  * @param passedOn the keys left for the next round
  */
 public record TileOutcome(
-        long pairs, Both<Rows> rows, Map<Parcel.Id, RoaringBitmap> matched, List<KeyCount> passedOn, long spilledBytes)
+        long pairs,
+        Both<Rows> rows,
+        Map<Parcel.Id, RoaringBitmap> matched,
+        List<KeyCount> passedOn,
+        long spilledBytes,
+        PackedRows packed)
         implements Serializable {
+    public TileOutcome(
+            long pairs,
+            Both<Rows> rows,
+            Map<Parcel.Id, RoaringBitmap> matched,
+            List<KeyCount> passedOn,
+            long spilledBytes) {
+        this(pairs, rows, matched, passedOn, spilledBytes, PackedRows.NONE);
+    }
 
     /**
      * One side's rows. Each is counted where it happens, so that the sums can be checked.
@@ -28,6 +42,6 @@ public record TileOutcome(
     public record Rows(long received, long alone, long settled, long passedOn) implements Serializable {}
 
     public long rowsEmitted() {
-        return pairs + rows.left().alone() + rows.right().alone();
+        return pairs + packed.stored() + rows.left().alone() + rows.right().alone();
     }
 }

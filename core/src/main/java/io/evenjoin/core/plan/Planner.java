@@ -60,6 +60,10 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     }
 
     Grid grid(KeyCount key, Limits limits) {
+        if (spec.packs(key.leftRows(), key.rightRows())) {
+            Both<Integer> chunks = Both.of(side -> (int) ((key.rows(side) - 1) / limits.taskRows() + 1));
+            return new Grid(chunks.left(), chunks.right());
+        }
         Both<Grid.Size> sizes = Both.of(side -> new Grid.Size(key.rows(side), key.rows(side) * rowBytes.on(side)));
         return Grid.of(sizes.left(), sizes.right(), pairs(key), limits);
     }

@@ -36,6 +36,9 @@ public sealed interface TilePlan extends Serializable {
      */
     record Padding(Fetch fetch, Map<Parcel.Id, RoaringBitmap> matched) implements TilePlan {}
 
+    /** One chunk of a giant key, to be stored as it is. All its rows have partners. */
+    record Packed(Fetch fetch, long product) implements TilePlan {}
+
     /** Whether this is the one owner of the padding of its rows on that side. */
     default boolean owns(Side side) {
         return !(this instanceof Chunks chunks && chunks.shared().on(side));

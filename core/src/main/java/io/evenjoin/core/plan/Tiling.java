@@ -13,6 +13,9 @@ public sealed interface Tiling {
      */
     record Tiles(HotKey key, Both<Boolean> shared, List<Task> tasks, BigInteger prunedPairs) implements Tiling {}
 
+    /** Its chunks are stored, and never paired. */
+    record Packed(HotKey key, List<Task> tasks) implements Tiling {}
+
     /** Its parcels are too coarse: deal them into more lanes, by position. */
     record CutFiner() implements Tiling {}
 

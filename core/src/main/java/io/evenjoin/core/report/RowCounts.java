@@ -1,8 +1,28 @@
 package io.evenjoin.core.report;
 
-/** Rows scanned on each side, and result rows by the path that made them. Padding of any path counts as padding. */
-public record RowCounts(long left, long right, long hotInBoth, long hotInOne, long cold, long padding) {
-    public long result() {
+import java.math.BigInteger;
+
+/**
+ * Rows scanned on each side, and result rows by the path that made them. Padding of any path counts as padding, and
+ * packed products as packed.
+ */
+public record RowCounts(
+        long left, long right, long hotInBoth, long hotInOne, long cold, long padding, PackedRows packed) {
+    public RowCounts(long left, long right, long hotInBoth, long hotInOne, long cold, long padding) {
+        this(left, right, hotInBoth, hotInOne, cold, padding, PackedRows.NONE);
+    }
+
+    /** The rows of the join. */
+    public BigInteger result() {
+        return packed.pairs().add(BigInteger.valueOf(flat()));
+    }
+
+    /** The rows in its files. */
+    public long stored() {
+        return Math.addExact(flat(), packed.stored());
+    }
+
+    private long flat() {
         return Math.addExact(Math.addExact(hotInBoth, hotInOne), Math.addExact(cold, padding));
     }
 }

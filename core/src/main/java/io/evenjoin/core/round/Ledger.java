@@ -8,6 +8,7 @@ import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.PackedRows;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
@@ -24,6 +25,7 @@ import java.util.Map;
  *   <li>the rows that it routed are those that the round before passed on;
  *   <li>the buckets received all that was routed to them;
  *   <li>the hot keys' tiles cover exactly their products, less what a band rules out;
+ *   <li>the packed keys' chunks hold exactly their rows;
  *   <li>each row that may need padding was padded, found not to need it, or passed on, exactly once.
  * </ul>
  */
@@ -37,6 +39,8 @@ public final class Ledger {
     private final long[] rowsPassedOn = new long[2];
     private BigInteger areaOwed = BigInteger.ZERO;
     private long bucketRowsOwed;
+    private long chunkRowsOwed;
+    private PackedRows packed = PackedRows.NONE;
     private long aloneRows;
     private long spilledBytes;
 
@@ -67,6 +71,12 @@ public final class Ledger {
         areaOwed = areaOwed.add(key.pairs()).subtract(prunedPairs);
     }
 
+    void packed(HotKey key) {
+        hotKeys.add(key);
+        chunkRowsOwed += key.leftRows() + key.rightRows();
+        packed = packed.plus(new PackedRows(0, key.pairs()));
+    }
+
     void settled(Side side, long rows) {
         rowsOwed[side.ordinal()] -= rows;
     }
@@ -88,7 +98,10 @@ public final class Ledger {
                     BigInteger.valueOf(rows.left().received() * rows.right().received()));
         } else if (tile instanceof TilePlan.Bucket) {
             bucketRowsOwed -= rows.left().received() + rows.right().received();
+        } else if (tile instanceof TilePlan.Packed) {
+            chunkRowsOwed -= outcome.packed().stored();
         }
+        packed = packed.plus(outcome.packed());
         pairs.merge(
                 tile instanceof TilePlan.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
         spilledBytes += outcome.spilledBytes();
@@ -98,6 +111,7 @@ public final class Ledger {
     void close() {
         require(bucketRowsOwed, "rows routed to buckets were not received");
         require(areaOwed, "pairs of hot keys were in no tile");
+        require(chunkRowsOwed, "rows of packed keys were not stored");
         for (Side side : Side.values()) {
             if (spec.type().tracksMatches(side)) {
                 require(rowsOwed[side.ordinal()], side + " rows had no owner for their padding");
@@ -116,7 +130,8 @@ public final class Ledger {
                 pairs.getOrDefault(KeyPath.HOT_IN_BOTH, 0L),
                 pairs.getOrDefault(KeyPath.HOT_IN_ONE, 0L),
                 pairs.getOrDefault(KeyPath.COLD, 0L),
-                aloneRows);
+                aloneRows,
+                packed);
     }
 
     /** Heaviest first. */

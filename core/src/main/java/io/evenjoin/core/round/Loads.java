@@ -34,7 +34,9 @@ public final class Loads {
         double bytesOut = 0;
         for (Side side : Side.values()) {
             Tally read = tile.fetch().expected().on(side);
-            double rows = (double) (outcome.pairs() + outcome.rows().on(side).alone());
+            double rows = (double) (outcome.pairs()
+                    + outcome.packed().stored()
+                    + outcome.rows().on(side).alone());
             bytesOut += rows * read.bytes() / Math.max(1, read.rows());
         }
         Load load = new Load(

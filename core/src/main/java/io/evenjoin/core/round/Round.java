@@ -93,6 +93,10 @@ final class Round {
             return List.of();
         }
         Tiling decision = new Tiler(planner, limits, counts).tile(key, parcels);
+        if (decision instanceof Tiling.Packed packed) {
+            ledger.packed(packed.key());
+            return packed.tasks();
+        }
         if (decision instanceof Tiling.CutByRange byRange) {
             cuts.put(key.hash(), byRange.cuts());
         }

@@ -8,9 +8,10 @@ import java.util.Map;
 /**
  * What one mapper read and where it put it.
  *
- * @param labels the hot keys that it saw, by hash
+ * @param sightings the hot keys that it saw, by hash
  */
-public record MapReport(int mapper, long bytesRead, Both<Sent> sent, Map<Long, String> labels) implements Serializable {
+public record MapReport(int mapper, long bytesRead, Both<Sent> sent, Map<Long, Sighting> sightings)
+        implements Serializable {
     /** One side's rows. Arrays, not objects: a large job reports millions of these counts. */
     public record Sent(long rowsRead, long rowsDropped, int[] slots, long[] tallies, Map<Integer, Spread> spreads)
             implements Serializable {

@@ -63,15 +63,16 @@ public final class Mapper implements Iterator<Block> {
 
     /** Reports on a task's mappers, at most one for each side, once they are exhausted. */
     public static MapReport report(int mapper, List<Mapper> mappers) {
-        Map<Long, String> labels = new HashMap<>();
-        mappers.forEach(each -> labels.putAll(each.router.labels()));
+        Map<Long, Sighting> sightings = new HashMap<>();
+        mappers.forEach(
+                each -> each.router.sightings().forEach((hash, seen) -> sightings.merge(hash, seen, Sighting::and)));
         Both<Sent> sent = Both.of(side -> mappers.stream()
                 .filter(each -> each.input.side() == side)
                 .map(Mapper::sent)
                 .findAny()
                 .orElse(Sent.NOTHING));
         return new MapReport(
-                mapper, mappers.stream().mapToLong(each -> each.bytesRead).sum(), sent, labels);
+                mapper, mappers.stream().mapToLong(each -> each.bytesRead).sum(), sent, sightings);
     }
 
     @Override

@@ -11,6 +11,8 @@ import io.evenjoin.core.key.KeyLabels;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Gives each row of one side of one mapper its slot: a function of the routes, the row's key and its position. */
 final class Router {
@@ -20,7 +22,7 @@ final class Router {
     private final KeyLabels labeller;
     private final KeyIndex hotKeys;
     private final long[] hotRowsSeen;
-    private final Map<Long, String> labels = new HashMap<>();
+    private final Sighting[] sightings;
     private final Map<Integer, Spread.Builder> spreads = new HashMap<>();
     private long[][] bandValues;
     private long[] hashes = new long[0];
@@ -34,6 +36,7 @@ final class Router {
         hotKeys = new KeyIndex(
                 routes.hotRoutes().stream().mapToLong(Routes.HotRoute::hash).toArray());
         hotRowsSeen = new long[routes.hotRoutes().size()];
+        sightings = new Sighting[routes.hotRoutes().size()];
     }
 
     int[] route(Batch batch) {
@@ -58,8 +61,12 @@ final class Router {
         return hashes;
     }
 
-    Map<Long, String> labels() {
-        return labels;
+    /** By hash. */
+    Map<Long, Sighting> sightings() {
+        return IntStream.range(0, sightings.length)
+                .filter(hot -> sightings[hot] != null)
+                .boxed()
+                .collect(Collectors.toMap(hot -> routes.hotRoutes().get(hot).hash(), hot -> sightings[hot]));
     }
 
     /** By slot. */
@@ -85,9 +92,7 @@ final class Router {
     }
 
     private int nextLane(int hot, Batch batch, int row) {
-        if (hotRowsSeen[hot] == 0) {
-            labels.put(hashes[row], labeller.of(batch, row));
-        }
+        see(hot, batch, row);
         Routes.Lanes lanes = routes.hotRoutes().get(hot).lanes().on(side);
         if (bandValues.length == 0) {
             return lanes.firstSlot() + lanes.laneOf(hotRowsSeen[hot]++, 0);
@@ -96,6 +101,18 @@ final class Router {
         spreads.computeIfAbsent(slot, any -> new Spread.Builder(bandValues.length))
                 .add(bandValues, row);
         return slot;
+    }
+
+    /** Only packing needs the keys compared. */
+    private void see(int hot, Batch batch, int row) {
+        if (sightings[hot] == null) {
+            String label = labeller.of(batch, row);
+            sightings[hot] = spec.packing().exists()
+                    ? Sighting.of(label, spec.keys().on(side), batch, row)
+                    : Sighting.ofLabel(label);
+        } else if (sightings[hot].isOneKey()) {
+            sightings[hot] = sightings[hot].and(spec.keys().on(side), batch, row);
+        }
     }
 
     /** One row proves that a key exists. Keys are compared, not hashes, lest a colliding key lose its only row. */

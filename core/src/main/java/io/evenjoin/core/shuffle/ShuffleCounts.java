@@ -21,7 +21,7 @@ public final class ShuffleCounts {
     private final Routes routes;
     private final Both<Tally[]> buckets;
     private final Map<Integer, NavigableMap<Integer, Parcel>> parcelsBySlot = new HashMap<>();
-    private final Map<Long, String> labels = new HashMap<>();
+    private final Map<Long, Sighting> sightings = new HashMap<>();
     private final Reading[] readings;
     private final long[] rowsRead = new long[2];
     private final long[] rowsDropped = new long[2];
@@ -42,7 +42,7 @@ public final class ShuffleCounts {
         boolean first = readings[report.mapper()] == null;
         readings[report.mapper()] = new Reading(worker, report.rowsRead(), report.bytesRead());
         if (first) {
-            labels.putAll(report.labels());
+            report.sightings().forEach((hash, seen) -> sightings.merge(hash, seen, Sighting::and));
             for (Side side : Side.values()) {
                 add(side, report.mapper(), report.sent().on(side));
             }
@@ -95,7 +95,12 @@ public final class ShuffleCounts {
     }
 
     public String label(long hash) {
-        return labels.getOrDefault(hash, "");
+        return sightings.containsKey(hash) ? sightings.get(hash).label() : "";
+    }
+
+    /** Whether all the rows on a hot route, of both sides, are known to have the same key. */
+    public boolean isOneKey(long hash) {
+        return sightings.containsKey(hash) && sightings.get(hash).isOneKey();
     }
 
     public Fetch bucket(int slot) {

@@ -37,9 +37,12 @@ public record Ceiling(long maxRows, long maxBytes) {
         return maxRows < Long.MAX_VALUE;
     }
 
-    /** Whether a prediction might show that the result is over it. Nothing predicts what a condition lets through. */
+    /** Whether a prediction might show that the result is over it. None tells what a condition lets through, or how many rows packing stores. */
     public boolean isThreatenedBy(Planner planner, Profile profile, int blockRows) {
         JoinSpec spec = planner.spec();
+        if (spec.packing().exists()) {
+            return false;
+        }
         List<KeyCount> keys = spec.conditional() || !spec.type().emitsPairs() ? List.of() : profile.keys();
         double rows = 0;
         double bytes = 0;

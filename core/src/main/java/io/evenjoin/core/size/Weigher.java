@@ -52,6 +52,7 @@ public final class Weigher {
         this.byTask = byTask;
         products = KeyCensus.merge(byTask).chosen().values().stream()
                 .filter(key -> planner.spec().type().emitsPairs() && isProduct(key))
+                .filter(key -> !planner.spec().packs(key.leftRows(), key.rightRows()))
                 .sorted(Comparator.comparingLong(KeyCount::hash))
                 .toList();
         pairs = products.stream().mapToDouble(Weigher::pairs).sum();

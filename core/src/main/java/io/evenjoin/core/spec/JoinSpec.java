@@ -12,8 +12,18 @@ import java.util.List;
  * @param filtered whether pairs must also pass a condition that only the caller can evaluate
  */
 public record JoinSpec(
-        JoinType type, Both<List<Shape>> shapes, Both<Key> keys, Band band, boolean filtered, Tuning tuning)
+        JoinType type,
+        Both<List<Shape>> shapes,
+        Both<Key> keys,
+        Band band,
+        boolean filtered,
+        Tuning tuning,
+        Packing packing)
         implements Serializable {
+    public JoinSpec(
+            JoinType type, Both<List<Shape>> shapes, Both<Key> keys, Band band, boolean filtered, Tuning tuning) {
+        this(type, shapes, keys, band, filtered, tuning, Packing.NONE);
+    }
 
     /** Whether rows with equal keys may still fail to match. */
     public boolean conditional() {
@@ -30,8 +40,19 @@ public record JoinSpec(
         return type.emitsPairs() || filtered;
     }
 
-    /** How many pairs must be looked at, for a key with these counts. Under a band, counts say nothing of that. */
+    /** Whether a product of this size is stored as its chunks. Only one whose every pair matches can be. */
+    public boolean packs(long leftRows, long rightRows) {
+        return type.emitsPairs() && !conditional() && packing.pays(leftRows, rightRows);
+    }
+
+    /**
+     * How many pairs must be looked at, for a key with these counts; or, if it is packed, how many rows stored. Under a
+     * band, counts say nothing of that.
+     */
     public double pairs(long leftRows, long rightRows) {
+        if (packs(leftRows, rightRows)) {
+            return (double) leftRows + (double) rightRows;
+        }
         return visitsPairs() && !band.exists() ? (double) leftRows * (double) rightRows : 0;
     }
 }

@@ -7,13 +7,16 @@ import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Task;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.PackedRows;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.MapReport;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.shuffle.Sighting;
 import io.evenjoin.core.shuffle.Tally;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,6 +33,8 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class CountingCluster implements Stages {
     static final int ROW_BYTES = 60;
+
+    private static final Sighting ONE_KEY = new Sighting("", new byte[0][]);
 
     private final Both<Long> rows;
     private final List<KeyCount> hotKeys;
@@ -60,6 +65,7 @@ final class CountingCluster implements Stages {
     public ShuffleCounts routeInput(Routes routes) {
         Both<Integer> mappers = rows.map(count -> (int) (count / mapperRows));
         Map<Long, KeyCount> byHash = hotKeys.stream().collect(Collectors.toMap(KeyCount::hash, key -> key));
+        Map<Long, Sighting> sightings = hotKeys.stream().collect(Collectors.toMap(KeyCount::hash, key -> ONE_KEY));
         rounds++;
         counts = new ShuffleCounts(routes, mappers.left() + mappers.right());
         scheduler.run(
@@ -69,7 +75,7 @@ final class CountingCluster implements Stages {
                     long[] bySlot =
                             deal(routes, side, hash -> share(byHash.get(hash).rows(side), mappers.on(side), mapper));
                     Both<MapReport.Sent> sent = Both.of(each -> sent(each == side ? bySlot : new long[0]));
-                    counts.add(worker, new MapReport(mapper, mapperRows * ROW_BYTES, sent, Map.of()));
+                    counts.add(worker, new MapReport(mapper, mapperRows * ROW_BYTES, sent, sightings));
                     return (double) mapperRows;
                 });
         return counts;
@@ -125,7 +131,8 @@ final class CountingCluster implements Stages {
                 Both.of(side -> new TileOutcome.Rows(received.on(side), 0, tile.owns(side) ? received.on(side) : 0, 0)),
                 matched,
                 List.of(),
-                0);
+                0,
+                new PackedRows(tile instanceof TilePlan.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO));
     }
 
     private List<Parcel> parcels(Fetch fetch) {

@@ -8,19 +8,26 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.result.PackedChunk;
+import io.evenjoin.core.result.PackedTile;
 import io.evenjoin.core.result.Pairs;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +51,17 @@ class ExactnessTest {
             assertThat(EnumSet.complementOf(EnumSet.copyOf(marks)))
                     .as("paths never taken")
                     .isEqualTo(pathsItLacks(type));
+        }
+    }
+
+    /** A key that shares its route with another must not be stored as one product with it. */
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "FULL", "SEMI"})
+    void aPackedResultExpandsToTheTrueOne(JoinType type) {
+        List<Set<Class<?>>> seen = Seeds.check(CASES_PER_TYPE, random -> checkPacked(type, random));
+
+        if (type.emitsPairs() && !Seeds.replaying()) {
+            assertThat(seen.stream().flatMap(Set::stream)).contains(PackedChunk.class, PackedTile.class, Tile.class);
         }
     }
 
@@ -72,6 +90,36 @@ class ExactnessTest {
                 .isEqualTo(-1);
         assertThat(cluster.rowsCounted()).isEqualTo(result.length);
         return cluster.marks();
+    }
+
+    private Set<Class<?>> checkPacked(JoinType type, Random random) {
+        double[] speeds = random.doubles(pick(random, 1, 3, 8), 0.1, 1).toArray();
+        Job job = job(type, speeds.length, random).packed(pick(random, 0, 30, 1000));
+        LongStream.Builder rows = LongStream.builder();
+        Map<Long, Both<List<Integer>>> products = new HashMap<>();
+        Set<Class<?>> pieces = new HashSet<>();
+        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, piece -> {
+            pieces.add(piece.getClass());
+            expand(piece instanceof PackedTile packed ? packed.tile() : piece, rows);
+            if (piece instanceof PackedChunk chunk) {
+                IntStream.range(0, chunk.batch().rows())
+                        .mapToObj(row -> Row.idAt(chunk.batch(), row))
+                        .forEach(products.computeIfAbsent(chunk.product(), any -> Both.of(side -> new ArrayList<>()))
+                                .on(chunk.side())::add);
+            }
+        });
+
+        cluster.run(pick(random, job.profile(), job.profile(), Profile.EMPTY, lieAbout(job.profile(), random)));
+
+        for (Both<List<Integer>> ids : products.values()) {
+            ids.left().forEach(left -> ids.right().forEach(right -> rows.add(Job.resultRow(left, right))));
+        }
+        long[] result = rows.build().sorted().toArray();
+        assertThat(Arrays.mismatch(result, job.trueResult()))
+                .as("first wrong row of %s", job)
+                .isEqualTo(-1);
+        assertThat(cluster.rowsCounted()).isEqualTo(result.length);
+        return pieces;
     }
 
     private static Job job(JoinType type, int cores, Random random) {

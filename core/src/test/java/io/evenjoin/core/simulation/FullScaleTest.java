@@ -7,11 +7,13 @@ import io.evenjoin.core.key.Key;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.PackedRows;
 import io.evenjoin.core.round.Ledger;
 import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -47,6 +49,33 @@ class FullScaleTest {
                 workload, workers, cluster.bill(), shipped, scheduler.loadRatio(), (System.nanoTime() - start) / 1e9);
         assertThat(scheduler.loadRatio()).isLessThanOrEqualTo(1.25);
         assertThat(shipped).as("times the input shipped").isLessThan(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.2e9, 3.6e8", "3.2e10, 9.6e9"})
+    void packsAGiantKeyWithoutCopyingARowOrWrappingACount(double leftRows, double rightRows) {
+        Tuning tuning = new Tuning(400, 1L << 30, 4096, 4096, 64, 16);
+        JoinSpec spec = new Job(JoinType.FULL, Condition.NONE, false, tuning, null)
+                .packed(1 << 20)
+                .spec();
+        Ledger ledger = new Ledger(spec);
+        Scheduler scheduler = new Scheduler(new Random(1).doubles(400, 0.5, 1).toArray(), 1, ledger.loads());
+        KeyCount key = key(0, leftRows, rightRows);
+        CountingCluster cluster = new CountingCluster(ROWS, List.of(key), MAPPER_ROWS, scheduler);
+
+        Rounds.run(
+                new Planner(spec, Both.of(side -> (double) CountingCluster.ROW_BYTES)),
+                new Profile(ROWS, new Both<>(0L, 0L), List.of(key)),
+                cluster,
+                ledger);
+
+        assertThat(ledger.counts().packed())
+                .isEqualTo(new PackedRows(
+                        key.leftRows() + key.rightRows(),
+                        BigInteger.valueOf(key.leftRows()).multiply(BigInteger.valueOf(key.rightRows()))));
+        assertThat(cluster.bill().rowsShipped()).isEqualTo(ROWS.left() + ROWS.right());
+        // Without products to dilute it, fast workers that stand in for slow ones show in full, up to placement's cap.
+        assertThat(scheduler.loadRatio()).isLessThanOrEqualTo(1.6);
     }
 
     /** The frequent keys of workloads/nightly.sql at scale 2,000, with the 2,000 heaviest of its bots. */

@@ -6,6 +6,7 @@ import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,12 +16,20 @@ import java.util.Set;
 import java.util.stream.LongStream;
 
 /** A join to simulate. */
-record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning, Both<Table> tables) {
+record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning, Both<Table> tables, Packing packing) {
     /** A result row is its two ids in one number, with this for padding. */
     static final int PADDING = -1;
 
+    Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning, Both<Table> tables) {
+        this(type, condition, nullsEqual, tuning, tables, Packing.NONE);
+    }
+
     static long resultRow(int leftId, int rightId) {
         return (long) leftId << Integer.SIZE | Integer.toUnsignedLong(rightId);
+    }
+
+    Job packed(long minPairs) {
+        return new Job(type, condition, nullsEqual, tuning, tables, new Packing(minPairs));
     }
 
     JoinSpec spec() {
@@ -30,7 +39,8 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
                 Both.of(side -> Row.key(nullsEqual)),
                 condition.band(),
                 condition.isFiltered(),
-                tuning);
+                tuning,
+                packing);
     }
 
     Profile profile() {

@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,14 +31,21 @@ class LoadBoundTest {
     @ParameterizedTest
     @EnumSource(names = {"NONE", "FILTER", "BEFORE", "LEFT_IN_WINDOW"})
     void noWorkerGetsTwiceTheAverage(Condition condition) {
-        List<Double> ratios = Seeds.check(CASES, random -> loadRatio(condition, random));
+        List<Double> ratios = Seeds.check(CASES, random -> loadRatio(condition, UnaryOperator.identity(), random));
 
         System.out.printf(
                 "load ratio under %s: median %.2f, worst %.2f%n",
                 condition, ratios.stream().sorted().toList().get(ratios.size() / 2), Collections.max(ratios));
     }
 
-    private double loadRatio(Condition condition, Random random) {
+    @Test
+    void norWhenLoadCountsTheRowsOfAPackedResult() {
+        List<Double> ratios = Seeds.check(CASES, random -> loadRatio(Condition.NONE, job -> job.packed(2000), random));
+
+        System.out.printf("load ratio when packed: worst %.2f%n", Collections.max(ratios));
+    }
+
+    private double loadRatio(Condition condition, UnaryOperator<Job> variant, Random random) {
         double[] speeds = speeds(pick(random, 3, 4, 8, 16, 40, 100), random);
         // Every pair under a condition is looked at, so those tables are smaller.
         int rows = condition == Condition.NONE ? 100_000 : 10_000;
@@ -51,7 +60,8 @@ class LoadBoundTest {
                         pick(random, Table.Order.values()),
                         1),
                 random));
-        Job job = new Job(pick(random, JoinType.values()), condition, random.nextInt(4) == 0, tuning, tables);
+        Job job = variant.apply(
+                new Job(pick(random, JoinType.values()), condition, random.nextInt(4) == 0, tuning, tables));
         MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, piece -> {});
 
         cluster.run(job.profile());

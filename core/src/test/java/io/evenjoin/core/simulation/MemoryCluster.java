@@ -87,7 +87,7 @@ final class MemoryCluster implements Stages {
     }
 
     long rowsCounted() {
-        return ledger.counts().result();
+        return ledger.counts().result().longValueExact();
     }
 
     double loadRatio() {

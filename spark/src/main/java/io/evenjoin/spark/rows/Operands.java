@@ -6,6 +6,7 @@ import io.evenjoin.core.result.Pairs;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.io.Serializable;
 import java.util.List;
@@ -19,9 +20,15 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
  */
 public record Operands(JoinType type, Both<SideLayout> layouts, Band band, List<Expression> residual)
         implements Serializable {
-    public JoinSpec spec(Tuning tuning) {
+    public JoinSpec spec(Tuning tuning, Packing packing) {
         return new JoinSpec(
-                type, layouts.map(SideLayout::shapes), layouts.map(SideLayout::key), band, !residual.isEmpty(), tuning);
+                type,
+                layouts.map(SideLayout::shapes),
+                layouts.map(SideLayout::key),
+                band,
+                !residual.isEmpty(),
+                tuning,
+                packing);
     }
 
     /** For use in one task. */

@@ -18,6 +18,7 @@ import io.evenjoin.core.size.Scale;
 import io.evenjoin.core.size.Specimen;
 import io.evenjoin.core.size.Weigher;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.Packing;
 import io.evenjoin.spark.JoinOutcome;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.SinkFactory;
@@ -56,12 +57,18 @@ public final class JoinRun implements AutoCloseable {
         T over(Rows rows, SideLayout layout);
     }
 
-    public JoinRun(SparkContext spark, SQLConf conf, Operands operands, Both<Table> tables, JoinProgress progress) {
+    public JoinRun(
+            SparkContext spark,
+            SQLConf conf,
+            Operands operands,
+            Both<Table> tables,
+            Packing packing,
+            JoinProgress progress) {
         this.spark = spark;
         this.operands = operands;
         this.tables = tables;
         roster = new Roster(spark);
-        spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()));
+        spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()), packing);
         ledger = new Ledger(spec);
         timeline = new Timeline(spark, progress);
         supervisor = new Supervisor(spark, roster, ledger.loads(), timeline);

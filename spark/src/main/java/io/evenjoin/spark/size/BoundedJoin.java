@@ -42,7 +42,7 @@ public record BoundedJoin(SparkContext spark, PlannedJoin join, Ceiling ceiling,
     private <R extends Serializable> JoinOutcome<R> watched(JoinRun run, Profile profile, SinkFactory<R> sinks) {
         try {
             JoinOutcome<R> outcome = run.join(profile, sinks);
-            RowWatch.requireWithin(ceiling.maxRows(), outcome.report().counts().result());
+            RowWatch.requireWithin(ceiling.maxRows(), outcome.report().counts().stored());
             return outcome;
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             if (EvenJoinException.within(failure)

@@ -75,15 +75,16 @@ public final class CommittedJoin {
             return earlier;
         }
         try (Commit commit = (Commit) admission) {
-            PlannedJoin join = PlannedJoin.of(joined);
-            StagedSinks sinks = new StagedSinks(commit.staging(), ParquetLayouts.of(join.schema(), join.columns()));
+            PlannedJoin flat = PlannedJoin.of(joined);
+            PlannedJoin join = job.options().containsKey(WriteRequest.PACKED) ? flat.packed() : flat;
+            StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join));
             watchdog.awaitWorkers();
             BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(destination), limit.refusal());
             JoinOutcome<? extends List<DataFile>> outcome = bounded.run(sinks, progress);
             progress.update("commit", DONE_BEFORE_COMMIT);
             List<DataFile> written =
                     outcome.receipts().stream().flatMap(List::stream).toList();
-            List<DataFile> files = written.isEmpty() ? List.of(sinks.writeEmpty()) : written;
+            List<DataFile> files = sinks.complete(written);
             return gate.guard(() -> commit.publish(files, outcome.report(), step -> reach(step, gate)));
         }
     }

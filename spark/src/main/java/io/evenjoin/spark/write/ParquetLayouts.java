@@ -1,11 +1,17 @@
 package io.evenjoin.spark.write;
 
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.storage.packed.PackedLayout;
 import io.evenjoin.storage.parquet.ResultField;
 import io.evenjoin.storage.parquet.ResultLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.parquet.hadoop.api.WriteSupport.WriteContext;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -46,6 +52,29 @@ public final class ParquetLayouts {
         }
         WriteContext context = SparkParquet.of(new StructType(nullable)).context();
         return new ResultLayout(context.getSchema(), context.getExtraMetaData(), fields);
+    }
+
+    static PackedLayout packed(StructType schema, List<ResultColumn> columns) {
+        if (Stream.of(schema.names()).anyMatch(PackedLayout.PRODUCT::equalsIgnoreCase)) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "A packed result needs the column name " + PackedLayout.PRODUCT + " for itself.",
+                    "Leave that column out with --select.");
+        }
+        return new PackedLayout(of(schema, columns), Both.of(side -> chunks(side, schema, columns)));
+    }
+
+    private static ResultLayout chunks(Side side, StructType schema, List<ResultColumn> columns) {
+        StructType own = new StructType();
+        List<ResultColumn> sources = new ArrayList<>();
+        for (int i = 0; i < columns.size(); i++) {
+            if (columns.get(i).side() == side) {
+                own = own.add(schema.fields()[i]);
+                sources.add(columns.get(i));
+            }
+        }
+        sources.add(new ResultColumn(side.other(), 0));
+        return of(own.add(PackedLayout.PRODUCT, DataTypes.LongType), sources);
     }
 
     /** Whether Spark holds a value of this type just as Parquet stores it. A time of day, for one, changes its unit. */

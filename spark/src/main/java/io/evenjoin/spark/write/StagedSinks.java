@@ -7,28 +7,27 @@ import io.evenjoin.spark.run.TaskMemory;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.commit.Staging;
 import io.evenjoin.storage.parquet.DataFile;
-import io.evenjoin.storage.parquet.ResultLayout;
-import io.evenjoin.storage.parquet.ResultWriter;
 import java.util.ArrayList;
+import java.util.List;
 import org.apache.spark.TaskContext;
 
-/** Gives each attempt of a task a Parquet writer into the job's staging folder. */
+/** Gives each attempt of a task a writer into the job's staging folder. */
 @SuppressWarnings("NonApiType") // A receipt must be serialisable.
-record StagedSinks(Staging staging, ResultLayout layout) implements SinkFactory<ArrayList<DataFile>> {
+record StagedSinks(Staging staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
     @Override
     public PieceSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
-        TaskMemory memory = TaskMemory.reserve(TaskContext.get(), Math.min(memoryBytes, layout.writerMemoryBytes()));
-        ResultWriter writer = new ResultWriter(layout, staging.filesOf(attemptName), memory.getUsed());
+        TaskMemory memory = TaskMemory.reserve(TaskContext.get(), Math.min(memoryBytes, format.writerMemoryBytes()));
+        PieceSink<ArrayList<DataFile>> writer =
+                format.writer(kind -> staging.filesOf(kind, attemptName), memory.getUsed());
         return staging.isLocal() ? writer : new RemoteSink(writer);
     }
 
-    /** Readers take the columns of an empty result from this one file. */
-    DataFile writeEmpty() {
-        return ResultWriter.writeEmpty(layout, staging.filesOf("empty"));
+    List<DataFile> complete(List<DataFile> written) {
+        return format.complete(written, kind -> staging.filesOf(kind, "empty"));
     }
 
     /** A task is killed because a machine has gone, and closing its file would hold its core while it waits for that. */
-    private record RemoteSink(ResultWriter writer) implements PieceSink<ArrayList<DataFile>> {
+    private record RemoteSink(PieceSink<ArrayList<DataFile>> writer) implements PieceSink<ArrayList<DataFile>> {
         @Override
         public void accept(Piece piece) {
             writer.accept(piece);

@@ -13,6 +13,9 @@ import java.util.Map;
  */
 public record WriteRequest(
         String out, boolean overwrite, String left, String right, Map<String, String> options, SizeLimit limit) {
+    /** The option that asks for a packed result, with any value. */
+    public static final String PACKED = "packed";
+
     public WriteRequest {
         options = Collections.unmodifiableMap(new LinkedHashMap<>(options));
     }

@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import scala.jdk.CollectionConverters._
 
 import io.evenjoin.core.batch.{Both, Side}
-import io.evenjoin.core.spec.JoinType
+import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.JoinProgress
 import io.evenjoin.spark.rows.{Expressions, Operands}
 import io.evenjoin.spark.run.{JoinRun, Table}
@@ -24,10 +24,13 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   @transient lazy val operands: Operands =
     new OnClause(condition, new Both(Expressions.list(left.output), Expressions.list(right.output))).operands(joinType)
 
-  def newRun(progress: JoinProgress): JoinRun =
-    new JoinRun(sparkContext, conf, operands, new Both(table(left, Side.LEFT), table(right, Side.RIGHT)), progress)
+  def newRun(packing: Packing, progress: JoinProgress): JoinRun = {
+    val tables = new Both(table(left, Side.LEFT), table(right, Side.RIGHT))
+    new JoinRun(sparkContext, conf, operands, tables, packing, progress)
+  }
 
-  override protected def doExecute(): RDD[InternalRow] = newRun(JoinProgress.NONE).rows(Expressions.list(output))
+  override protected def doExecute(): RDD[InternalRow] =
+    newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output))
 
   private def table(child: SparkPlan, side: Side): Table = {
     val layout = operands.layouts.on(side)

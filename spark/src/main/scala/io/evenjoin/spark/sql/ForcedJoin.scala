@@ -5,12 +5,24 @@ import scala.annotation.tailrec
 import io.evenjoin.core.batch.Side
 import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.spark.rows.Expressions
-import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, AttributeSet, NamedExpression}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, AttributeSet, BoundReference, NamedExpression, UnsafeProjection}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, SubqueryAlias}
 import org.apache.spark.sql.execution.QueryExecution
 
 /** The operator for a query that is one join, and where each of the query's columns comes from. */
-final class ForcedJoin private (val operator: EvenJoinExec, val columns: java.util.List[ResultColumn])
+final class ForcedJoin private (val operator: EvenJoinExec, val columns: java.util.List[ResultColumn]) {
+
+  /** The query's rows. */
+  def rows(): RDD[InternalRow] = {
+    val fields = Expressions.seq(columns).map { column =>
+      val ordinal = column.index + (if (column.side == Side.LEFT) 0 else operator.left.output.length)
+      BoundReference(ordinal, operator.output(ordinal).dataType, nullable = true)
+    }
+    operator.execute().mapPartitions(_.map(UnsafeProjection.create(fields)))
+  }
+}
 
 object ForcedJoin {
   def of(query: QueryExecution): ForcedJoin = query.sparkSession.withActive {

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
@@ -86,6 +87,26 @@ class JoinPropertyTest {
         if (!Dice.replaying()) {
             assertThat(coverage.missing()).as("never tried").isEmpty();
             assertThat(Saboteur.TASKS_FAILED).hasPositiveValue();
+        }
+    }
+
+    @Test
+    void aPackedResultReadsAsTheTrueOne() {
+        AtomicInteger withChunks = new AtomicInteger();
+
+        Dice.check(CASES, THREADS, dice -> {
+            Tables tables =
+                    Tables.of(folder.resolve("case" + dice.seed()), dice).writtenBy(spark);
+            Trial trial = Trial.of(
+                    spark, tables, dice.pick(JoinType.INNER, JoinType.FULL, dice.pick(JoinType.values())), dice);
+            trial.spark().conf().set(Setting.MIN_PACKED_PAIRS.key(), dice.pick(0L, 100L));
+            spark.sparkContext().setLocalProperty(Saboteur.ARMED, dice.oneIn(3) ? "yes" : null);
+            withChunks.addAndGet(Long.signum(trial.packed().counts().packed().stored()));
+            spark.sparkContext().setLocalProperty(Saboteur.ARMED, null);
+        });
+
+        if (!Dice.replaying()) {
+            assertThat(withChunks).hasValueGreaterThan(CASES / 8);
         }
     }
 

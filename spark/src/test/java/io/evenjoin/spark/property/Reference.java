@@ -18,9 +18,16 @@ final class Reference {
     private Reference() {}
 
     static void check(Tables tables, Query query, List<Path> files) {
-        String found = files.stream()
-                .map(file -> "'" + file + "'")
-                .collect(Collectors.joining(", ", "FROM read_parquet([", "])"));
+        check(
+                tables,
+                query,
+                files.stream()
+                        .map(file -> "'" + file + "'")
+                        .collect(Collectors.joining(", ", "FROM read_parquet([", "])")));
+    }
+
+    /** @param found a query for the result's rows */
+    static void check(Tables tables, Query query, String found) {
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement duckDb = connection.createStatement()) {
             duckDb.execute("SET threads = 1");

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.property;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.JoinReport;
@@ -11,6 +13,8 @@ import io.evenjoin.spark.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.ParquetLayouts;
 import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.storage.packed.PackedLayout;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
@@ -66,6 +70,25 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
         return report;
     }
 
+    /** Packed, and read back both by the documented view and by Spark. */
+    JoinReport packed() {
+        WriteRequest request = new WriteRequest(
+                out.toString(),
+                false,
+                tables.path(Side.LEFT),
+                tables.path(Side.RIGHT),
+                Map.of(WriteRequest.PACKED, "true"));
+        Manifest manifest = CommittedJoin.run(spark.sql(query.sql()), request, JoinProgress.NONE)
+                .manifest();
+        check(() -> Reference.check(tables, query, PackedLayout.DUCKDB_QUERY.replace("DIR", out.toString())));
+        Path copy = Path.of(out + "-flat");
+        spark.read().format("evenjoin").load(out.toString()).coalesce(4).write().parquet(copy.toString());
+        check(filesIn(copy));
+        assertThat(manifest.rows())
+                .isEqualTo(spark.read().parquet(copy.toString()).count());
+        return manifest.report();
+    }
+
     /** Only the files that the winners name are read. */
     JoinReport withProfile(UnaryOperator<Profile> distortion, JoinProgress progress) {
         PlannedJoin join = PlannedJoin.of(spark.sql(query.sql()));
@@ -95,8 +118,12 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
     }
 
     private void check(List<Path> files) {
+        check(() -> Reference.check(tables, query, files));
+    }
+
+    private void check(Runnable comparison) {
         try {
-            Reference.check(tables, query, files);
+            comparison.run();
         } catch (AssertionError | IllegalStateException e) {
             throw new AssertionError(query.sql() + "\n" + sizes + "\n" + tables + e.getMessage(), e);
         }

@@ -155,7 +155,7 @@ class CommittedJoinTest {
         Thread.interrupted();
 
         assertThat(spark.read().parquet(path("out")).count())
-                .isEqualTo(committed.manifest().rows());
+                .isEqualTo(committed.manifest().storedRows());
     }
 
     /** Acts once. */

@@ -119,11 +119,19 @@ public final class Commit implements Admission, AutoCloseable {
 
     private Manifest describe(List<DataFile> files, JoinReport report) {
         long rows = files.stream().mapToLong(DataFile::rows).reduce(0, Math::addExact);
-        if (rows != report.counts().result()) {
-            throw countsDisagree("The join made " + report.counts().result() + " rows, but its files hold " + rows);
+        if (rows != report.counts().stored()) {
+            throw countsDisagree("The join made " + report.counts().stored() + " rows, but its files hold " + rows);
         }
         String now = Instant.now().toString();
-        return new Manifest(folder.jobId(), now, job.left(), job.right(), job.options(), rows, files, report);
+        return new Manifest(
+                folder.jobId(),
+                now,
+                job.left(),
+                job.right(),
+                job.options(),
+                report.counts().result(),
+                files,
+                report);
     }
 
     private void complete(Manifest manifest) throws IOException {

@@ -7,6 +7,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
@@ -17,7 +18,8 @@ import org.apache.hadoop.fs.Path;
  *
  * @param committedAt an ISO 8601 instant, just before the commit
  * @param options those that decide the result, in the order given
- * @param files exactly the result's Parquet files
+ * @param rows those of the join, which a packed result need not store one by one
+ * @param files exactly the result's files
  */
 public record Manifest(
         String jobId,
@@ -25,7 +27,7 @@ public record Manifest(
         Input left,
         Input right,
         Map<String, String> options,
-        long rows,
+        BigInteger rows,
         List<DataFile> files,
         JoinReport report) {
     public static final String FILE_NAME = "_manifest.json";
@@ -53,6 +55,18 @@ public record Manifest(
 
     public long bytes() {
         return files.stream().mapToLong(DataFile::bytes).sum();
+    }
+
+    public long storedRows() {
+        return report.counts().stored();
+    }
+
+    public boolean packed() {
+        return !files(FileKind.FLAT).isEmpty();
+    }
+
+    public List<DataFile> files(FileKind kind) {
+        return files.stream().filter(file -> kind.matches(file.name())).toList();
     }
 
     Job job() {

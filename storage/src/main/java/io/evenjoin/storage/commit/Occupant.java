@@ -27,10 +27,11 @@ record Occupant(Set<Store.Entry> entries) {
                 .collect(toSet()));
     }
 
-    /** Something that is no part of a flat Parquet table, and that overwriting must therefore not destroy. */
+    /** Something that is no part of a result or of a flat Parquet table, and that overwriting must therefore not destroy. */
     Optional<String> stranger() {
         return entries.stream()
-                .filter(entry -> entry.folder() || !entry.name().endsWith(".parquet"))
+                .filter(entry ->
+                        entry.folder() || !(entry.name().endsWith(".parquet") || FileKind.isPacked(entry.name())))
                 .map(Store.Entry::name)
                 .sorted()
                 .findFirst();
@@ -38,6 +39,8 @@ record Occupant(Set<Store.Entry> entries) {
 
     private static boolean isMarker(Store.Entry entry) {
         String name = entry.name();
-        return !entry.folder() && (name.startsWith("_") || (name.startsWith(".") && name.endsWith(".crc")));
+        return !entry.folder()
+                && !FileKind.isPacked(name)
+                && (name.startsWith("_") || (name.startsWith(".") && name.endsWith(".crc")));
     }
 }

@@ -31,10 +31,14 @@ public record Staging(URI root, String folder, String jobId, Map<String, String>
 
     /** @param attemptName unique within the job */
     public FileSource filesOf(String attemptName) {
+        return filesOf(FileKind.PLAIN, attemptName);
+    }
+
+    public FileSource filesOf(FileKind kind, String attemptName) {
         AtomicInteger files = new AtomicInteger();
         return () -> {
             // With the job's id in every name, a reader that listed an overwritten result can open no file of the new.
-            String name = "part-" + attemptName + "-" + files.getAndIncrement() + "-" + jobId + ".parquet";
+            String name = kind.name(attemptName + "-" + files.getAndIncrement() + "-" + jobId);
             return new NewFile(name, store(root, this::hadoop).create(folder + "/" + name));
         };
     }

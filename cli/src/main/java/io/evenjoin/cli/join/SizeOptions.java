@@ -11,8 +11,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** How large a result may be. */
-final class LimitOption {
+/** How large a result may be, and how to make it smaller. */
+final class SizeOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
@@ -23,11 +23,20 @@ final class LimitOption {
                     + " the free space.")
     private Optional<BigDecimal> maxRows = Optional.empty();
 
+    @Option(
+            names = "--packed",
+            description = "Stores each giant key's rows once, and not their pairs. See docs/packed.md for reading it.")
+    private boolean packed;
+
+    boolean isPacked() {
+        return packed;
+    }
+
     SizeLimit limit() {
         List<String> words = command.commandLine().getParseResult().originalArgs();
         // A line of a batch has no name of a command in front.
-        List<String> arguments = words.subList(command.parent() == null ? 0 : 1, words.size());
-        return new SizeLimit(maxRows.map(LimitOption::rows), new Refusal(arguments));
+        List<String> arguments = words.subList(command.commandLine().getParent() == null ? 0 : 1, words.size());
+        return new SizeLimit(maxRows.map(SizeOptions::rows), new Refusal(arguments));
     }
 
     private static long rows(BigDecimal given) {

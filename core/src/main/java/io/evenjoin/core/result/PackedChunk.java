@@ -1,0 +1,23 @@
+package io.evenjoin.core.result;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Side;
+import java.util.List;
+
+/**
+ * Some of one side's rows of a giant key. They pair with all the other side's chunks of the same product, whichever
+ * tasks store those.
+ *
+ * @param product a positive number that stands for the key
+ */
+public record PackedChunk(long product, Side side, Batch batch) implements Piece {
+    @Override
+    public Batch batch(Side wanted) {
+        return wanted == side ? batch : new Batch(0, List.of());
+    }
+
+    @Override
+    public long rows() {
+        return batch.rows();
+    }
+}

@@ -1,0 +1,80 @@
+package io.evenjoin.spark.packed
+
+import java.math.BigInteger
+
+import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.spark.sql.ForcedJoin
+import io.evenjoin.storage.packed.PackedLayout
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.{Row, SQLContext}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.Inner
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, JoinHint, LogicalPlan, Project}
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.sources.{BaseRelation, CatalystScan}
+import org.apache.spark.sql.types.StructType
+
+/**
+ * A packed result as one table: its flat rows, and the join of its chunks on their product. That join runs on our
+ * operator, which cuts it into even tiles from what is left after the filters.
+ *
+ * {{{
+ *   flat rows -----> all filters -----------------------------------+
+ *   left chunks ---> the filters on left columns ---+               +--> the columns asked for
+ *   right chunks --> the filters on right columns --+--> join, under the other filters
+ * }}}
+ */
+final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRelation])(rows: BigInteger)
+    extends BaseRelation
+    with CatalystScan {
+
+  override def sqlContext: SQLContext = flat.sqlContext
+  override def schema: StructType = flat.schema
+  override def needConversion: Boolean = false
+  override def toString: String = s"packed result of $rows rows"
+
+  /** By its flat rows, lest Spark take it for small and broadcast it. */
+  override def sizeInBytes: Long = (BigInt(rows) * schema.defaultSize).min(Long.MaxValue).toLong
+
+  /** The flat rows that pass the filters. The given attributes stand for the columns of their names. */
+  def flatRows(columns: Seq[Attribute], filters: Seq[Expression]): LogicalPlan = scan(flat, columns, filters)
+
+  /** Likewise, the pairs of the products. */
+  def products(columns: Seq[Attribute], filters: Seq[Expression]): Join = {
+    val known = columns ++ filters.flatMap(_.references)
+    def reads(side: Side)(filter: Expression) =
+      filter.references.forall(column => chunks.on(side).schema.names.contains(column.name))
+    val (leftFilters, others) = filters.partition(reads(Side.LEFT))
+    val (rightFilters, twoSided) = others.partition(reads(Side.RIGHT))
+    val (left, right) = (scan(chunks.left, known, leftFilters), scan(chunks.right, known, rightFilters))
+    val sameProduct: Expression = EqualTo(product(left), product(right))
+    Join(left, right, Inner, Some(twoSided.foldLeft(sameProduct)(And)), JoinHint.NONE)
+  }
+
+  override def buildScan(columns: Seq[Attribute], filters: Seq[Expression]): RDD[Row] = {
+    val state = flat.sparkSession.sessionState
+    val pushed = filters.filter(PackedRelation.canPush)
+    def execution(plan: LogicalPlan) = state.executePlan(Project(columns, plan))
+    val rows = new DeferredRdd[InternalRow](
+      sqlContext.sparkContext,
+      () => execution(flatRows(columns, pushed)).toRdd ++ ForcedJoin.of(execution(products(columns, pushed))).rows())
+    rows.asInstanceOf[RDD[Row]]
+  }
+
+  private def scan(table: HadoopFsRelation, columns: Seq[Attribute], filters: Seq[Expression]): LogicalPlan = {
+    val known = (columns ++ filters.flatMap(_.references)).map(column => column.name -> column.exprId).toMap
+    val relation = LogicalRelation(table)
+    val output = relation.output.map(column => known.get(column.name).fold(column)(column.withExprId))
+    filters.foldLeft[LogicalPlan](relation.copy(output = output))((plan, filter) => Filter(filter, plan))
+  }
+
+  private def product(chunks: LogicalPlan): Attribute = chunks.output.find(_.name == PackedLayout.PRODUCT).get
+}
+
+object PackedRelation {
+  private def canPush(filter: Expression): Boolean = filter.deterministic && !filter.exists {
+    case _: PlanExpression[_] | _: PythonUDF => true
+    case _ => false
+  }
+}

@@ -1,0 +1,99 @@
+package io.evenjoin.storage.packed;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.PackedChunk;
+import io.evenjoin.core.result.PackedTile;
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.Tile;
+import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.FileSource;
+import io.evenjoin.storage.parquet.ResultLayout;
+import io.evenjoin.storage.parquet.ResultWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Deals one attempt's pieces to the three tables of a packed result. */
+public final class PackedWriter implements PieceSink<ArrayList<DataFile>> {
+    private static final int PIECE_ROWS = 4096;
+
+    private final PackedLayout layout;
+    private final Function<FileKind, FileSource> sources;
+    private final double memoryShare;
+    private final Map<FileKind, ResultWriter> writers = new EnumMap<>(FileKind.class);
+    private final int[] firstRow = new int[PIECE_ROWS];
+    private long lastTileProduct;
+
+    /** @param attemptId unique within the job. This attempt's tiles get the negative products that begin with it. */
+    public PackedWriter(PackedLayout layout, Function<FileKind, FileSource> sources, long attemptId, long memoryBytes) {
+        this.layout = layout;
+        this.sources = sources;
+        memoryShare = (double) memoryBytes / (double) layout.writerMemoryBytes();
+        lastTileProduct = -Math.multiplyExact(attemptId, 1L << Integer.SIZE);
+    }
+
+    @Override
+    public void accept(Piece piece) {
+        if (piece instanceof PackedChunk chunk) {
+            int rows = chunk.batch().rows();
+            write(
+                    chunk.product(),
+                    chunk.side(),
+                    new Tile.Chunk(chunk.batch(), IntStream.range(0, rows).toArray(), 0, rows));
+        } else if (piece instanceof PackedTile packed) {
+            lastTileProduct--;
+            for (Side side : Side.values()) {
+                write(lastTileProduct, side, packed.tile().chunk(side));
+            }
+        } else {
+            writer(FileKind.FLAT, layout.flat()).accept(piece);
+        }
+    }
+
+    @Override
+    @SuppressWarnings("NonApiType") // A receipt must be serialisable.
+    public ArrayList<DataFile> finish() {
+        ArrayList<DataFile> files = new ArrayList<>();
+        writers.values().forEach(writer -> files.addAll(writer.finish()));
+        return files;
+    }
+
+    @Override
+    public void close() {
+        try (ResultWriter flat = writers.get(FileKind.FLAT);
+                ResultWriter left = writers.get(FileKind.LEFT_CHUNKS);
+                ResultWriter right = writers.get(FileKind.RIGHT_CHUNKS)) {
+            writers.clear();
+        }
+    }
+
+    /** To the Parquet writer, a chunk is its rows paired with one row that holds the product's number. */
+    private void write(long product, Side side, Tile.Chunk chunk) {
+        Batch number = new Batch(1, List.of(new LongColumn(new long[] {product}, null)));
+        Both<Batch> batches = Both.of(each -> each == side ? chunk.batch() : number);
+        ResultWriter writer =
+                writer(PackedLayout.chunksOf(side), layout.chunks().on(side));
+        for (int from = chunk.from(); from < chunk.to(); from += PIECE_ROWS) {
+            int[] rows = Arrays.copyOfRange(chunk.positions(), from, Math.min(from + PIECE_ROWS, chunk.to()));
+            writer.accept(new Pairs(
+                    batches.left(), side.of(rows, firstRow), batches.right(), side.of(firstRow, rows), rows.length));
+        }
+    }
+
+    private ResultWriter writer(FileKind kind, ResultLayout table) {
+        return writers.computeIfAbsent(
+                kind,
+                any -> new ResultWriter(
+                        table, sources.apply(kind), (long) (memoryShare * (double) table.writerMemoryBytes())));
+    }
+}
