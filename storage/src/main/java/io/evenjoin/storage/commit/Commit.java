@@ -56,6 +56,7 @@ public final class Commit implements Admission, AutoCloseable {
     }
 
     static Commit begin(Destination destination, Job job, Optional<Occupant> replaced) throws IOException {
+        Daemons.named("evenjoin-manifest").newThread(Manifest::writer).start();
         destination.store().makeRoot();
         Commit commit = new Commit(destination, job, replaced);
         try {

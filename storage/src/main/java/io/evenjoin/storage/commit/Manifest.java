@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
@@ -50,7 +51,12 @@ public record Manifest(
     }
 
     byte[] toJson() throws IOException {
-        return JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+        return writer().writeValueAsBytes(this);
+    }
+
+    /** The first call in a process inspects the records' classes, which a job gets done while its tasks run. */
+    static ObjectWriter writer() {
+        return JSON.writerFor(Manifest.class).withDefaultPrettyPrinter();
     }
 
     public long bytes() {
