@@ -11,9 +11,11 @@ import io.evenjoin.cli.generate.GenerateCommand;
 import io.evenjoin.cli.join.ExplainCommand;
 import io.evenjoin.cli.join.JoinCommand;
 import io.evenjoin.cli.report.ReportCommand;
+import io.evenjoin.cli.session.HeadStart;
 import io.evenjoin.cli.verify.VerifyCommand;
 import io.evenjoin.spark.watch.JobFailures;
 import java.io.PrintWriter;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -44,7 +46,12 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(run(new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), args));
+        PrintWriter err = new PrintWriter(System.err, true, UTF_8);
+        if (args.length > 0 && Set.of("demo", "join", "explain", "batch").contains(args[0])) {
+            HeadStart.begin();
+            Console.silenceLibraries();
+        }
+        System.exit(run(new PrintWriter(System.out, true, UTF_8), err, args));
     }
 
     /** Runs one command and returns its exit code. */

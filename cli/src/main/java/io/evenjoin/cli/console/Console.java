@@ -1,6 +1,10 @@
 package io.evenjoin.cli.console;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.evenjoin.core.error.EvenJoinException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import picocli.CommandLine.Model.CommandSpec;
 
@@ -10,6 +14,13 @@ public record Console(PrintWriter out, PrintWriter err) {
 
     public static Console of(CommandSpec command) {
         return new Console(command.commandLine().getOut(), command.commandLine().getErr());
+    }
+
+    /** Some of Spark's threads print stack traces past its log, as when it stops under them. */
+    public static void silenceLibraries() {
+        if (!SHOWS_STACK_TRACES) {
+            System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
+        }
     }
 
     public void tell(String message) {

@@ -40,7 +40,13 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             // Each of several commands on one machine takes the next free port.
             "spark.driver.port", "15800",
             "spark.blockManager.port", "16000",
-            "spark.port.maxRetries", "199");
+            "spark.port.maxRetries", "199",
+            // Nothing crosses the network, so its native library and a thread for each core would only take time.
+            "spark.io.mode.default", "NIO",
+            "spark.rpc.io.threads", "1",
+            "spark.shuffle.io.threads", "1",
+            // Spark would give every task pages of 64 MB, each of them fresh memory to be zeroed.
+            "spark.buffer.pageSize", "4m");
 
     public static SparkSettings defaultsFor(String master) {
         if (!master.matches("local(\\[.+]|-cluster.+)?|yarn|\\w+://.+")) {
@@ -52,7 +58,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         SparkSettings settings = new SparkSettings(EVERYWHERE, Optional.empty())
                 .with(FaultSettings.OF_HDFS_CLIENT)
                 .with(Map.of("spark.master", master));
-        return master.matches("local(\\[.*])?")
+        return isEmbedded(master)
                 ? settings.with(EMBEDDED)
                 : settings.with(FaultSettings.OF_CLUSTER).with(Map.of("spark.jars", engineJars()));
     }
@@ -82,10 +88,21 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     }
 
     public SparkSession start() {
+        if (isEmbedded(values.get("spark.master"))) {
+            HeadStart.warmUpEngine();
+        }
+        return HeadStart.start(this::sparkConf);
+    }
+
+    private SparkConf sparkConf() {
         SparkConf conf = new SparkConf();
         cluster.ifPresent(client -> conf.set("spark.executor.memory", client.awaitExecutorHeapMebibytes() + "m"));
         values.forEach(conf::set);
-        return SparkSession.builder().config(conf).getOrCreate();
+        return conf;
+    }
+
+    private static boolean isEmbedded(String master) {
+        return master.matches("local(\\[.*])?");
     }
 
     /** What the executors of a stock Spark lack. */

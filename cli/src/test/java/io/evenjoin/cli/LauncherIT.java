@@ -1,0 +1,120 @@
+package io.evenjoin.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What only a real process shows. */
+@Timeout(300)
+class LauncherIT {
+    private static final Path LAUNCHER = Path.of(System.getProperty("evenjoin.home"), "bin", "evenjoin");
+
+    private Workspace work;
+
+    @BeforeEach
+    void createWorkspace(@TempDir Path folder) {
+        work = new Workspace(folder);
+    }
+
+    @Test
+    void printsOnlyProgressAndTheSummary() throws Exception {
+        work.tables("SELECT 1 k", "SELECT 1 k");
+
+        Run run = finish(join().start());
+
+        assertThat(run.succeeded().get("rows").asInt()).isOne();
+        assertThat(run.out().lines()).hasSize(1);
+        assertThat(run.err().lines()).allMatch(line -> line.matches(" *\\d+%  .*|Committed .*|Archiving .*"));
+        assertThat(work.path("tmp")).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INT", "TERM"})
+    void aSignalLeavesTheOldResultAndNothingElse(String signal) throws Exception {
+        work.tables("SELECT 1 k, i a FROM range(300000) t(i)", "SELECT 1 k, i b FROM range(300000) t(i)")
+                .write("out/old.parquet", "SELECT 'old' result");
+        // Every one of 90 billion pairs must be tested, so the job cannot end by itself.
+        Process job = join("--overwrite", "--how", "left", "--where", "hash(a, b) = a")
+                .start();
+
+        BufferedReader progress = job.errorReader(UTF_8);
+        assertThat(progress.lines().anyMatch(line -> line.contains("join 1"))).isTrue();
+        new ProcessBuilder("bash", "-c", "kill -" + signal + " " + job.pid())
+                .start()
+                .waitFor();
+
+        finish(job).failed(4, "INTERRUPTED", "Stopped by SIG" + signal);
+        assertThat(work.rows()).containsExactly("old");
+        assertThat(work.folder().toFile().list()).containsExactlyInAnyOrder("left", "right", "out", "tmp");
+    }
+
+    @Test
+    void saysWhatToInstall() throws Exception {
+        Path script = Files.copy(Path.of("../evenjoin"), work.path("evenjoin"), StandardCopyOption.COPY_ATTRIBUTES);
+        Path tools = Files.createDirectory(work.path("tools"));
+        for (String tool : List.of("bash", "dirname", "readlink")) {
+            Files.copy(onPath(tool), tools.resolve(tool), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        ProcessBuilder demo = new ProcessBuilder(script.toString(), "demo");
+        demo.environment().put("PATH", tools.toString());
+
+        demo.environment().remove("JAVA_HOME");
+        finish(demo.start()).failed(2, "MISSING_TOOL", "JDK 17", "apt install");
+        demo.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        finish(demo.start()).failed(2, "MISSING_TOOL", "apt install maven");
+    }
+
+    @Test
+    void completesCommandsAndOptions() throws Exception {
+        String script = "source <(" + LAUNCHER + " completion); COMP_WORDS=(evenjoin join --nul); COMP_CWORD=2;"
+                + " COMP_LINE='evenjoin join --nul'; _complete_evenjoin; echo \"${COMPREPLY[@]}\"";
+        assertThat(finish(new ProcessBuilder("bash", "-c", script).start()).out())
+                .isEqualTo("--nulls-equal\n");
+    }
+
+    /** A job that a shell started in the background, as CI may be, would inherit that SIGINT is ignored. */
+    private ProcessBuilder join(String... options) throws IOException {
+        ProcessBuilder join = new ProcessBuilder(
+                "env",
+                "--default-signal=INT",
+                LAUNCHER.toString(),
+                "join",
+                "left",
+                "right",
+                "--on=k",
+                "--out=out",
+                "--master=local[2]");
+        join.command().addAll(List.of(options));
+        join.environment().put("EVENJOIN_HEAP", "1g");
+        join.environment().put("EVENJOIN_JAVA_OPTS", "-Djava.io.tmpdir=" + Files.createDirectory(work.path("tmp")));
+        return join.directory(work.folder().toFile());
+    }
+
+    private static Run finish(Process process) throws IOException, InterruptedException {
+        String err = process.errorReader(UTF_8).lines().collect(Collectors.joining("\n"));
+        String out = new String(process.getInputStream().readAllBytes(), UTF_8);
+        return new Run(process.waitFor(), out, err);
+    }
+
+    private static Path onPath(String tool) {
+        return Stream.of(System.getenv("PATH").split(":", -1))
+                .map(folder -> Path.of(folder, tool))
+                .filter(Files::isExecutable)
+                .findFirst()
+                .orElseThrow();
+    }
+}

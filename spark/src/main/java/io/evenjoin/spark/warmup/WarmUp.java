@@ -1,0 +1,166 @@
+package io.evenjoin.spark.warmup;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.join.TileJoin;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.join.Workspace;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.profile.KeySampler;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.round.Ledger;
+import io.evenjoin.core.round.Rounds;
+import io.evenjoin.core.round.Stages;
+import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.shuffle.Mapper;
+import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.Band;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.parquet.ResultWriter;
+import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.Slice;
+import io.evenjoin.storage.scan.SplitReader;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
+
+/**
+ * Joins two small made-up tables on one thread, from Parquet to Parquet that is thrown away, so that the JVM compiles the
+ * engine while its cores are idle. Otherwise every task begins in the interpreter, and then in code that counts its
+ * branches in memory that all cores fight over, while the compiler waits for a core. It affects speed only.
+ */
+public final class WarmUp implements Stages {
+    /** Small batches make for many calls, and calls are what the compiler goes by. */
+    private static final Tuning TUNING = new Tuning(2, 64 << 20, 512, 512, 64, 16);
+
+    private static final String WORKER = "warm-up";
+
+    private final Both<InputFile> tables;
+    private final JoinSpec spec;
+    private final Configuration hadoop;
+    private final List<Block> shuffle = new ArrayList<>();
+
+    private WarmUp(Both<InputFile> tables, Key key, Configuration hadoop) {
+        this.tables = tables;
+        this.spec = new JoinSpec(
+                JoinType.FULL, Both.of(side -> MadeUpTable.SHAPES), Both.of(side -> key), Band.NONE, false, TUNING);
+        this.hadoop = hadoop;
+    }
+
+    /** Returns the rows of all the joins' results. */
+    public static long run(int joins) throws IOException {
+        Both<InputFile> tables = new Both<>(write(Side.LEFT), write(Side.RIGHT));
+        Configuration hadoop = new Configuration(false);
+        long rows = 0;
+        for (int join = 0; join < joins; join++) {
+            rows += new WarmUp(tables, MadeUpTable.KEYS.get(join % MadeUpTable.KEYS.size()), hadoop).join();
+        }
+        return rows;
+    }
+
+    @Override
+    public ShuffleCounts routeInput(Routes routes) {
+        ShuffleCounts counts = new ShuffleCounts(routes, Side.values().length);
+        for (Side side : Side.values()) {
+            try (SplitReader rows = scan(side)) {
+                Mapper mapper = new Mapper(
+                        spec, routes, side.ordinal(), new Mapper.Input(side, rows, true, (batch, row) -> ""));
+                mapper.forEachRemaining(shuffle::add);
+                counts.add(WORKER, Mapper.report(side.ordinal(), List.of(mapper)));
+            }
+        }
+        return counts;
+    }
+
+    @Override
+    public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
+        throw new IllegalStateException("The made-up tables need one round only");
+    }
+
+    @Override
+    public List<Finished> join(String stage, List<Task> tasks) {
+        try (ResultWriter writer = new ResultWriter(
+                MadeUpTable.layout(Side.values()), () -> new NewFile("", OutputStream.nullOutputStream()))) {
+            List<Finished> finished = tasks.stream()
+                    .map(task -> new Finished(
+                            WORKER,
+                            task.tiles().stream()
+                                    .map(tile -> join(tile, writer))
+                                    .toList()))
+                    .toList();
+            writer.finish();
+            return finished;
+        }
+    }
+
+    private long join() {
+        Ledger ledger = new Ledger(spec);
+        Profile profile = Profile.merge(List.of(profile(Side.LEFT), profile(Side.RIGHT)));
+        Rounds.run(new Planner(spec, Both.of(side -> 64.0)), profile, this, ledger);
+        return ledger.counts().result();
+    }
+
+    private Profile profile(Side side) {
+        KeySampler sampler = new KeySampler(side, spec.keys().on(side), TUNING.sampleStride());
+        try (SplitReader rows = scan(side)) {
+            rows.forEachRemaining(sampler::add);
+        }
+        return sampler.profile();
+    }
+
+    private TileOutcome join(TilePlan tile, ResultWriter writer) {
+        Iterator<Block> blocks = tile.fetch().spans().stream()
+                .flatMap(span -> shuffle.stream()
+                        .filter(block -> block.header().slot() == span.slot()
+                                && block.header().mapper() >= span.fromMapper()
+                                && block.header().mapper() < span.toMapper()))
+                .iterator();
+        try (Workspace workspace = new Workspace(TUNING.taskMemoryBytes(), null)) {
+            TileJoin join = new TileJoin(spec, null, tile, workspace);
+            Pieces pieces = join.join(blocks);
+            for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
+                writer.accept(piece);
+            }
+            return join.outcome();
+        }
+    }
+
+    private SplitReader scan(Side side) {
+        Slice whole = new Slice(tables.on(side), MadeUpTable.ROWS, 0, MadeUpTable.ROWS);
+        return new SplitReader(
+                List.of(whole),
+                MadeUpTable.COLUMNS,
+                new SplitReader.Limits(TUNING.batchRows(), TUNING.taskMemoryBytes()),
+                hadoop);
+    }
+
+    private static InputFile write(Side side) throws IOException {
+        File file = File.createTempFile("evenjoin-warm-up", ".parquet");
+        file.deleteOnExit();
+        Batch rows = MadeUpTable.rows(side);
+        int[] all = IntStream.range(0, rows.rows()).toArray();
+        try (ResultWriter writer =
+                new ResultWriter(MadeUpTable.layout(Side.LEFT), () -> new NewFile("", new FileOutputStream(file)))) {
+            writer.accept(new Pairs(rows, all, rows, all, all.length));
+            writer.finish();
+        }
+        return new InputFile(file.toURI(), file.length());
+    }
+}

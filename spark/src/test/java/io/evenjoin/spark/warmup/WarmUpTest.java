@@ -1,0 +1,14 @@
+package io.evenjoin.spark.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class WarmUpTest {
+    /** In a job its failure would pass unseen, and only cost time. */
+    @Test
+    void runsToTheEndOnEachKindOfKey() throws IOException {
+        assertThat(WarmUp.run(MadeUpTable.KEYS.size())).isGreaterThan(10L * MadeUpTable.ROWS);
+    }
+}
