@@ -3,9 +3,10 @@ package io.evenjoin.cli.console;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.watch.JobFailures;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -14,37 +15,33 @@ import java.util.concurrent.atomic.AtomicReference;
  * reported as what it is. A second signal ends the process the usual way.
  */
 public final class Interruption {
-    private final List<Runnable> undoHandlers = new ArrayList<>();
+    /** For each signal, what brings back the JVM's own handler. */
+    private static final Map<String, Runnable> UNDO = new ConcurrentHashMap<>();
+
     private final AtomicReference<String> received = new AtomicReference<>();
 
     private Interruption() {}
 
-    /** Does the work. On a signal, another thread runs {@code cancel}, which must make the work fail soon. */
+    /**
+     * Does the work. On a signal, another thread runs {@code cancel}, which must make the work fail soon. The handlers
+     * outlast the work, so that a signal on the way out cannot change the exit code.
+     */
     public static <T> T guard(Callable<T> work, Runnable cancel) throws Exception {
         Interruption interruption = new Interruption();
-        interruption.listen(cancel);
+        for (String signal : List.of("INT", "TERM")) {
+            UNDO.putIfAbsent(signal, Signals.handle(signal, () -> interruption.receive(signal, cancel)));
+        }
         try {
             return work.call();
         } catch (Exception failure) {
             throw interruption.explain(failure);
-        } finally {
-            interruption.restore();
         }
     }
 
-    private synchronized void listen(Runnable cancel) {
-        for (String signal : List.of("INT", "TERM")) {
-            undoHandlers.add(Signals.handle(signal, () -> {
-                received.set(signal);
-                restore();
-                cancel.run();
-            }));
-        }
-    }
-
-    private synchronized void restore() {
-        undoHandlers.forEach(Runnable::run);
-        undoHandlers.clear();
+    private void receive(String signal, Runnable cancel) {
+        received.set(signal);
+        UNDO.values().forEach(Runnable::run);
+        cancel.run();
     }
 
     private Exception explain(Exception failure) {

@@ -114,7 +114,7 @@ public final class WarmUp implements Stages {
         Ledger ledger = new Ledger(spec);
         Profile profile = Profile.merge(List.of(profile(Side.LEFT), profile(Side.RIGHT)));
         Rounds.run(new Planner(spec, Both.of(side -> 64.0)), profile, this, ledger);
-        return ledger.counts().result();
+        return ledger.counts().result().longValueExact();
     }
 
     private Profile profile(Side side) {
