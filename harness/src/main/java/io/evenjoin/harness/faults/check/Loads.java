@@ -29,9 +29,10 @@ final class Loads {
         long rowsOut = workers.stream()
                 .mapToLong(worker -> worker.path("rows_out").asLong())
                 .sum();
-        if (rowsOut != summary.path("rows").asLong()) {
-            return Optional.of(
-                    "has workers that emitted %d rows, for a result of %s".formatted(rowsOut, summary.path("rows")));
+        long storedRows =
+                summary.path("stored_rows").asLong(summary.path("rows").asLong());
+        if (rowsOut != storedRows) {
+            return Optional.of("has workers that emitted %d rows, for a result of %d".formatted(rowsOut, storedRows));
         }
         long total = workers.stream().mapToLong(Loads::load).sum();
         long busiest = workers.stream().mapToLong(Loads::load).max().orElse(0);

@@ -107,11 +107,7 @@ final class Outcomes {
 
     /** Counted from the job's turn, if it ever had one. */
     private static double secondsUnder(Fault fault, Job job) {
-        long turnMillis = job.stages().stream()
-                .filter(stage -> stage.name().equals("profile"))
-                .map(Job.Stage::atMillis)
-                .findFirst()
-                .orElse(job.span().startMillis());
+        long turnMillis = job.startOf("profile").orElse(job.span().startMillis());
         return new Span(
                         Math.max(fault.span().startMillis(), turnMillis),
                         Math.min(fault.span().endMillis(), job.span().endMillis()))

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
  * </pre>
  */
 final class Results {
+    private static final long PROGRESS_LAG_MILLIS = 2000;
+
     private Results() {}
 
     static Stream<String> wrongAfterCommit(History history) {
@@ -107,8 +109,16 @@ final class Results {
                 .filter(read -> overwriters.stream().noneMatch(job -> mayHaveReached(job, read)));
     }
 
+    /** The old result has to stay until the commit begins. A progress line may reach the harness a little late. */
+    private static Span committing(Job job) {
+        long startMillis = job.startOf("commit")
+                .map(millis -> millis - PROGRESS_LAG_MILLIS)
+                .orElse(job.span().startMillis());
+        return new Span(startMillis, job.span().endMillis());
+    }
+
     private static boolean mayHaveReached(Job job, Read read) {
-        return job.span().overlaps(read.span())
+        return committing(job).overlaps(read.span())
                 || (job.reply().mayHaveCommitted() && job.span().endsBefore(read.span()));
     }
 }

@@ -15,10 +15,18 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Makes the two tables, and knows from DuckDB what each query over them must give. */
 public final class Reference {
     private static final int FILES_PER_SCALE = 10;
+    private static final String PLAIN_ROWS = "FROM read_parquet('DIR/*.parquet')";
+    /** The view of docs/packed.md. */
+    private static final String PACKED_ROWS = """
+            FROM read_parquet('DIR/_flat-*.packed')
+            UNION ALL BY NAME
+            SELECT * EXCLUDE (evenjoin_product)
+            FROM read_parquet('DIR/_left-*.packed') JOIN read_parquet('DIR/_right-*.packed') USING (evenjoin_product)""";
 
     private final Map<Query, Fingerprint> answers = new EnumMap<>(Query.class);
 
@@ -39,10 +47,14 @@ public final class Reference {
         return answers.get(query);
     }
 
-    static Fingerprint fingerprint(Path parquetFolder) throws SQLException {
+    static Fingerprint fingerprint(Path result) throws IOException, SQLException {
+        boolean packed;
+        try (Stream<Path> files = Files.list(result)) {
+            packed = files.anyMatch(file -> file.toString().endsWith(".packed"));
+        }
         try (Connection duckDb = connect();
                 Statement statement = duckDb.createStatement()) {
-            return fingerprint(statement, "FROM read_parquet('%s/*.parquet')".formatted(parquetFolder));
+            return fingerprint(statement, (packed ? PACKED_ROWS : PLAIN_ROWS).replace("DIR", result.toString()));
         }
     }
 

@@ -83,19 +83,19 @@ public final class Store implements AutoCloseable {
                     && folder.getParent().toUri().getPath().equals(RESULTS);
             if (!inResult
                     && file.getModificationTime() < cutoff.toEpochMilli()
-                    && file.getPath().getName().endsWith(".parquet")) {
+                    && isData(file.getPath().getName())) {
                 stray.add(file.getPath().toUri().getPath());
             }
         }
         return stray;
     }
 
-    /** The names that {@code out/*.parquet} matches. */
+    /** The names of the data files, plain or packed. */
     List<String> list(String out) throws IOException {
         try {
             return Stream.of(hdfs.listStatus(new Path(RESULTS, out)))
                     .map(file -> file.getPath().getName())
-                    .filter(name -> name.endsWith(".parquet"))
+                    .filter(Store::isData)
                     .sorted()
                     .toList();
         } catch (FileNotFoundException noFolder) {
@@ -110,6 +110,10 @@ public final class Store implements AutoCloseable {
     @Override
     public void close() throws IOException {
         hdfs.close();
+    }
+
+    private static boolean isData(String name) {
+        return name.endsWith(".parquet") || name.endsWith(".packed");
     }
 
     private List<FileStatus> inputFiles() throws IOException {

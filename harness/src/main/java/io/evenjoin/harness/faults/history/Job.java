@@ -1,6 +1,7 @@
 package io.evenjoin.harness.faults.history;
 
 import java.util.List;
+import java.util.Optional;
 
 /** One run of {@code evenjoin join}, from submit to exit. */
 public record Job(String name, int episode, String client, Request request, Span span, List<Stage> stages, Reply reply)
@@ -10,6 +11,13 @@ public record Job(String name, int episode, String client, Request request, Span
 
     public String out() {
         return request.out();
+    }
+
+    public Optional<Long> startOf(String stageName) {
+        return stages.stream()
+                .filter(stage -> stage.name().equals(stageName))
+                .map(Stage::atMillis)
+                .findFirst();
     }
 
     public String stageAt(long millis) {

@@ -1,5 +1,6 @@
 package io.evenjoin.harness.faults.schedule;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** The joins that clients submit: each as the command line takes it, and as the reference does. */
@@ -14,7 +15,8 @@ public enum Query {
     FULL_IN_WINDOW("full", Query.WINDOW),
     ANTI_IN_WINDOW("anti", Query.WINDOW),
     /** No range bounds this condition, so a hot row's padding depends on all of its tiles. */
-    FULL_RARELY_MATCHING("full", "(left.click_id + right.impression_id) % 1000 = 0");
+    FULL_RARELY_MATCHING("full", "(left.click_id + right.impression_id) % 1000 = 0"),
+    FULL_PACKED("full", "");
 
     private static final String WINDOW =
             "left.clicked_at BETWEEN right.shown_at AND right.shown_at + INTERVAL 3 SECOND";
@@ -28,9 +30,14 @@ public enum Query {
     }
 
     public List<String> options() {
-        return where.isEmpty()
-                ? List.of("--on", "device_id", "--how", how)
-                : List.of("--on", "device_id", "--how", how, "--where", where);
+        List<String> options = new ArrayList<>(List.of("--on", "device_id", "--how", how));
+        if (!where.isEmpty()) {
+            options.addAll(List.of("--where", where));
+        }
+        if (this == FULL_PACKED) {
+            options.addAll(List.of("--packed", "--conf", "spark.evenjoin.minPackedPairs=1000"));
+        }
+        return options;
     }
 
     public String referenceSql() {

@@ -83,7 +83,8 @@ final class Story {
     }
 
     private Story job(int from, int until, Request request, Reply reply) {
-        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), List.of(), reply));
+        List<Job.Stage> stages = List.of(new Job.Stage("commit", 1000L * (until - 1)));
+        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply));
     }
 
     private Story add(Event event) {

@@ -131,6 +131,13 @@ class VerdictTest {
     }
 
     @Test
+    void catchesAnOverwriteThatDeletesFirst() {
+        story.job(0, 10, INNER, COMMITTED).audit(11, INNER, "a");
+        story.overwrite(20, 30, FULL, COMMITTED).read(22, POLL, NOTHING).audit(31, FULL, "b");
+        assertBroken(Promise.DURABLE);
+    }
+
+    @Test
     void catchesACommitThatNobodyReadBack() {
         story.job(0, 10, INNER, COMMITTED);
         assertBroken(Promise.DURABLE);

@@ -11,7 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.stream.Stream;
+import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,7 +36,7 @@ class ReferenceTest {
     void everyQueryHasAnAnswerOfItsOwn() throws IOException, SQLException {
         Reference reference = new Reference(folder, 1, 1);
 
-        assertThat(Stream.of(Query.values()).map(reference::answer))
+        assertThat(EnumSet.complementOf(EnumSet.of(Query.FULL_PACKED)).stream().map(reference::answer))
                 .doesNotHaveDuplicates()
                 .allMatch(answer -> answer.rows() > 0);
     }
