@@ -50,7 +50,8 @@ final class Lookout implements ExecutorPlugin {
             BlockManagerId shuffle = SparkEnv.get().blockManager().shuffleServerId();
             String address = InetAddress.getByName(shuffle.host()).getHostAddress();
             Peer self = new Peer(context.executorID(), address, shuffle.port());
-            Orders orders = (Orders) context.ask(new Sighting(self, unreachable, diskFilled.getAndSet(false)));
+            Sighting sighting = new Sighting(self, unreachable, diskFilled.getAndSet(false));
+            Orders orders = Wire.unpack(context.ask(Wire.pack(sighting)), Orders.class);
             Detours.avoid(orders.addressesToAvoid());
             unreachable = Knocks.unanswered(orders.peersToTry());
         } catch (Exception | OutOfMemoryError e) {

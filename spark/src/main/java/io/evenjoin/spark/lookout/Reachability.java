@@ -5,6 +5,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.detour.Detours;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,8 +71,11 @@ public final class Reachability implements DriverPlugin {
     }
 
     @Override
-    public synchronized Object receive(Object message) {
-        Sighting sighting = (Sighting) message;
+    public Object receive(Object message) throws IOException, ClassNotFoundException {
+        return Wire.pack(answer(Wire.unpack(message, Sighting.class)));
+    }
+
+    private synchronized Orders answer(Sighting sighting) {
         Peer from = sighting.from();
         everSeen.put(from.id(), from);
         verdicts.hear(from.id(), sighting.unreachable());

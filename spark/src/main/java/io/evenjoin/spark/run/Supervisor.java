@@ -88,12 +88,16 @@ final class Supervisor {
         tasks.placeBy(new Placer(demands, unfinished, roster, loads));
         timeline.begin(stage, demands.size());
         boolean finished = demands.isEmpty();
+        Setbacks setbacks = new Setbacks(stage, roster.usable().size());
         while (!finished) {
             roster.refresh();
             Reachability.cutOff().forEach(tracker::removeOutputsOnExecutor);
             finished = await(
                     submitInterruptibly(submit),
                     () -> timeline.advance(unfinished.get().size()));
+            if (!finished) {
+                setbacks.note(unfinished.get().size());
+            }
         }
         timeline.end();
     }
