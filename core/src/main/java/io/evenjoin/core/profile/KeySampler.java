@@ -10,12 +10,12 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Profiles one task's rows: it keeps the key hash of one row in every stride, and counts repeats by sorting. The row is
+ * Profiles one task's rows: it keeps the key hash of one row in every stride, and counts repeats. The row is
  * chosen anew within each stride, so neither a run of equal keys nor a periodic pattern can hide. The stride doubles
  * whenever the sample is full.
  */
 public final class KeySampler {
-    private static final int MAX_SAMPLES = 1 << 16;
+    private static final int MAX_SAMPLES = 1 << 15;
     private static final int MAX_KEYS = 1024;
 
     private final Side side;
@@ -51,22 +51,33 @@ public final class KeySampler {
 
     /** Lists only keys that were sampled twice: nearly every key that was sampled once is cold. */
     public Profile profile() {
-        Arrays.sort(samples, 0, sampleCount);
-        List<KeyCount> keys = new ArrayList<>();
-        int start = 0;
-        for (int end = 1; end <= sampleCount; end++) {
-            if (end == sampleCount || samples[end] != samples[start]) {
-                if (end - start > 1) {
-                    keys.add(KeyCount.of(samples[start], side, (end - start) * stride));
-                }
-                start = end;
-            }
-        }
+        List<KeyCount> keys = repeatedKeys();
         keys.sort(Comparator.comparingLong(count -> -count.rows(side)));
         return new Profile(
                 Both.of(each -> each == side ? rows : 0L),
                 Both.of(each -> each == side ? Math.min(rows, stride) / 2 : 0L),
                 new ArrayList<>(keys.subList(0, Math.min(keys.size(), MAX_KEYS))));
+    }
+
+    private List<KeyCount> repeatedKeys() {
+        int mask = Integer.highestOneBit(sampleCount + 1) * 4 - 1;
+        long[] cells = new long[mask + 1];
+        int[] counts = new int[mask + 1];
+        for (int i = 0; i < sampleCount; i++) {
+            int cell = (int) samples[i] & mask;
+            while (counts[cell] != 0 && cells[cell] != samples[i]) {
+                cell = (cell + 1) & mask;
+            }
+            cells[cell] = samples[i];
+            counts[cell]++;
+        }
+        List<KeyCount> keys = new ArrayList<>();
+        for (int cell = 0; cell <= mask; cell++) {
+            if (counts[cell] > 1) {
+                keys.add(KeyCount.of(cells[cell], side, counts[cell] * stride));
+            }
+        }
+        return keys;
     }
 
     private long nextRow() {

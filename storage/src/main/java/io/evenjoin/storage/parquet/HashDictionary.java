@@ -21,12 +21,19 @@ final class HashDictionary implements Dictionary {
     /** An entry this new was most likely just seen in another row of the same key. */
     private static final int RECENT_ENTRIES = 16;
 
+    private static final int STRIDE = 256;
+
+    private final long[] wanted = new long[STRIDE];
     private final Values entries;
     private final boolean numbers;
     private long[] keys = new long[INITIAL_ENTRIES];
 
     /** An id plus one, or zero when free. */
     private int[] slots = new int[SLOTS_PER_ENTRY * INITIAL_ENTRIES];
+
+    /** Only keeps the compiler from dropping the reads of {@link #touchEntries}. */
+    @SuppressWarnings("unused")
+    private int touched;
 
     HashDictionary(PrimitiveType type) {
         entries = new Values(type);
@@ -59,9 +66,49 @@ final class HashDictionary implements Dictionary {
         lookUp(values, ids, values.count());
     }
 
+    /**
+     * A look-up is a chain of reads that each wait for the one before, in a table that the rows passing by have pushed out
+     * of the cache. Going a link at a time through many values lets their misses overlap.
+     */
     void lookUp(Values values, int[] ids, int count) {
-        for (int i = 0; i < count; i++) {
-            ids[i] = idOf(values, i, numbers ? values.number(i) : keyOf(values, i));
+        for (int from = 0; from < count; from += STRIDE) {
+            int size = Math.min(STRIDE, count - from);
+            for (int i = 0; i < size; i++) {
+                wanted[i] = numbers ? values.number(from + i) : keyOf(values, from + i);
+            }
+            guess(ids, from, size);
+            if (!numbers && entries.count() > STRIDE) {
+                touchEntries(ids, from, size);
+            }
+            confirm(values, ids, from, size);
+        }
+    }
+
+    /** The id in each key's first slot, or -1 if that is not the key's. */
+    private void guess(int[] ids, int from, int size) {
+        for (int i = 0; i < size; i++) {
+            ids[from + i] = slots[slotOf(wanted[i])] - 1;
+        }
+        for (int i = 0; i < size; i++) {
+            ids[from + i] = keys[Math.max(0, ids[from + i])] == wanted[i] ? ids[from + i] : -1;
+        }
+    }
+
+    private void touchEntries(int[] ids, int from, int size) {
+        byte[] bytes = entries.array();
+        int sum = 0;
+        for (int i = 0; i < size; i++) {
+            sum += bytes[entries.contentOffset(Math.max(0, ids[from + i]))];
+        }
+        touched = sum;
+    }
+
+    private void confirm(Values values, int[] ids, int from, int size) {
+        for (int i = 0; i < size; i++) {
+            int id = ids[from + i];
+            if (id < 0 || !(numbers || wanted[i] >= 0 || holds(id, values, from + i))) {
+                ids[from + i] = idOf(values, from + i, wanted[i]);
+            }
         }
     }
 
