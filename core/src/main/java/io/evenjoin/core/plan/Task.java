@@ -2,6 +2,7 @@ package io.evenjoin.core.plan;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,22 @@ public record Task(List<TilePlan> tiles, Demand demand) {
         }
         packed.addAll(open.values());
         return packed;
+    }
+
+    /**
+     * The hot tasks, then the buckets; but each product that may run anywhere takes a bucket along. Readers split a
+     * result by its bytes, of which a product has hardly any, so a few of them would get all the products' files.
+     */
+    public static List<Task> blend(List<Task> hot, List<Task> buckets) {
+        List<Task> blended = new ArrayList<>();
+        Iterator<Task> rest = buckets.iterator();
+        for (Task task : hot) {
+            boolean takesBucket =
+                    task.demand.isProduct() && task.demand.holders().isEmpty() && rest.hasNext();
+            blended.add(takesBucket ? task.plus(rest.next()) : task);
+        }
+        rest.forEachRemaining(blended::add);
+        return blended;
     }
 
     private Task plus(Task other) {

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Everything that follows one routing: its tiles, their padding, and what is passed on. */
 final class Round {
@@ -67,8 +68,18 @@ final class Round {
         List<Task> tasks = new ArrayList<>(Task.pack(tiles, limits));
         // Hot tasks start first: how long they take is least known, and buckets fill the gaps.
         tasks.sort(Comparator.comparingDouble(task -> -task.demand().load()));
-        tasks.addAll(buckets());
-        join(stages, "join", tasks);
+        // On a cluster a blended bucket would lose its stand-ins, and a slow worker would keep the others waiting.
+        boolean oneWorker = counts.readings().stream()
+                        .map(ShuffleCounts.Reading::worker)
+                        .distinct()
+                        .count()
+                == 1;
+        join(
+                stages,
+                "join",
+                oneWorker
+                        ? Task.blend(tasks, buckets())
+                        : Stream.concat(tasks.stream(), buckets().stream()).toList());
         join(stages, "pad", Task.pack(afterTiles.tasks(), limits));
     }
 
