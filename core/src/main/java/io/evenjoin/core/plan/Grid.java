@@ -21,11 +21,6 @@ public record Grid(int leftChunks, int rightChunks) {
     public record Size(long rows, double bytes) {}
 
     public static Grid of(Size left, Size right, double pairs, Limits limits) {
-        if (32 * Math.min(left.rows(), right.rows()) > Math.max(left.rows(), right.rows())) {
-            return new Grid(
-                    chunks(Math.ceil(Math.cbrt((double) left.rows())), left),
-                    chunks(Math.ceil(Math.cbrt((double) right.rows())), right));
-        }
         double tiles = Math.ceil(
                 Math.max(pairs / limits.taskPairs(), (double) (left.rows() + right.rows()) / limits.taskRows()));
         boolean leftIsLarger = left.bytes() >= right.bytes();
