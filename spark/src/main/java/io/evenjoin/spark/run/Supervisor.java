@@ -6,6 +6,7 @@ import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.round.Loads;
 import io.evenjoin.spark.lookout.Reachability;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.rows.Frozen;
 import java.io.Serializable;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -47,7 +48,7 @@ final class Supervisor {
 
     /** The one value of each partition. */
     <T> List<T> collect(String stage, MappedRdd<?, T> tasks, List<Demand> demands) {
-        AtomicReferenceArray<T> results = new AtomicReferenceArray<>(demands.size());
+        AtomicReferenceArray<Frozen<T>> results = new AtomicReferenceArray<>(demands.size());
         Supplier<List<Integer>> unfinished = () -> IntStream.range(0, demands.size())
                 .filter(task -> results.get(task) == null)
                 .boxed()
@@ -64,7 +65,9 @@ final class Supervisor {
                     },
                     () -> BoxedUnit.UNIT);
         });
-        return IntStream.range(0, demands.size()).mapToObj(results::get).toList();
+        return IntStream.range(0, demands.size())
+                .mapToObj(task -> results.get(task).thaw())
+                .toList();
     }
 
     void shuffle(String stage, MappedRdd<?, ?> mappers, ShuffleDependency<?, ?, ?> shuffle, List<Demand> demands) {
@@ -143,12 +146,12 @@ final class Supervisor {
         return true;
     }
 
-    private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, T> implements Serializable {
+    private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, Frozen<T>> implements Serializable {
         private static final long serialVersionUID = 1;
 
         @Override
-        public T apply(Iterator<T> values) {
-            return values.next();
+        public Frozen<T> apply(Iterator<T> values) {
+            return new Frozen<>(values.next());
         }
     }
 }

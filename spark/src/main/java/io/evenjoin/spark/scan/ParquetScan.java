@@ -3,6 +3,7 @@ package io.evenjoin.spark.scan;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.rows.Frozen;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.storage.scan.InputFile;
@@ -80,15 +81,16 @@ public final class ParquetScan {
                 hadoop);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
-        List<Tuple2<List<Listing.Part>, Seq<String>>> tasks = Splits.even(readableFiles, tasks(tuning)).stream()
+        List<Tuple2<Frozen<List<Listing.Part>>, Seq<String>>> tasks = Splits.even(readableFiles, tasks(tuning)).stream()
                 .map(split -> coverage == Coverage.SAMPLE ? Thinning.of(split, rowGroups::get) : split)
-                .map(split ->
-                        new Tuple2<>(split.stream().map(listing::part).toList(), Expressions.seq(listing.hosts(split))))
+                .map(split -> new Tuple2<>(
+                        new Frozen<>(split.stream().map(listing::part).toList()),
+                        Expressions.seq(listing.hosts(split))))
                 .toList();
         return context.sc()
-                .makeRDD(Expressions.seq(tasks), ClassTag.apply(List.class))
+                .makeRDD(Expressions.seq(tasks), ClassTag.apply(Frozen.class))
                 .toJavaRDD()
-                .flatMap(reader::read)
+                .flatMap(parts -> reader.read(parts.thaw()))
                 .rdd();
     }
 
@@ -120,9 +122,15 @@ public final class ParquetScan {
                     .flatMap(file -> eligibility.check(file, hadoop.value().value()).stream())
                     .toList();
         }
-        return context.parallelize(files, Math.min(files.size() / FOOTERS_PER_TASK, context.defaultParallelism()))
-                .flatMap(file ->
-                        eligibility.check(file, hadoop.value().value()).stream().iterator())
-                .collect();
+        return context
+                .parallelize(
+                        files.stream().map(Frozen::new).toList(),
+                        Math.min(files.size() / FOOTERS_PER_TASK, context.defaultParallelism()))
+                .flatMap(file -> eligibility.check(file.thaw(), hadoop.value().value()).map(Frozen::new).stream()
+                        .iterator())
+                .collect()
+                .stream()
+                .map(Frozen::thaw)
+                .toList();
     }
 }
