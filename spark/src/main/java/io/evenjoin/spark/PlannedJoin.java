@@ -12,6 +12,7 @@ import io.evenjoin.spark.write.ParquetLayouts;
 import io.evenjoin.storage.parquet.TrialScale;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.StructType;
@@ -46,6 +47,11 @@ public final class PlannedJoin {
         return packing.exists();
     }
 
+    /** @param schema has a field for each of the join's columns */
+    public static PlannedJoin of(StructType schema, ForcedJoin join) {
+        return new PlannedJoin(schema, join, Packing.NONE);
+    }
+
     public StructType schema() {
         return schema;
     }
@@ -53,6 +59,11 @@ public final class PlannedJoin {
     /** Where each field of the schema comes from. */
     public List<ResultColumn> columns() {
         return join.columns();
+    }
+
+    /** For each left column that shows a right one where the left side is padding, that right column. */
+    public Map<Integer, Integer> mergedKeys() {
+        return join.mergedKeys();
     }
 
     /** Reads the keys twice, and nothing else. */

@@ -2,10 +2,14 @@ package io.evenjoin.spark;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.spark.sql.internal.SQLConf;
 
 /** Every session setting, declared once. */
 public enum Setting {
+    MODE("mode", "auto", "Which equi-joins of plain SQL are ours: auto for the large ones, always or never."),
+    MIN_JOIN_BYTES("minJoinBytes", "33554432", "Under auto, a join whose sides have fewer bytes together is Spark's."),
     BATCH_ROWS("batchRows", "4096", "The most rows in a scanned batch, a shuffle block or a list of pairs."),
     MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
     MAX_FAN_OUT("maxFanOut", "64", "The most lanes that one task deals a hot key's side into in one round."),
@@ -43,6 +47,16 @@ public enum Setting {
 
     public String text(SQLConf conf) {
         return conf.getConfString(key, defaultValue);
+    }
+
+    public String choice(SQLConf conf, String... choices) {
+        return Stream.of(choices)
+                .filter(text(conf)::equalsIgnoreCase)
+                .findAny()
+                .orElseThrow(() -> new EvenJoinException(
+                        ErrorCode.BAD_OPTION,
+                        key + " is '" + text(conf) + "'.",
+                        "Give it one of " + List.of(choices) + "."));
     }
 
     public long number(SQLConf conf) {

@@ -1,10 +1,15 @@
 package io.evenjoin.spark
 
-import io.evenjoin.spark.sql.EvenJoinStrategy
+import io.evenjoin.spark.sql.{EvenJoinStrategy, Reasons, ResolvePreferences}
 import org.apache.spark.sql.SparkSessionExtensions
 
 /** The class to name in `spark.sql.extensions`. */
 class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
-  override def apply(extensions: SparkSessionExtensions): Unit =
-    extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
+  override def apply(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectResolutionRule(_ => ResolvePreferences)
+    extensions.injectPlannerStrategy { session =>
+      Reasons.showIn(session)
+      EvenJoinStrategy
+    }
+  }
 }

@@ -27,6 +27,7 @@ class OperatorTest {
         spark = SparkSession.builder()
                 .master("local[4]")
                 .config("spark.ui.enabled", "false")
+                .config(Setting.MODE.key(), "always")
                 .config("spark.sql.shuffle.partitions", "2")
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
                 .getOrCreate();

@@ -31,6 +31,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
@@ -119,11 +120,12 @@ public final class JoinRun implements AutoCloseable {
      * The result as a lazy RDD, after which this run is closed. Which rounds there are, and what must be padded, is known
      * only once the tiles have run; so they run once now, writing nothing, and the RDD runs them again.
      */
-    public RDD<InternalRow> rows(List<Attribute> output) {
+    public RDD<InternalRow> rows(List<Attribute> output, Consumer<JoinReport> reader) {
         SparkStages<Boolean> stages = stages((attempt, memoryBytes) -> new Discard());
         try (this) {
             Profile profile = profile();
             Rounds.run(planner(profile), profile, stages, ledger);
+            reader.accept(report(stages));
         }
         TaskWork work = stages.work();
         return new MappedRdd<>(

@@ -15,6 +15,7 @@ import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.Job;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -28,17 +29,21 @@ public final class CommittedJoin {
     private final IfExists ifExists;
     private final Job job;
     private final SizeLimit limit;
-    private final Dataset<Row> joined;
+    private final Supplier<PlannedJoin> planner;
     private final JoinProgress progress;
 
-    private CommittedJoin(Dataset<Row> joined, WriteRequest request, JoinProgress progress) {
-        this.spark = joined.sparkSession();
+    private CommittedJoin(
+            SparkSession spark,
+            Supplier<PlannedJoin> planner,
+            InputFiles inputs,
+            WriteRequest request,
+            JoinProgress progress) {
+        this.spark = spark;
         this.destination = Destination.of(spark.sessionState().newHadoopConf(), request.out());
         this.ifExists = request.overwrite() ? IfExists.OVERWRITE : IfExists.KEEP;
         this.limit = request.limit();
-        this.joined = joined;
+        this.planner = planner;
         this.progress = progress;
-        InputFiles inputs = InputFiles.of(joined);
         destination.requireApartFrom(inputs.roots());
         if (request.overwrite()) {
             // An input's folder may hold links to the files that are about to be replaced.
@@ -54,12 +59,24 @@ public final class CommittedJoin {
      * @throws io.evenjoin.core.error.EvenJoinException for every failure; only COMMIT_UNKNOWN may leave a result
      */
     public static Committed run(Dataset<Row> joined, WriteRequest request, JoinProgress progress) {
-        return new CommittedJoin(joined, request, progress).run();
+        return new CommittedJoin(
+                        joined.sparkSession(), () -> PlannedJoin.of(joined), InputFiles.of(joined), request, progress)
+                .run();
+    }
+
+    /** The same for a join that Spark has planned. */
+    public static Committed run(
+            SparkSession spark, PlannedJoin join, InputFiles inputs, WriteRequest request, JoinProgress progress) {
+        return new CommittedJoin(spark, () -> join, inputs, request, progress).run();
     }
 
     /** Throws what {@link #run} would throw for an output that it may not write. */
     public static void checkOutput(Dataset<Row> joined, WriteRequest request) {
-        CommittedJoin join = new CommittedJoin(joined, request, JoinProgress.NONE);
+        checkOutput(joined.sparkSession(), InputFiles.of(joined), request);
+    }
+
+    public static void checkOutput(SparkSession spark, InputFiles inputs, WriteRequest request) {
+        CommittedJoin join = new CommittedJoin(spark, null, inputs, request, JoinProgress.NONE);
         join.destination.requireAdmissible(join.job, join.ifExists);
     }
 
@@ -75,12 +92,13 @@ public final class CommittedJoin {
             return earlier;
         }
         try (Commit commit = (Commit) admission) {
-            PlannedJoin flat = PlannedJoin.of(joined);
+            PlannedJoin flat = planner.get();
             PlannedJoin join = job.options().containsKey(WriteRequest.PACKED) ? flat.packed() : flat;
             StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join));
             watchdog.awaitWorkers();
             BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(destination), limit.refusal());
-            JoinOutcome<? extends List<DataFile>> outcome = bounded.run(sinks, progress);
+            JoinOutcome<? extends List<DataFile>> outcome =
+                    bounded.run(MergedKeys.before(sinks, join.mergedKeys()), progress);
             progress.update("commit", DONE_BEFORE_COMMIT);
             List<DataFile> written =
                     outcome.receipts().stream().flatMap(List::stream).toList();

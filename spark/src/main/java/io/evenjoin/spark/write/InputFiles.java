@@ -22,7 +22,7 @@ import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
  * The files that a join reads, from the listing that its scans use. A listing of our own could hold a file that came a
  * moment later, and a repeat would then take the result for complete.
  */
-record InputFiles(Both<LogicalPlan> sides) {
+public record InputFiles(Both<LogicalPlan> sides) {
     static InputFiles of(Dataset<Row> joined) {
         LogicalPlan plan = joined.queryExecution().analyzed();
         while (!(plan instanceof Join) && plan.children().size() == 1) {
@@ -31,6 +31,10 @@ record InputFiles(Both<LogicalPlan> sides) {
         if (!(plan instanceof Join join)) {
             throw new IllegalArgumentException("Expected a join, but found " + plan.nodeName());
         }
+        return of(join);
+    }
+
+    public static InputFiles of(Join join) {
         return new InputFiles(new Both<>(join.left(), join.right()));
     }
 

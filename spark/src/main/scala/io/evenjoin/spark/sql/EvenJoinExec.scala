@@ -3,6 +3,7 @@ package io.evenjoin.spark.sql
 import scala.jdk.CollectionConverters._
 
 import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.core.report.JoinReport
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.JoinProgress
 import io.evenjoin.spark.rows.{Expressions, Operands}
@@ -11,6 +12,7 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.execution.{BinaryExecNode, SparkPlan}
+import org.apache.spark.sql.execution.metric.SQLMetric
 
 /**
  * The operator. It asks Spark for no distribution and promises none: it shuffles by itself, and a hot key's rows end up
@@ -21,6 +23,8 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   override def output: Seq[Attribute] = EvenJoinNode.output(joinType, left.output, right.output)
 
+  override lazy val metrics: Map[String, SQLMetric] = JoinMetrics.create(sparkContext)
+
   @transient lazy val operands: Operands =
     new OnClause(condition, new Both(Expressions.list(left.output), Expressions.list(right.output))).operands(joinType)
 
@@ -29,8 +33,14 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
     new JoinRun(sparkContext, conf, operands, tables, packing, progress)
   }
 
+  /** For a caller that runs it without asking for rows: waits for the subqueries of its condition. */
+  def whenReady[T](run: => T): T = executeQuery(run)
+
+  /** Puts what a run did in Spark's SQL tab. */
+  def show(report: JoinReport): Unit = JoinMetrics.post(sparkContext, metrics, report)
+
   override protected def doExecute(): RDD[InternalRow] =
-    newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output))
+    newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output), show)
 
   private def table(child: SparkPlan, side: Side): Table = {
     val layout = operands.layouts.on(side)

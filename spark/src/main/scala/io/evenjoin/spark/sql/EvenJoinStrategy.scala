@@ -1,20 +1,17 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.core.batch.Both
-import io.evenjoin.spark.rows.Expressions
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
-/** Plans equi-joins on our operator. */
+/** Plans the joins that [[JoinPolicy]] takes, and the writes over them that [[WritePolicy]] takes. */
 object EvenJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case Join(left, right, sparkType, Some(condition), _) if !plan.isStreaming && condition.deterministic =>
-      val inputs = new Both(Expressions.list(left.output), Expressions.list(right.output))
-      EvenJoinNode
-        .typeOf(sparkType)
-        .filter(_ => new OnClause(condition, inputs).hasKeys)
-        .map(EvenJoinExec(_, condition, planLater(left), planLater(right)))
-        .toSeq
+    case join: Join if JoinPolicy.objection(join).isEmpty =>
+      val joinType = EvenJoinNode.typeOf(join.joinType).get
+      Seq(EvenJoinExec(joinType, join.condition.get, planLater(join.left), planLater(join.right)))
+    case write: InsertIntoHadoopFsRelationCommand =>
+      WritePolicy.plan(write).toSeq.map(direct => EvenJoinWriteExec(direct, planLater(direct.join)))
     case _ => Nil
   }
 }

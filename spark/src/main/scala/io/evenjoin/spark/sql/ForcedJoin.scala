@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql
 
 import scala.annotation.tailrec
+import scala.jdk.CollectionConverters._
 
 import io.evenjoin.core.batch.Side
 import io.evenjoin.core.result.ResultColumn
@@ -12,7 +13,10 @@ import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, 
 import org.apache.spark.sql.execution.QueryExecution
 
 /** The operator for a query that is one join, and where each of the query's columns comes from. */
-final class ForcedJoin private (val operator: EvenJoinExec, val columns: java.util.List[ResultColumn]) {
+final class ForcedJoin private (
+    val operator: EvenJoinExec,
+    val columns: java.util.List[ResultColumn],
+    val mergedKeys: java.util.Map[Integer, Integer]) {
 
   /** The query's rows. */
   def rows(): RDD[InternalRow] = {
@@ -37,7 +41,13 @@ object ForcedJoin {
     val EvenJoinNode(joinType, condition, left, right) = optimized.collectFirst { case found: EvenJoinNode => found }.get
     def physical(side: LogicalPlan) = QueryExecution.prepareExecutedPlan(query.sparkSession, side)
     val operator = EvenJoinExec(joinType, condition, physical(left), physical(right))
-    new ForcedJoin(operator, Expressions.list(selected.map(column => locate(renamed(column.exprId), operator))))
+    of(operator, Selection(selected.map(column => renamed(column.exprId)), mergedKeys = Nil))
+  }
+
+  def of(operator: EvenJoinExec, selection: Selection): ForcedJoin = {
+    def index(column: Attribute) = Int.box(locate(column, operator).index)
+    val mergedKeys = selection.mergedKeys.map { case (left, right) => index(left) -> index(right) }.toMap
+    new ForcedJoin(operator, Expressions.list(selection.columns.map(locate(_, operator))), java.util.Map.copyOf(mergedKeys.asJava))
   }
 
   @tailrec

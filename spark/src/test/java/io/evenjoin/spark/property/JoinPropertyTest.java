@@ -60,6 +60,7 @@ class JoinPropertyTest {
                 .config("spark.log.level", "OFF")
                 .config("spark.plugins", Saboteur.class.getName())
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
+                .config(Setting.MODE.key(), "always")
                 .config("spark.sql.session.timeZone", "UTC")
                 .config("spark.sql.timeType.enabled", "true")
                 .config("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS")

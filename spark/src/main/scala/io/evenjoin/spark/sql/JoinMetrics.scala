@@ -1,0 +1,39 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.core.report.{JoinReport, KeyPath}
+import org.apache.spark.SparkContext
+import org.apache.spark.sql.execution.SQLExecution
+import org.apache.spark.sql.execution.metric.{SQLMetric, SQLMetrics}
+import scala.jdk.CollectionConverters._
+
+/** What Spark's SQL tab shows of a join. It all comes from the report, so a task that ran twice counts once. */
+object JoinMetrics {
+  private final case class Metric(
+      key: String,
+      label: String,
+      value: JoinReport => Long,
+      create: (SparkContext, String) => SQLMetric = SQLMetrics.createMetric)
+
+  private val all = Seq(
+    Metric("numOutputRows", "number of output rows", _.counts.result),
+    Metric("keysHotInBoth", "keys hot in both", _.keysOn(KeyPath.HOT_IN_BOTH)),
+    Metric("keysHotInOne", "keys hot in one", _.keysOn(KeyPath.HOT_IN_ONE)),
+    Metric("heaviestLeftRows", "left rows of the heaviest key", _.hotKeys.asScala.headOption.fold(0L)(_.leftRows)),
+    Metric("heaviestRightRows", "right rows of the heaviest key", _.hotKeys.asScala.headOption.fold(0L)(_.rightRows)),
+    Metric("rowsHotInBoth", "rows of keys hot in both", _.counts.hotInBoth),
+    Metric("rowsHotInOne", "rows of keys hot in one", _.counts.hotInOne),
+    Metric("rowsCold", "rows of cold keys", _.counts.cold),
+    Metric("rowsPadded", "rows with padding", _.counts.padding),
+    Metric("rounds", "rounds", _.rounds.toLong),
+    Metric("loadPercent", "busiest worker's load, % of the average", report => (100 * report.loadRatio).round),
+    Metric("shuffledBytes", "shuffle bytes fetched", _.shuffledBytes, SQLMetrics.createSizeMetric(_, _)),
+    Metric("spilledBytes", "spill size", _.spilledBytes, SQLMetrics.createSizeMetric(_, _)))
+
+  def create(spark: SparkContext): Map[String, SQLMetric] =
+    all.map(metric => metric.key -> metric.create(spark, metric.label)).toMap
+
+  def post(spark: SparkContext, metrics: Map[String, SQLMetric], report: JoinReport): Unit = {
+    all.foreach(metric => metrics(metric.key).set(metric.value(report)))
+    SQLMetrics.postDriverMetricUpdates(spark, spark.getLocalProperty(SQLExecution.EXECUTION_ID_KEY), metrics.values.toSeq)
+  }
+}

@@ -1,0 +1,85 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.core.batch.Both
+import io.evenjoin.spark.Setting
+import io.evenjoin.spark.rows.Expressions
+import org.apache.spark.sql.catalyst.SQLConfHelper
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
+import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, ShuffleQueryStageExec}
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
+
+/** Decides whose join it is. Ours is any that Spark would shuffle both sides of, and that is large. */
+object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
+
+  /** Why the join stays Spark's, if it does. */
+  def objection(join: Join): Option[String] = impossible(join).orElse(unwanted(join)).orElse(underWay(join))
+
+  private def impossible(join: Join): Option[String] = {
+    val inputs = new Both(Expressions.list(join.left.output), Expressions.list(join.right.output))
+    if (join.isStreaming) Some("it is a streaming join")
+    else if (EvenJoinNode.typeOf(join.joinType).isEmpty) Some("evenjoin has no such type of join")
+    else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
+    else if (!join.condition.exists(new OnClause(_, inputs).hasKeys)) Some("it has no equality between its sides")
+    else None
+  }
+
+  /** A hint outranks the setting, and the setting outranks our own judgement. */
+  private def unwanted(join: Join): Option[String] = hints(join) match {
+    case names if names.contains(Preference.Ours.name) => None
+    case name +: _ => Some(s"it has the hint $name")
+    case _ =>
+      Setting.MODE.choice(conf, "auto", "always", "never") match {
+        case "always" => None
+        case "never" => Some(s"${Setting.MODE.key} is never")
+        case _ => sparkDoesBetter(join)
+      }
+  }
+
+  /** The user's. Those that adaptive execution leaves itself cannot be written in a query, and have no alias. */
+  private def hints(join: Join): Seq[String] = (join.hint.leftHint ++ join.hint.rightHint).toSeq.flatMap {
+    case preference: Preference => Some(preference.name)
+    case sparks => sparks.strategy.filter(_.hintAliases.nonEmpty).map(_.displayName)
+  }
+
+  private def sparkDoesBetter(join: Join): Option[String] = {
+    val minBytes = Setting.MIN_JOIN_BYTES.number(conf)
+    if (canBuildBroadcastRight(join.joinType) && canBroadcastBySize(join.right, conf))
+      Some("its right side is small enough to broadcast")
+    else if (canBuildBroadcastLeft(join.joinType) && canBroadcastBySize(join.left, conf))
+      Some("its left side is small enough to broadcast")
+    else if (join.children.map(likelyBytes).sum < minBytes)
+      Some(s"its sides have under $minBytes bytes (${Setting.MIN_JOIN_BYTES.key})")
+    else if (hasBucketedSide(join)) Some("a side is already bucketed by the key")
+    else None
+  }
+
+  /** Without column statistics Spark takes a join to be as large as its sides multiplied. */
+  private def likelyBytes(plan: LogicalPlan): BigInt =
+    if (plan.children.isEmpty) plan.stats.sizeInBytes else plan.stats.sizeInBytes.min(plan.children.map(likelyBytes).sum)
+
+  private def hasBucketedSide(join: Join): Boolean = join match {
+    case ExtractEquiJoinKeys(_, leftKeys, rightKeys, _, _, left, right, _) =>
+      conf.bucketingEnabled && (isBucketedBy(left, leftKeys) || isBucketedBy(right, rightKeys))
+    case _ => false
+  }
+
+  private def isBucketedBy(side: LogicalPlan, keys: Seq[Expression]): Boolean = side match {
+    case PhysicalOperation(_, _, table: LogicalRelation) =>
+      val keyNames = table.output.filter((column: Attribute) => keys.exists(_.semanticEquals(column))).map(_.name)
+      Some(table.relation).collect { case files: HadoopFsRelation => files.bucketSpec }.flatten.exists { buckets =>
+        buckets.bucketColumnNames.toSet == keyNames.toSet
+      }
+    case _ => false
+  }
+
+  /** Adaptive execution plans a join again after it has begun to move its sides. */
+  private def underWay(join: Join): Option[String] = join.children.collectFirst {
+    case LogicalQueryStage(_, _: BroadcastQueryStageExec) => "Spark has already broadcast a side"
+    case LogicalQueryStage(_, stage: ShuffleQueryStageExec) if stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS =>
+      "Spark has already shuffled a side"
+  }
+}

@@ -1,0 +1,38 @@
+package io.evenjoin.spark.sql
+
+import org.apache.spark.sql.{ExtendedExplainGenerator, SparkSession}
+import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
+import org.apache.spark.sql.execution.command.DataWritingCommandExec
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.execution.joins.BaseJoinExec
+import org.apache.spark.sql.internal.SQLConf
+
+/** Ends EXPLAIN with why each join, and each write over one of our joins, stays Spark's. */
+final class Reasons extends ExtendedExplainGenerator with AdaptiveSparkPlanHelper {
+  override def title: String = "evenjoin"
+
+  override def generateExtendedInfo(plan: SparkPlan): String = collectWithSubqueries(plan) {
+    case operator: BaseJoinExec =>
+      operator.logicalLink.flatMap(_.collectFirst { case join: Join => join }).flatMap { join =>
+        val on = join.condition.fold("")(" on " + _.sql)
+        JoinPolicy.objection(join).map(why => s"${operator.nodeName}$on stays Spark's: $why.\n")
+      }
+    case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, rows)
+        if find(rows)(_.isInstanceOf[EvenJoinExec]).nonEmpty =>
+      WritePolicy.plan(write).swap.toOption.map(why => s"The write stays Spark's, and is not atomic: $why.\n")
+  }.flatten.mkString
+}
+
+object Reasons {
+
+  /** Spares the user a second setting. */
+  def showIn(session: SparkSession): Unit = {
+    val setting = SQLConf.EXTENDED_EXPLAIN_PROVIDERS.key
+    val providers = session.conf.get(setting, "").split(',').map(_.trim).filter(_.nonEmpty)
+    if (!providers.contains(classOf[Reasons].getName)) {
+      session.conf.set(setting, (providers :+ classOf[Reasons].getName).mkString(","))
+    }
+  }
+}

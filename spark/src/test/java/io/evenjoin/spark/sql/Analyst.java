@@ -1,0 +1,70 @@
+package io.evenjoin.spark.sql;
+
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.Setting;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/** A session with the extension and little else, as an analyst has. Its tables l and r are skewed, and count as large. */
+final class Analyst implements AutoCloseable {
+    private final SparkSession spark;
+    private final Path folder;
+
+    Analyst(Path folder) {
+        this.folder = folder;
+        spark = SparkSession.builder()
+                .master("local[4]")
+                .config("spark.ui.enabled", "false")
+                .config("spark.driver.host", "localhost")
+                .config("spark.log.level", "OFF")
+                // Many sites choose it, and it cannot serialise a Java record.
+                .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
+                .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
+                .config("spark.sql.warehouse.dir", folder.resolve("warehouse").toString())
+                .config("spark.sql.shuffle.partitions", "3")
+                .config("spark.sql.autoBroadcastJoinThreshold", "1000")
+                .config(Setting.MIN_JOIN_BYTES.key(), "4000")
+                .config(Setting.MIN_TASK_ROWS.key(), "16")
+                .getOrCreate();
+        write("l", "id AS a", "IF(id % 10 = 0, 0, nullif(id % 700, 3)) AS k", "id % 3 AS day", "string(id) AS text");
+        write("r", "id AS b", "IF(id % 20 = 0, 0, nullif(id % 900 + 300, 303)) AS k");
+    }
+
+    SparkSession newSession() {
+        SparkSession session = spark.newSession();
+        for (String table : List.of("l", "r")) {
+            session.read().parquet(folder.resolve(table).toString()).createOrReplaceTempView(table);
+        }
+        return session;
+    }
+
+    /** The rows that Spark's own joins give. */
+    List<String> sparksRows(String query) {
+        SparkSession session = newSession();
+        session.conf().set(Setting.MODE.key(), "never");
+        return sorted(session.sql(query.replaceAll("/\\*\\+.*?\\*/", "")));
+    }
+
+    static List<String> sorted(Dataset<Row> rows) {
+        return rows.collectAsList().stream().map(Row::toString).sorted().toList();
+    }
+
+    static String explain(SparkSession session, String query) {
+        return session.sql("EXPLAIN " + query).first().getString(0);
+    }
+
+    @Override
+    public void close() {
+        spark.stop();
+    }
+
+    private void write(String table, String... columns) {
+        spark.range(0, 2000, 1, 2)
+                .selectExpr(columns)
+                .write()
+                .parquet(folder.resolve(table).toString());
+    }
+}

@@ -1,0 +1,168 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.Analyst.explain;
+import static io.evenjoin.spark.sql.Analyst.sorted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.rows.Expressions;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.ui.SQLExecutionUIData;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which joins of plain SQL are ours, and what the user is told. */
+class StrategyTest {
+    private static Analyst analyst;
+    private final SparkSession spark = analyst.newSession();
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        analyst = new Analyst(folder);
+        analyst.newSession().table("r").write().bucketBy(3, "k").saveAsTable("bucketed");
+    }
+
+    @AfterAll
+    static void stop() {
+        analyst.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1 | SELECT * FROM l FULL JOIN r USING (k)
+            1 | SELECT * FROM l FULL JOIN range(3) ON k = id + 5
+            1 | SELECT * FROM l JOIN bucketed ON a = b
+            2 | SELECT * FROM l LEFT JOIN r ON l.k = r.k FULL JOIN r s ON a = s.b
+            2 | SELECT * FROM (l JOIN r USING (k)) JOIN (SELECT b AS c FROM r) ON a = c ORDER BY a, b LIMIT 7
+            1 | SELECT day, count(*) FROM l JOIN r USING (k) GROUP BY day
+            1 | SELECT * FROM l JOIN (SELECT b % 1500 AS k, max(b) FROM r GROUP BY 1) USING (k)
+            1 | SELECT * FROM (FROM l DISTRIBUTE BY a) JOIN (FROM r DISTRIBUTE BY k) USING (k)
+            1 | SELECT * FROM l WHERE k IN (SELECT k FROM r)
+            1 | SELECT * FROM l WHERE NOT EXISTS (SELECT 1 FROM r WHERE r.k = l.k AND b > a)
+            1 | SELECT * FROM l JOIN r ON l.k = r.k AND a + b > (SELECT max(b) FROM r)
+            1 | SELECT (SELECT count(*) FROM l JOIN r USING (k))
+            1 | SELECT /*+ EVENJOIN */ * FROM l JOIN range(3) ON k = id
+            1 | SELECT /*+ EVENJOIN(t) */ * FROM l JOIN range(3) s ON k = s.id JOIN range(3) t ON day = t.id
+            1 | SELECT * FROM l WHERE k IN (SELECT /*+ EVENJOIN */ id FROM range(3))
+            """)
+    void largeEquiJoinsAreOursWithAdaptiveExecutionOnOrOff(int joins, String query) {
+        for (boolean adaptive : List.of(true, false)) {
+            spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+
+            assertThat(Pattern.compile("EvenJoin ")
+                            .matcher(explain(spark, query))
+                            .results())
+                    .hasSize(joins);
+            assertThat(sorted(spark.sql(query))).isNotEmpty().isEqualTo(analyst.sparksRows(query));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            right side is small enough   | SELECT * FROM l JOIN range(3) ON k = id
+            left side is small enough    | SELECT * FROM range(3) RIGHT JOIN l ON k = id
+            under 4000 bytes             | SELECT * FROM range(3) FULL JOIN range(5) USING (id)
+            bucketed by the key          | SELECT * FROM l JOIN bucketed USING (k)
+            the hint merge               | SELECT /*+ MERGE(l) */ * FROM l JOIN r USING (k)
+            the hint no_evenjoin         | SELECT /*+ NO_EVENJOIN */ * FROM l JOIN r USING (k)
+            no equality                  | SELECT * FROM l JOIN r ON a < b
+            no such type of join         | SELECT k IN (SELECT k FROM r) OR a = 1 FROM l WHERE a IN (SELECT b FROM r) OR a = 1
+            """)
+    void explainSaysWhyAJoinStaysSparks(String reason, String query) {
+        assertThat(explain(spark, query)).doesNotContain("EvenJoin ").contains("stays Spark's", reason);
+    }
+
+    @Test
+    void theSettingForcesItOnOrOffAndAHintOutranksIt() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        assertThat(explain(spark, "SELECT * FROM l JOIN range(3) ON k = id")).contains("EvenJoin ");
+
+        spark.conf().set(Setting.MODE.key(), "never");
+        assertThat(explain(spark, "SELECT * FROM l JOIN r USING (k)")).contains("spark.evenjoin.mode is never");
+        assertThat(spark.table("l")
+                        .join(spark.table("r").hint("evenjoin"), "k")
+                        .queryExecution()
+                        .simpleString())
+                .contains("EvenJoin ");
+
+        spark.conf().set(Setting.MODE.key(), "on");
+        assertThatThrownBy(() -> spark.sql("SELECT * FROM l JOIN r USING (k)").count())
+                .hasMessageContaining("spark.evenjoin.mode is 'on'");
+    }
+
+    @Test
+    void aSideThatProvesTinyAtRunTimeGoesToSparksBroadcast() {
+        String query = "SELECT * FROM l JOIN (SELECT b % 2 AS k, max(b) FROM r GROUP BY 1) USING (k)";
+        Dataset<Row> joined = spark.sql(query);
+
+        assertThat(sorted(joined)).isEqualTo(analyst.sparksRows(query));
+        assertThat(joined.queryExecution().simpleString())
+                .containsSubsequence("Final Plan", "BroadcastHashJoin", "Initial Plan", "EvenJoin ");
+    }
+
+    @Test
+    void aStreamStaysSparks() throws Exception {
+        spark.conf().set(Setting.MODE.key(), "always");
+        Dataset<Row> left = spark.table("l");
+        var stream = spark.readStream()
+                .schema(left.schema())
+                .parquet(left.inputFiles()[0].replaceAll("[^/]*$", ""))
+                .join(spark.table("r"), "k")
+                .writeStream()
+                .format("memory")
+                .queryName("streamed")
+                .start();
+
+        stream.processAllAvailable();
+        stream.stop();
+
+        assertThat(lastExecution().physicalPlanDescription()).contains("Join").doesNotContain("EvenJoin");
+        assertThat(sorted(spark.table("streamed"))).isEqualTo(analyst.sparksRows("FROM l JOIN r USING (k)"));
+    }
+
+    @Test
+    void theSqlTabShowsWhatTheJoinDid() throws TimeoutException {
+        int rows = spark.sql("SELECT * FROM l FULL JOIN r USING (k)")
+                .collectAsList()
+                .size();
+
+        SQLExecutionUIData execution = lastExecution();
+        var values = spark.sharedState().statusStore().executionMetrics(execution.executionId());
+        Map<String, String> shown = new HashMap<>();
+        Expressions.list(spark.sharedState()
+                        .statusStore()
+                        .planGraph(execution.executionId())
+                        .allNodes())
+                .stream()
+                .filter(node -> node.name().equals("EvenJoin"))
+                .flatMap(node -> Expressions.list(node.metrics()).stream())
+                .forEach(metric -> shown.put(metric.name(), values.apply(metric.accumulatorId())));
+
+        assertThat(shown)
+                .containsEntry("number of output rows", String.format(Locale.US, "%,d", rows))
+                .containsEntry("keys hot in both", "1")
+                .containsEntry("rows of keys hot in both", "20,000")
+                .containsEntry("left rows of the heaviest key", "200")
+                .containsEntry("busiest worker's load, % of the average", "100")
+                .containsKeys("rounds", "spill size");
+    }
+
+    private SQLExecutionUIData lastExecution() throws TimeoutException {
+        spark.sparkContext().listenerBus().waitUntilEmpty();
+        return spark.sharedState().statusStore().executionsList().last();
+    }
+}

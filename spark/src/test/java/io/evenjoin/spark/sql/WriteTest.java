@@ -1,0 +1,151 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.Analyst.sorted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.storage.commit.Manifest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Parquet writes over a join. Only ours leaves a manifest. */
+class WriteTest {
+    private static final String JOIN = "SELECT * FROM l FULL JOIN r USING (k)";
+
+    private static Analyst analyst;
+    private final SparkSession spark = analyst.newSession();
+    private Path out;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        analyst = new Analyst(folder);
+    }
+
+    @BeforeEach
+    void chooseFolder(@TempDir Path folder) {
+        out = folder.resolve("out");
+    }
+
+    @AfterAll
+    static void stop() {
+        analyst.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                JOIN,
+                "SELECT b AS renamed, text, b FROM l RIGHT JOIN r ON l.k = r.k AND a > b",
+                "SELECT r.k AS rk, coalesce(l.k, r.k) AS k FROM l FULL JOIN r ON r.k = l.k AND a > 50",
+                "SELECT * FROM l ANTI JOIN r USING (k)",
+                "SELECT * FROM l JOIN r USING (k) WHERE a + b < 0",
+                "SELECT * FROM l JOIN r USING (k) WHERE a + b > (SELECT max(b) FROM r)",
+                "SELECT * FROM l LEFT JOIN (SELECT b % 1500 AS k, collect_list(1) AS ones FROM r GROUP BY 1) USING (k)",
+                "SELECT * FROM l JOIN r USING (k) FULL JOIN (SELECT b AS a FROM r) USING (a)"
+            })
+    void aWriteOfTheJoinsOwnColumnsIsOurs(String query) {
+        for (boolean adaptive : List.of(true, false)) {
+            spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+
+            spark.sql(query).write().mode("overwrite").parquet(out.toString());
+
+            assertThat(isOurs()).isTrue();
+            assertThat(written().columns()).isEqualTo(spark.sql(query).columns());
+            assertThat(sorted(written())).isEqualTo(analyst.sparksRows(query));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            computes columns           | USING parquet SELECT a + b AS c FROM l JOIN r USING (k)
+            computes columns           | USING parquet SELECT coalesce(l.k, r.k) AS c, l.k FROM l FULL JOIN r ON l.k = r.k
+            computes columns           | USING parquet SELECT coalesce(l.k, b) AS c FROM l FULL JOIN r ON l.k = r.k
+            not directly over the join | USING parquet SELECT * FROM l JOIN r USING (k) ORDER BY a
+            its own compression        | USING parquet OPTIONS (compression 'gzip') SELECT * FROM l JOIN r USING (k)
+            not plain Parquet          | USING json SELECT * FROM l JOIN r USING (k)
+            """)
+    void anyOtherWriteIsSparksAndSaysWhy(String reason, String clause) throws Exception {
+        spark.sql("INSERT OVERWRITE DIRECTORY '" + out + "' " + clause);
+
+        spark.sparkContext().listenerBus().waitUntilEmpty();
+        assertThat(spark.sharedState().statusStore().executionsList().last().physicalPlanDescription())
+                .contains("EvenJoin", "not atomic", reason);
+        assertThat(isOurs()).isFalse();
+    }
+
+    @Test
+    void saveModesMeanWhatTheyDoInSpark() {
+        List<String> once = analyst.sparksRows(JOIN);
+        spark.sql(JOIN).write().parquet(out.toString());
+        assertThat(isOurs()).isTrue();
+
+        assertThatThrownBy(() -> spark.sql(JOIN).write().parquet(out.toString()))
+                .hasMessageContaining("PATH_ALREADY_EXISTS");
+        spark.sql(JOIN).write().mode("ignore").parquet(out.toString());
+        assertThat(sorted(written())).isEqualTo(once);
+
+        spark.sql(JOIN).write().mode("append").parquet(out.toString());
+        assertThat(written().count()).isEqualTo(2L * once.size());
+
+        spark.sql(JOIN).write().mode("overwrite").parquet(out.toString());
+        assertThat(sorted(written())).isEqualTo(once);
+    }
+
+    @Test
+    void aFailedOverwriteKeepsTheOldResult() {
+        spark.range(5).write().parquet(out.toString());
+        Dataset<Row> failing = spark.sql("SELECT a, b FROM l JOIN r ON l.k = r.k AND 1 / (a - b) > 0");
+
+        assertThatThrownBy(() -> failing.write().mode("overwrite").parquet(out.toString()))
+                .hasMessageContaining("Division by zero");
+
+        assertThat(written().count()).isEqualTo(5);
+    }
+
+    @Test
+    void anOverwriteRefreshesWhatWasCached() {
+        spark.sql(JOIN + " LIMIT 1").write().parquet(out.toString());
+        Dataset<Row> cached = written().cache();
+        assertThat(cached.count()).isOne();
+
+        spark.sql(JOIN).write().mode("overwrite").parquet(out.toString());
+
+        assertThat(cached.count()).isEqualTo(analyst.sparksRows(JOIN).size());
+    }
+
+    @Test
+    void partitionByMakesAFolderForEachValue() {
+        spark.sql(JOIN).write().partitionBy("day").parquet(out.toString());
+
+        assertThat(out.resolve("day=2")).isDirectory();
+        assertThat(sorted(written().select("k", "a", "day", "text", "b"))).isEqualTo(analyst.sparksRows(JOIN));
+    }
+
+    @Test
+    void aNewTableCanBeCreatedFromAJoin() {
+        spark.sql("CREATE TABLE joined USING parquet LOCATION '" + out + "' AS " + JOIN);
+
+        assertThat(isOurs()).isTrue();
+        assertThat(sorted(spark.table("joined"))).isEqualTo(analyst.sparksRows(JOIN));
+    }
+
+    private boolean isOurs() {
+        return Files.exists(out.resolve(Manifest.FILE_NAME));
+    }
+
+    private Dataset<Row> written() {
+        return spark.read().parquet(out.toString());
+    }
+}

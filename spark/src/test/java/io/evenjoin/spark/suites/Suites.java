@@ -1,0 +1,43 @@
+package io.evenjoin.spark.suites;
+
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.sql.EvenJoinExec;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.spark.package$;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
+import org.apache.spark.sql.execution.adaptive.QueryStageExec;
+
+/** What the suites made of Spark's own tests share. The profile spark-suites unpacks their files. */
+final class Suites {
+    static final Path FILES = Path.of("target", "spark-suites", package$.MODULE$.SPARK_VERSION());
+    static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    private Suites() {}
+
+    static SparkSession.Builder session() {
+        return SparkSession.builder()
+                .master("local[" + THREADS + "]")
+                .config("spark.ui.enabled", "false")
+                .config("spark.driver.host", "localhost")
+                .config("spark.log.level", "OFF")
+                .config("spark.sql.extensions", EvenJoinExtensions.class.getName());
+    }
+
+    /** A metric, summed over our operators in a plan that has run. One that was only planned adds nothing. */
+    static long total(String metric, SparkPlan plan) {
+        List<SparkPlan> below = new ArrayList<>(Expressions.list(plan.children()));
+        below.addAll(Expressions.list(plan.subqueries()));
+        if (plan instanceof AdaptiveSparkPlanExec adaptive) {
+            below.add(adaptive.executedPlan());
+        } else if (plan instanceof QueryStageExec stage) {
+            below.add(stage.plan());
+        }
+        long own = plan instanceof EvenJoinExec ? plan.metrics().apply(metric).value() : 0;
+        return own + below.stream().mapToLong(each -> total(metric, each)).sum();
+    }
+}
