@@ -60,6 +60,18 @@
         </executions>
       </plugin>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <spark.ui.enabled>false</spark.ui.enabled>
+            <spark.driver.host>127.0.0.1</spark.driver.host>
+            <spark.driver.port>15800</spark.driver.port>
+            <spark.blockManager.port>16000</spark.blockManager.port>
+            <spark.port.maxRetries>199</spark.port.maxRetries>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <!-- Shading an old jar again would keep its old copy of core and storage. -->

@@ -15,7 +15,7 @@ object JoinMetrics {
       create: (SparkContext, String) => SQLMetric = SQLMetrics.createMetric)
 
   private val all = Seq(
-    Metric("numOutputRows", "number of output rows", _.counts.result),
+    Metric("numOutputRows", "number of output rows", _.counts.result.longValueExact),
     Metric("keysHotInBoth", "keys hot in both", _.keysOn(KeyPath.HOT_IN_BOTH)),
     Metric("keysHotInOne", "keys hot in one", _.keysOn(KeyPath.HOT_IN_ONE)),
     Metric("heaviestLeftRows", "left rows of the heaviest key", _.hotKeys.asScala.headOption.fold(0L)(_.leftRows)),

@@ -55,8 +55,6 @@ class JoinPropertyTest {
     static void start() {
         spark = SparkSession.builder()
                 .master("local[" + THREADS + ", 4]")
-                .config("spark.ui.enabled", "false")
-                .config("spark.driver.host", "localhost")
                 .config("spark.log.level", "OFF")
                 .config("spark.plugins", Saboteur.class.getName())
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())

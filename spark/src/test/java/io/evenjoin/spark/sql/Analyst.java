@@ -17,8 +17,6 @@ final class Analyst implements AutoCloseable {
         this.folder = folder;
         spark = SparkSession.builder()
                 .master("local[4]")
-                .config("spark.ui.enabled", "false")
-                .config("spark.driver.host", "localhost")
                 .config("spark.log.level", "OFF")
                 // Many sites choose it, and it cannot serialise a Java record.
                 .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")

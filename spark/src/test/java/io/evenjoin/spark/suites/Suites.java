@@ -22,8 +22,6 @@ final class Suites {
     static SparkSession.Builder session() {
         return SparkSession.builder()
                 .master("local[" + THREADS + "]")
-                .config("spark.ui.enabled", "false")
-                .config("spark.driver.host", "localhost")
                 .config("spark.log.level", "OFF")
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName());
     }
