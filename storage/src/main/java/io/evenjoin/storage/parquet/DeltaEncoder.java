@@ -7,32 +7,16 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /** Integers as bit-packed differences: tiny when they are nearly sorted, and quick when they are noise in a range. */
-final class DeltaEncoder implements ValueEncoder {
+final class DeltaEncoder extends ExpandingEncoder {
     private static final int MINIBLOCK_VALUES = 32;
     private static final int MINIBLOCKS = 4;
     private static final int BLOCK_VALUES = MINIBLOCK_VALUES * MINIBLOCKS;
 
     private final long[] deltas = new long[BLOCK_VALUES];
-    private Values values;
 
     @Override
     public Encoding encoding() {
         return Encoding.DELTA_BINARY_PACKED;
-    }
-
-    @Override
-    public void load(Values staged) {
-        values = staged;
-    }
-
-    @Override
-    public long bytes(Stretch stretch) {
-        return values.bytesOf(stretch);
-    }
-
-    @Override
-    public boolean hasRuns() {
-        return false;
     }
 
     @Override

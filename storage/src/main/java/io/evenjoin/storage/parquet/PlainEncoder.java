@@ -3,28 +3,12 @@ package io.evenjoin.storage.parquet;
 import java.util.List;
 import org.apache.parquet.format.Encoding;
 
-/** The values as they are staged. The compressor finds what repeats nearby. */
-final class PlainEncoder implements ValueEncoder {
-    private Values values;
+/** The values as they are staged. */
+final class PlainEncoder extends ExpandingEncoder {
 
     @Override
     public Encoding encoding() {
         return Encoding.PLAIN;
-    }
-
-    @Override
-    public void load(Values staged) {
-        values = staged;
-    }
-
-    @Override
-    public long bytes(Stretch stretch) {
-        return values.bytesOf(stretch);
-    }
-
-    @Override
-    public boolean hasRuns() {
-        return false;
     }
 
     @Override

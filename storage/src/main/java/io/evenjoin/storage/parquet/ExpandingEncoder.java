@@ -1,0 +1,21 @@
+package io.evenjoin.storage.parquet;
+
+/** An encoder that writes out every repeat of a value, and leaves it to the compressor to find them. */
+abstract class ExpandingEncoder implements ValueEncoder {
+    protected Values values;
+
+    @Override
+    public final void load(Values staged) {
+        values = staged;
+    }
+
+    @Override
+    public final long bytes(Stretch stretch) {
+        return values.bytesOf(stretch);
+    }
+
+    @Override
+    public final boolean hasRuns() {
+        return false;
+    }
+}
