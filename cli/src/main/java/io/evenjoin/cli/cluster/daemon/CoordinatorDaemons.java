@@ -114,7 +114,9 @@ public final class CoordinatorDaemons {
                             cluster.address(host, Port.ZOOKEEPER)));
         }
         Path file = jvms.writeConf("zoo.cfg", settings.toString());
+        // ZooKeeper does not force its first snapshot. If a power loss has taken that, the log alone is complete.
         return jvms.plain(ZOOKEEPER)
+                .withProperty("zookeeper.snapshot.trust.empty", true)
                 .withOptions("-Xmx256m")
                 .start("org.apache.zookeeper.server.quorum.QuorumPeerMain", file.toString());
     }

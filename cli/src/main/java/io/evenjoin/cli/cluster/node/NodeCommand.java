@@ -62,8 +62,10 @@ public final class NodeCommand {
         NodeFolder folder = options.folder();
         List<String> peers = peers(node, lost);
         try (Closeable claim = folder.claim()) {
-            new Store(folder).checkUsableBy(node.cluster());
+            Store store = new Store(folder);
+            store.checkUsableBy(node.cluster());
             Consumer<String> log = moveIn(node, folder);
+            store.setAsideTornCheckpoints(log);
             if (node.cluster().hasStandbys()) {
                 StoreServer.start(node, folder);
                 new CatchUp(node, folder, peers).await(log);

@@ -2,6 +2,8 @@ package io.evenjoin.cli.cluster.store;
 
 import static io.evenjoin.cli.cluster.layout.DaemonKind.NAME_NODE;
 import static io.evenjoin.core.error.ErrorCode.BAD_OPTION;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import io.evenjoin.cli.cluster.daemon.CoordinatorDaemons;
 import io.evenjoin.cli.cluster.daemon.Jvm;
@@ -11,8 +13,11 @@ import io.evenjoin.cli.cluster.layout.SafeFiles;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 
@@ -61,6 +66,27 @@ public record Store(NodeFolder folder) {
                     "Keep the number. To change it, start a new cluster and copy the files over.");
         }
         SafeFiles.write(record, count);
+    }
+
+    /**
+     * HDFS does not force a checkpoint to disk, and will not start while its newest is torn. The one before and the
+     * changes since are still there, and say the same.
+     */
+    public void setAsideTornCheckpoints(Consumer<String> log) throws IOException {
+        for (String file : Part.NAMES.list(folder).files()) {
+            Path checkpoint = Part.NAMES.in(folder).resolve(file);
+            if (file.matches("fsimage_\\d+") && !matchesItsDigest(checkpoint)) {
+                log.accept("Setting aside " + checkpoint + ", which is torn.");
+                Files.move(checkpoint, folder.store().resolve("torn-" + file), REPLACE_EXISTING);
+            }
+        }
+    }
+
+    private static boolean matchesItsDigest(Path checkpoint) throws IOException {
+        Path digest = checkpoint.resolveSibling(checkpoint.getFileName() + ".md5");
+        try (InputStream bytes = Files.newInputStream(checkpoint)) {
+            return Files.exists(digest) && Files.readString(digest, ISO_8859_1).startsWith(DigestUtils.md5Hex(bytes));
+        }
     }
 
     private static void formatNameNode(NodeFolder staged) throws IOException, InterruptedException {

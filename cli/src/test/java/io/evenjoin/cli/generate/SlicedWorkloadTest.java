@@ -1,0 +1,55 @@
+package io.evenjoin.cli.generate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.cli.Run;
+import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.session.Session;
+import io.evenjoin.cli.session.SparkSettings;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SlicedWorkloadTest {
+    private static final BigDecimal SCALE = new BigDecimal("0.001");
+    private static final long RIGHT_ROWS = 1001;
+
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @MethodSource("io.evenjoin.cli.generate.WorkloadsTest#names")
+    void slicesAddUpToTheWhole(String name) throws Exception {
+        Run.of("generate", name, "--scale", SCALE, "--right-rows", RIGHT_ROWS, "--out", folder.resolve("whole"))
+                .succeeded();
+        Workload workload = Workload.named(name).withRightRows(RIGHT_ROWS);
+        try (Session session = new Session(SparkSettings.defaultsFor("local[3]"))) {
+            new SlicedWorkload(workload, SCALE, 1, workload.rows(SCALE)).write(session.spark(), folder + "/sliced");
+        }
+
+        try (DuckDb duckDb = new DuckDb(folder)) {
+            assertThat(fingerprint(duckDb, "sliced/left")).isEqualTo(fingerprint(duckDb, "whole/left"));
+            assertThat(fingerprint(duckDb, "sliced/right"))
+                    .isEqualTo(fingerprint(duckDb, "whole/right"))
+                    .startsWith(Long.toString(RIGHT_ROWS));
+        }
+        assertThat(folder.resolve("sliced").toFile().list()).containsExactlyInAnyOrder("left", "right");
+    }
+
+    @Test
+    void theRightTableCannotOutgrowTheLeft() {
+        Run.of("generate", "uniform", "--scale", SCALE, "--right-rows", 20_001, "--out", folder)
+                .failed(2, "BAD_OPTION", "20000");
+    }
+
+    private List<String> fingerprint(DuckDb duckDb, String table) throws SQLException {
+        String files = DuckDb.literal(folder.resolve(table) + "/*.parquet");
+        return duckDb.query("SELECT count(*), sum(hash(t)) FROM read_parquet(" + files + ") t")
+                .get(0);
+    }
+}
