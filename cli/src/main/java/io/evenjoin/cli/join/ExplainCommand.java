@@ -47,6 +47,12 @@ public final class ExplainCommand implements Callable<Integer> {
     @Option(names = "--overwrite", hidden = true)
     void ignoreOverwrite(boolean overwrite) {}
 
+    @Option(names = "--indicator", hidden = true)
+    void ignoreIndicator(boolean indicator) {}
+
+    @Option(names = "--validate", hidden = true)
+    void ignoreValidate(String cardinality) {}
+
     @Override
     public Integer call() throws Exception {
         Console console = Console.of(command);

@@ -5,6 +5,8 @@ import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.spec.JoinDefinition;
 import io.evenjoin.cli.spec.JoinOptions;
 import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.IOException;
 import java.util.Map;
@@ -14,6 +16,8 @@ import picocli.CommandLine.Option;
 
 /** One join and its destination: the arguments of {@code join}, or one line of a batch. */
 public final class JobOptions {
+    private static final String INDICATOR_COLUMN = "_merge";
+
     @Mixin
     private JoinOptions join;
 
@@ -34,6 +38,9 @@ public final class JobOptions {
             paramLabel = "1:1|1:m|m:1",
             description = "First checks that no key that could match occurs twice on a side marked 1.")
     private String cardinality = "m:m";
+
+    @Option(names = "--indicator", description = "Adds the column _merge: both, left_only or right_only.")
+    private boolean indicator;
 
     @Mixin
     private SizeOptions size;
@@ -66,6 +73,16 @@ public final class JobOptions {
         }
         if (size.isPacked()) {
             options.put(WriteRequest.PACKED, "true");
+        }
+        if (indicator) {
+            if (size.isPacked() || !spec().how().hasRightColumns()) {
+                throw new EvenJoinException(
+                        ErrorCode.BAD_OPTION,
+                        "--indicator does not go with "
+                                + (size.isPacked() ? "--packed." : "--how " + spec().how() + "."),
+                        "Leave it out.");
+            }
+            options.put(WriteRequest.INDICATOR, INDICATOR_COLUMN);
         }
         return options;
     }

@@ -1,9 +1,13 @@
 package io.evenjoin.cli.join;
 
+import io.evenjoin.cli.spec.Names;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
+import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 
@@ -21,6 +25,14 @@ public final class JoinJob {
         this.joined = query.joined();
         this.cardinality = cardinality;
         this.request = request;
+        String indicator = request.options().get(WriteRequest.INDICATOR);
+        if (indicator != null
+                && Names.find(indicator, List.of(joined.columns())).isPresent()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--indicator would add a second column '" + indicator + "'.",
+                    "Leave the first out with --select.");
+        }
     }
 
     public WriteRequest request() {

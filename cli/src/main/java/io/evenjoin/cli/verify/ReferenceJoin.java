@@ -34,7 +34,8 @@ record ReferenceJoin(
         JoinDefinition spec,
         Optional<Condition> condition,
         Map<Side, ReferenceSide> sides,
-        Map<Side, RowHash> hashes) {
+        Map<Side, RowHash> hashes,
+        Indicator indicator) {
     private static final long BYTES_PER_GROUP = 200;
     /** A hash join tests every pair of a key. Above this many, the key is joined alone, where DuckDB can sort instead. */
     private static final long MAX_TESTED_PAIRS = 100_000_000;
@@ -133,9 +134,10 @@ record ReferenceJoin(
     }
 
     private Fingerprint join(String left, String right, String on) throws SQLException {
+        List<String> signs = List.of("", indicator.signInReference(Side.LEFT), indicator.signInReference(Side.RIGHT));
         String sums = IntStream.range(0, 3)
                 .mapToObj(i -> "sum(" + factors(Side.LEFT).get(i) + " * "
-                        + factors(Side.RIGHT).get(i) + ")")
+                        + factors(Side.RIGHT).get(i) + signs.get(i) + ")")
                 .collect(Collectors.joining(", "));
         return Fingerprint.of(duckDb.query("SELECT %s FROM (%s) \"left\" %s JOIN (%s) \"right\" ON %s"
                 .formatted(sums, left, spec.how(), right, on)));

@@ -15,7 +15,7 @@ import java.util.function.DoubleConsumer;
 import org.apache.hadoop.fs.FileStatus;
 
 /** Reads every row of a result with DuckDB. */
-record ResultScan(DuckDb duckDb, TableFiles result) {
+record ResultScan(DuckDb duckDb, TableFiles result, Indicator indicator) {
     /** A view of one file, for the result's names and types. */
     static final String FIRST_FILE = "first_result_file";
 
@@ -23,10 +23,10 @@ record ResultScan(DuckDb duckDb, TableFiles result) {
     private static final long PORTION_BYTES = 4L << 30;
     private static final int PORTION_FILES = 256;
 
-    static ResultScan open(DuckDb duckDb, TableFiles result) throws IOException, SQLException {
+    static ResultScan open(DuckDb duckDb, TableFiles result, Indicator indicator) throws IOException, SQLException {
         ParquetScan first = ParquetScan.of(result, result.files().subList(0, 1), duckDb.scratch());
         duckDb.execute("CREATE VIEW " + FIRST_FILE + " AS FROM " + first.stored());
-        return new ResultScan(duckDb, result);
+        return new ResultScan(duckDb, result, indicator);
     }
 
     List<String> columns() throws SQLException {
@@ -39,19 +39,25 @@ record ResultScan(DuckDb duckDb, TableFiles result) {
         for (int i = 0; i < portions.size(); i++) {
             progress.accept((double) i / portions.size());
             ParquetScan scan = ParquetScan.of(result, portions.get(i), duckDb.scratch());
-            total = total.plus(Fingerprint.of(duckDb.query(
-                    "SELECT count(*), sum(%s * %s), sum(%s * %s) FROM (SELECT %s AS \"#h\", %s AS \"#g\" FROM %s)"
-                            .formatted(
-                                    firstHalf("\"#h\""),
-                                    firstHalf("\"#g\""),
-                                    secondHalf("\"#h\""),
-                                    secondHalf("\"#g\""),
-                                    hashes.get(Side.LEFT).ofResultRow(),
-                                    hashes.get(Side.RIGHT).ofResultRow(),
-                                    scan.stored()))));
+            total = total.plus(Fingerprint.of(duckDb.query(sums(scan, hashes))));
             scan.deleteCopies();
         }
         return total;
+    }
+
+    private String sums(ParquetScan scan, Map<Side, RowHash> hashes) {
+        return """
+                SELECT count(*), sum(%s * %s%s), sum(%s * %s%s)
+                FROM (SELECT *, %s AS "#h", %s AS "#g" FROM %s)""".formatted(
+                        firstHalf("\"#h\""),
+                        firstHalf("\"#g\""),
+                        indicator.signInResult(Side.LEFT),
+                        secondHalf("\"#h\""),
+                        secondHalf("\"#g\""),
+                        indicator.signInResult(Side.RIGHT),
+                        hashes.get(Side.LEFT).ofResultRow(),
+                        hashes.get(Side.RIGHT).ofResultRow(),
+                        scan.stored());
     }
 
     private List<List<FileStatus>> portions() {

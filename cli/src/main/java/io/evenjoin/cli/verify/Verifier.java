@@ -13,6 +13,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.commit.Input;
 import io.evenjoin.storage.commit.Manifest;
@@ -40,6 +41,7 @@ public final class Verifier {
     private final Configuration hadoop;
     private final Manifest manifest;
     private final JoinDefinition spec;
+    private final Indicator indicator;
     private final JoinProgress progress;
     private final List<String> changedInputs = new ArrayList<>();
 
@@ -48,6 +50,7 @@ public final class Verifier {
         this.hadoop = hadoop;
         this.manifest = manifest;
         this.spec = JoinDefinition.of(manifest.left().path(), manifest.right().path(), manifest.options());
+        this.indicator = new Indicator(Optional.ofNullable(manifest.options().get(WriteRequest.INDICATOR)));
         this.progress = progress;
     }
 
@@ -63,14 +66,14 @@ public final class Verifier {
         List<OutputColumn> columns = OutputColumn.of(
                 spec, sides.get(Side.LEFT).columns(), sides.get(Side.RIGHT).columns());
         TableFiles flat = manifest.packed() ? ProductScan.files(visible, FileKind.FLAT) : visible;
-        ResultScan scan = ResultScan.open(duckDb, flat);
+        ResultScan scan = ResultScan.open(duckDb, flat, indicator);
         requireColumns(columns, scan.columns());
         Map<Side, RowHash> hashes = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
             hashes.put(side.side(), rowHash(side, columns));
         }
         double inputShare = inputShare();
-        Fingerprint expected = new ReferenceJoin(duckDb, spec, condition, sides, hashes)
+        Fingerprint expected = new ReferenceJoin(duckDb, spec, condition, sides, hashes, indicator)
                 .fingerprint(done -> progress.update("joining the inputs in DuckDB", inputShare * done));
         Fingerprint found = scan.fingerprint(
                 hashes, done -> progress.update("reading the result", inputShare + (1 - inputShare) * done));
@@ -146,8 +149,9 @@ public final class Verifier {
         }
     }
 
-    private static void requireColumns(List<OutputColumn> columns, List<String> found) {
-        List<String> expected = columns.stream().map(OutputColumn::name).toList();
+    private void requireColumns(List<OutputColumn> columns, List<String> found) {
+        List<String> expected = Stream.concat(columns.stream().map(OutputColumn::name), indicator.column().stream())
+                .toList();
         if (!expected.equals(found)) {
             throw new EvenJoinException(
                     ErrorCode.UNKNOWN_COLUMN,

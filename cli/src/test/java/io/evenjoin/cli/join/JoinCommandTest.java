@@ -37,6 +37,8 @@ class JoinCommandTest {
             --how=anti --nulls-equal                   | 2 c
             --how=left --where=left.v<right.w          | 1 a 1 b; 1 b null null; 2 c null null; null d null null
             --how=right --where=v="a" --select=w,v     | b a; y null; z null
+            --how=full --indicator --select=v,w        | a b both; b b both; c null left_only; d null left_only; null y right_only; null z right_only
+            --how=right --indicator --select=w         | b both; b both; y right_only; z right_only
             --select=right.*,left.v                    | 1 b a; 1 b b
             --how=anti --never-match=1 --nulls-equal   | 1 a; 1 b; 2 c
             """)

@@ -35,7 +35,7 @@ class VerifyCommandTest {
     @BeforeAll
     static void join(@TempDir Path folder) throws Exception {
         committed = new Workspace(folder).tables(LEFT, RIGHT);
-        committed.join("--on", "k", "--how", "full").succeeded();
+        committed.join("--on", "k", "--how", "full", "--indicator").succeeded();
     }
 
     @BeforeEach
@@ -82,6 +82,9 @@ class VerifyCommandTest {
             instant  | instant + INTERVAL 1 HOUR
             day      | day + 1
             flag     | true
+            _merge   | 'left_only'
+            _merge   | 'right_only'
+            _merge   | NULL
             nan      | NULL
             variant  | {'a': [2]}::VARIANT
             """)

@@ -55,6 +55,10 @@ public enum Encoding {
         return OPAQUE;
     }
 
+    public Shape shape() {
+        return shape;
+    }
+
     public static List<Shape> shapes(List<? extends Expression> columns) {
         return columns.stream().map(column -> of(column.dataType()).shape).toList();
     }

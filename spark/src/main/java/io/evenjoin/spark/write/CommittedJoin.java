@@ -94,7 +94,7 @@ public final class CommittedJoin {
         try (Commit commit = (Commit) admission) {
             PlannedJoin flat = planner.get();
             PlannedJoin join = job.options().containsKey(WriteRequest.PACKED) ? flat.packed() : flat;
-            StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join));
+            StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join, job.options()));
             watchdog.awaitWorkers();
             BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(destination), limit.refusal());
             JoinOutcome<? extends List<DataFile>> outcome =

@@ -1,7 +1,11 @@
 package io.evenjoin.spark.write;
 
+import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.rows.Encoding;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.packed.PackedLayout;
 import io.evenjoin.storage.packed.PackedWriter;
@@ -11,14 +15,20 @@ import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.apache.spark.TaskContext;
+import org.apache.spark.sql.types.DataTypes;
 
 /** How a result's pieces become files. */
 @SuppressWarnings("NonApiType") // A receipt must be serialisable.
 sealed interface ResultFormat extends Serializable {
-    static ResultFormat of(PlannedJoin join) {
+    static ResultFormat of(PlannedJoin join, Map<String, String> options) {
+        if (options.containsKey(WriteRequest.INDICATOR)) {
+            return Indicated.of(join, options.get(WriteRequest.INDICATOR));
+        }
         return join.isPacked()
                 ? new Packed(ParquetLayouts.packed(join.schema(), join.columns()))
                 : new Plain(ParquetLayouts.of(join.schema(), join.columns()));
@@ -49,6 +59,42 @@ sealed interface ResultFormat extends Serializable {
             return written.isEmpty()
                     ? List.of(ResultWriter.writeEmpty(layout, sources.apply(FileKind.PLAIN)))
                     : written;
+        }
+    }
+
+    /** @param leftShapes of the left batches' columns, as far as the last that the result has */
+    record Indicated(Plain plain, List<Shape> leftShapes) implements ResultFormat {
+        static Indicated of(PlannedJoin join, String name) {
+            List<ResultColumn> columns = new ArrayList<>(join.columns());
+            List<Shape> shapes = new ArrayList<>();
+            for (int field = 0; field < columns.size(); field++) {
+                ResultColumn column = columns.get(field);
+                if (column.side() == Side.LEFT) {
+                    shapes.addAll(Collections.nCopies(Math.max(0, column.index() + 1 - shapes.size()), Shape.LONG));
+                    shapes.set(
+                            column.index(),
+                            Encoding.of(join.schema().fields()[field].dataType())
+                                    .shape());
+                }
+            }
+            columns.add(new ResultColumn(Side.LEFT, shapes.size()));
+            return new Indicated(
+                    new Plain(ParquetLayouts.of(join.schema().add(name, DataTypes.StringType), columns)), shapes);
+        }
+
+        @Override
+        public long writerMemoryBytes() {
+            return plain.writerMemoryBytes();
+        }
+
+        @Override
+        public PieceSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
+            return new IndicatorSink<>(plain.writer(sources, memoryBytes), leftShapes);
+        }
+
+        @Override
+        public List<DataFile> complete(List<DataFile> written, Function<FileKind, FileSource> sources) {
+            return plain.complete(written, sources);
         }
     }
 

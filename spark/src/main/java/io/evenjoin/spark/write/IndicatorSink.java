@@ -1,0 +1,119 @@
+package io.evenjoin.spark.write;
+
+import static io.evenjoin.core.result.Pairs.PADDING;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.Tile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Adds pandas' indicator as one more left column, so that a tile stays unexpanded. Pieces are parted by their rows'
+ * origin, and each part gets a constant column. Where the left side is padding, a row of nulls stands in to carry it.
+ */
+final class IndicatorSink<R> implements PieceSink<R> {
+    private enum Origin {
+        BOTH,
+        LEFT_ONLY,
+        RIGHT_ONLY;
+
+        static Origin of(Pairs pairs, int row) {
+            if (pairs.leftRows()[row] == PADDING) {
+                return RIGHT_ONLY;
+            }
+            return pairs.rightRows()[row] == PADDING ? LEFT_ONLY : BOTH;
+        }
+    }
+
+    private final PieceSink<R> sink;
+    private final Batch nullRow;
+    private final Map<Origin, BytesColumn> constants = new EnumMap<>(Origin.class);
+
+    /** @param leftShapes of the left columns that come before the indicator */
+    IndicatorSink(PieceSink<R> sink, List<Shape> leftShapes) {
+        this.sink = sink;
+        this.nullRow =
+                new Batch(1, leftShapes.stream().map(IndicatorSink::oneNull).toList());
+    }
+
+    @Override
+    public void accept(Piece piece) {
+        if (piece instanceof Tile tile) {
+            Tile.Chunk left = tile.left();
+            sink.accept(new Tile(
+                    new Tile.Chunk(marked(left.batch(), Origin.BOTH), left.positions(), left.from(), left.to()),
+                    tile.right()));
+        } else {
+            for (Origin origin : Origin.values()) {
+                accept((Pairs) piece, origin);
+            }
+        }
+    }
+
+    @Override
+    public R finish() {
+        return sink.finish();
+    }
+
+    @Override
+    public void close() {
+        sink.close();
+    }
+
+    private void accept(Pairs pairs, Origin origin) {
+        int[] rows = IntStream.range(0, pairs.count())
+                .filter(row -> Origin.of(pairs, row) == origin)
+                .toArray();
+        if (rows.length > 0) {
+            boolean hasLeft = origin != Origin.RIGHT_ONLY;
+            sink.accept(new Pairs(
+                    marked(hasLeft ? pairs.left() : nullRow, origin),
+                    hasLeft ? pick(pairs.leftRows(), rows) : new int[rows.length],
+                    pairs.right(),
+                    pick(pairs.rightRows(), rows),
+                    rows.length));
+        }
+    }
+
+    private Batch marked(Batch left, Origin origin) {
+        List<Column> columns =
+                new ArrayList<>(left.columns().subList(0, nullRow.columns().size()));
+        columns.add(constants.compute(
+                origin,
+                (same, held) ->
+                        held != null && held.offsets().length > left.rows() ? held : constant(origin, left.rows())));
+        return new Batch(left.rows(), columns);
+    }
+
+    private static BytesColumn constant(Origin origin, int rows) {
+        String label = origin.name().toLowerCase(Locale.ROOT);
+        return new BytesColumn(
+                IntStream.rangeClosed(0, rows).map(row -> row * label.length()).toArray(),
+                Arrays.copyOf(label.repeat(rows).getBytes(US_ASCII), rows * label.length() + BytesColumn.SLACK_BYTES),
+                null);
+    }
+
+    private static Column oneNull(Shape shape) {
+        boolean[] nulls = {true};
+        return shape == Shape.LONG
+                ? new LongColumn(new long[1], nulls)
+                : new BytesColumn(new int[2], new byte[BytesColumn.SLACK_BYTES], nulls);
+    }
+
+    private static int[] pick(int[] positions, int[] rows) {
+        return Arrays.stream(rows).map(row -> positions[row]).toArray();
+    }
+}
