@@ -2,31 +2,43 @@ package io.evenjoin.harness.faults.schedule;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The joins that clients submit: each as the command line takes it, and as the reference does. */
 public enum Query {
-    INNER("inner", ""),
-    LEFT("left", ""),
-    RIGHT("right", ""),
-    FULL("full", ""),
-    SEMI("semi", ""),
-    ANTI("anti", ""),
-    LEFT_IN_WINDOW("left", Query.WINDOW),
-    FULL_IN_WINDOW("full", Query.WINDOW),
-    ANTI_IN_WINDOW("anti", Query.WINDOW),
-    /** No range bounds this condition, so a hot row's padding depends on all of its tiles. */
-    FULL_RARELY_MATCHING("full", "(left.click_id + right.impression_id) % 1000 = 0"),
-    FULL_PACKED("full", "");
+    INNER("inner", "", ""),
+    LEFT("left", "", ""),
+    RIGHT("right", "", ""),
+    FULL("full", "", ""),
+    SEMI("semi", "", ""),
+    ANTI("anti", "", ""),
+    LEFT_IN_WINDOW("left", Query.WINDOW, ""),
+    FULL_IN_WINDOW("full", Query.WINDOW, ""),
+    ANTI_IN_WINDOW("anti", Query.WINDOW, ""),
+    FULL_RARELY_MATCHING("full", Query.RARELY, ""),
+    FULL_PACKED("full", "", "--packed --conf=spark.evenjoin.minPackedPairs=1000"),
+    FULL_UNPROFILED("full", "", Query.BLIND),
+    RIGHT_RARELY_MATCHING_UNPROFILED("right", Query.RARELY, Query.BLIND);
 
     private static final String WINDOW =
             "left.clicked_at BETWEEN right.shown_at AND right.shown_at + INTERVAL 3 SECOND";
+    /** No range bounds this condition, so a hot row's padding depends on all of its tiles. */
+    private static final String RARELY = "(left.click_id + right.impression_id) % 1000 = 0";
+    /** The profile sees nothing, so the heavy keys need a second round. */
+    private static final String BLIND = "--conf=spark.evenjoin.sampleStride=100000000";
 
     private final String how;
     private final String where;
+    private final String flags;
 
-    Query(String how, String where) {
+    Query(String how, String where, String flags) {
         this.how = how;
         this.where = where;
+        this.flags = flags;
+    }
+
+    static List<Query> withSecondRound() {
+        return Stream.of(values()).filter(query -> query.flags.equals(BLIND)).toList();
     }
 
     public List<String> options() {
@@ -34,8 +46,8 @@ public enum Query {
         if (!where.isEmpty()) {
             options.addAll(List.of("--where", where));
         }
-        if (this == FULL_PACKED) {
-            options.addAll(List.of("--packed", "--conf", "spark.evenjoin.minPackedPairs=1000"));
+        if (!flags.isEmpty()) {
+            options.addAll(List.of(flags.split(" ")));
         }
         return options;
     }

@@ -28,17 +28,22 @@ public final class Schedule {
             undrawn.addAll(dice.some(deck.size(), deck));
         }
         Scenario scenario = undrawn.remove(0);
+        List<Strike> drawn = strikes.draw(scenario);
+        boolean betweenRounds = drawn.stream().anyMatch(strike -> strike.moment() == Moment.NEXT_ROUND);
+        Query firstQuery = betweenRounds ? dice.oneOf(Query.withSecondRound()) : anyQuery();
         List<Submission> submissions = scenario == Scenario.CALM
-                ? clients.stream().map(this::intoNewFolder).toList()
-                : submissions();
+                ? clients.stream()
+                        .map(client -> intoNewFolder(client, anyQuery()))
+                        .toList()
+                : submissions(firstQuery);
         previousOut = submissions.get(0).out();
-        return new Episode(episodes++, scenario, submissions, strikes.draw(scenario), dice.oneIn(4));
+        return new Episode(episodes++, scenario, submissions, drawn, dice.oneIn(4));
     }
 
-    private List<Submission> submissions() {
+    private List<Submission> submissions(Query firstQuery) {
         Submission first = dice.oneIn(4)
-                ? new Submission(clients.get(0), anyQuery(), previousOut, true)
-                : intoNewFolder(clients.get(0));
+                ? new Submission(clients.get(0), firstQuery, previousOut, true)
+                : intoNewFolder(clients.get(0), firstQuery);
         return Stream.concat(Stream.of(first), clients.stream().skip(1).map(client -> beside(first, client)))
                 .toList();
     }
@@ -48,11 +53,11 @@ public final class Schedule {
         if (!first.overwrite() && dice.oneIn(3)) {
             return new Submission(client, dice.oneIn(3) ? first.query() : anyQuery(), first.out(), false);
         }
-        return intoNewFolder(client);
+        return intoNewFolder(client, anyQuery());
     }
 
-    private Submission intoNewFolder(String client) {
-        return new Submission(client, anyQuery(), "result-%d-%s".formatted(episodes, client), false);
+    private Submission intoNewFolder(String client, Query query) {
+        return new Submission(client, query, "result-%d-%s".formatted(episodes, client), false);
     }
 
     private Query anyQuery() {
