@@ -1,5 +1,6 @@
 package io.evenjoin.spark
 
+import io.evenjoin.spark.aggregate.AggregateBeforeJoin
 import io.evenjoin.spark.sql.{EvenJoinStrategy, Reasons, ResolvePreferences}
 import org.apache.spark.sql.SparkSessionExtensions
 
@@ -7,6 +8,7 @@ import org.apache.spark.sql.SparkSessionExtensions
 class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolvePreferences)
+    extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPlannerStrategy { session =>
       Reasons.showIn(session)
       EvenJoinStrategy

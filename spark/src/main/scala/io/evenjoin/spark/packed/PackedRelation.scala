@@ -3,7 +3,7 @@ package io.evenjoin.spark.packed
 import java.math.BigInteger
 
 import io.evenjoin.core.batch.{Both, Side}
-import io.evenjoin.spark.sql.ForcedJoin
+import io.evenjoin.spark.sql.{ForcedJoin, Preference}
 import io.evenjoin.storage.packed.PackedLayout
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.{Row, SQLContext}
@@ -49,7 +49,8 @@ final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRel
     val (rightFilters, twoSided) = others.partition(reads(Side.RIGHT))
     val (left, right) = (scan(chunks.left, known, leftFilters), scan(chunks.right, known, rightFilters))
     val sameProduct: Expression = EqualTo(product(left), product(right))
-    Join(left, right, Inner, Some(twoSided.foldLeft(sameProduct)(And)), JoinHint.NONE)
+    // However small the chunks, their product must be spread.
+    Join(left, right, Inner, Some(twoSided.foldLeft(sameProduct)(And)), JoinHint(Some(Preference.Ours), None))
   }
 
   override def buildScan(columns: Seq[Attribute], filters: Seq[Expression]): RDD[Row] = {

@@ -1,0 +1,44 @@
+package io.evenjoin.spark.aggregate
+
+import org.apache.spark.sql.catalyst.expressions.{Alias, Expression}
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
+import org.apache.spark.sql.catalyst.optimizer.DecimalAggregates
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE
+
+/**
+ * Computes COUNT, SUM, AVG, MIN and MAX over a large join or a packed result without making its pairs. Any other
+ * aggregate is left as it is.
+ *
+ * {{{
+ *   aggregates --Readout--> Measures --Question--> Parts, each for many rows --> Summary --Readout--> their values
+ * }}}
+ */
+object AggregateBeforeJoin extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(AGGREGATE)) {
+    case aggregate: Aggregate if !aggregate.isStreaming && aggregate.expressions.forall(Question.canMove) =>
+      // Spark sums and averages short decimals as longs and doubles. To round as it does, start from the same.
+      rewritten(DecimalAggregates(aggregate).asInstanceOf[Aggregate]).getOrElse(aggregate)
+  }
+
+  private def rewritten(aggregate: Aggregate): Option[LogicalPlan] = {
+    val calls = aggregate.aggregateExpressions.flatMap(_.collect { case call: AggregateExpression => call }).distinct
+    val readouts = calls.flatMap(call => Readout.of(call).map(call -> _)).toMap
+    val question = Question(aggregate.groupingExpressions, calls.flatMap(readouts.get).flatMap(_.measures).distinct)
+    val parts = if (readouts.size == calls.size) question.withoutProducts(aggregate.child) else None
+    parts.map(_.total(question.measures)).map { summary =>
+      def value(expression: Expression): Expression = expression match {
+        case call: AggregateExpression => readouts(call)(summary.states)
+        case _ =>
+          val group = question.groups.indexWhere(_.semanticEquals(expression))
+          if (group >= 0 && !expression.foldable) summary.groups(group) else expression.mapChildren(value)
+      }
+      val columns = aggregate.aggregateExpressions.map {
+        case alias: Alias => alias.mapChildren(value).asInstanceOf[Alias]
+        case column => Alias(value(column), column.name)(column.exprId, column.qualifier, Some(column.metadata))
+      }
+      Project(columns, summary.plan)
+    }
+  }
+}

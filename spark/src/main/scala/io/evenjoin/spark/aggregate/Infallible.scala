@@ -1,0 +1,32 @@
+package io.evenjoin.spark.aggregate
+
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.types._
+
+/** The common expressions that give a value for any row. Spark does not say which can fail, so the rest are assumed to. */
+private object Infallible {
+  def apply(expression: Expression): Boolean = isInfallibleItself(expression) && expression.children.forall(apply)
+
+  private def isInfallibleItself(expression: Expression): Boolean = expression match {
+    case _: Attribute | _: Literal | _: GetStructField | _: UnscaledValue => true
+    case _: BinaryComparison | _: In | _: InSet | _: IsNull | _: IsNotNull | _: StringPredicate => true
+    case _: And | _: Or | _: Not | _: If | _: CaseWhen | _: Coalesce => true
+    case _: Lower | _: Upper | _: Substring | _: Length => true
+    case _: GetDateField | _: GetTimeField | _: TruncInstant => true
+    case cast: Cast => cannotFail(cast.child.dataType, cast.dataType)
+    case _: Add | _: Subtract | _: Multiply => cannotOverflow(expression.dataType)
+    case _ => false
+  }
+
+  private def cannotFail(from: DataType, to: DataType): Boolean = (from, to) match {
+    case (_: NumericType, _: NumericType) => Cast.canUpCast(from, to)
+    case (TimestampType | TimestampNTZType, DateType) => true
+    case _ => false
+  }
+
+  /** Spark widens a decimal result until any operands fit, unless that would take it past the widest. */
+  private def cannotOverflow(result: DataType): Boolean = result match {
+    case decimal: DecimalType => decimal.precision < DecimalType.MAX_PRECISION
+    case other => other == FloatType || other == DoubleType
+  }
+}

@@ -1,0 +1,56 @@
+package io.evenjoin.spark.aggregate
+
+import io.evenjoin.spark.sql.{EvenJoinNode, JoinPolicy}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.Join
+
+/**
+ * Answers a question about a join by summarising its sides first. Rows of a side that agree on the key and on their
+ * groups have the same partners and end up in the same groups, so one row can stand for them all.
+ *
+ * {{{
+ *   SELECT campaign, sum(cost), sum(bid) ... GROUP BY campaign
+ *
+ *   device  campaign  cost       device  rows  sum(bid)         campaign  cost x rows   sum(bid) x 1
+ *   a       7         2          a       3     9          -->   7         2 x 3         9
+ *   a       8         5                                         8         5 x 3         9
+ * }}}
+ *
+ * A side that no group reads shrinks to a row a key. Then there is no product left, and the other side stays as it is.
+ */
+private object JoinOfSummaries extends PredicateHelper {
+  def parts(question: Question, join: Join): Option[Parts] = for {
+    joinType <- EvenJoinNode.typeOf(join.joinType).filter(_.emitsPairs)
+    conjuncts <- join.condition.map(splitConjunctivePredicates)
+    sides = JoinSide.both(join, joinType, conjuncts, question)
+    if conjuncts.exists(isKey(_, sides))
+    // Rows that a test or a measure takes in pairs seldom agree, so summarising them would only cost time.
+    if (conjuncts.filterNot(isKey(_, sides)) ++ question.filters ++ question.measures.map(_.argument))
+      .forall(expression => sides.exists(_.computes(expression)))
+    summarised = worthSummarising(join, sides)
+    if summarised.nonEmpty && summarised.forall(_.canBeSummarised)
+  } yield partsOf(question, join, summarised.map(_.summarised))
+
+  private def isKey(conjunct: Expression, sides: Seq[JoinSide]): Boolean = sides.forall(_.keyIn(conjunct).nonEmpty)
+
+  /** A join that Spark keeps is small or has a small side. It is left alone, unless a product lies further down. */
+  private def worthSummarising(join: Join, sides: Seq[JoinSide]): Seq[JoinSide] = {
+    val (deep, plain) = sides.partition(_.hidesProduct)
+    if (JoinPolicy.objection(join).nonEmpty || sides.exists(_.hasUniqueKeys) || deep.exists(_.shrinksToItsKeys)) deep
+    else plain.filter(_.shrinksToItsKeys).minByOption(_.plan.stats.sizeInBytes).fold(sides)(deep :+ _)
+  }
+
+  private def partsOf(question: Question, join: Join, sides: Seq[SummarisedSide]): Parts = {
+    def afterJoin(expression: Expression) = sides.foldLeft(expression)((changed, side) => side.afterJoin(changed))
+    def weight(of: Seq[SummarisedSide]) = of.map(_.rows).reduceOption(Multiply(_, _, EvalMode.ANSI)).getOrElse(Literal(1L))
+    val children = join.children.map(child => sides.find(_.original eq child).fold(child)(_.plan))
+    val condition = sides.foldLeft(join.condition.get)((changed, side) => side.inCondition(changed))
+    val joined = join.copy(left = children(0), right = children(1), condition = Some(condition))
+    val terms = question.measures.map { measure =>
+      val (owners, others) = sides.partition(_.has(measure))
+      Parts.Term(owners.headOption.fold(measure.map(afterJoin).ofOneRow)(_.stateOf(measure)), weight(others))
+    }
+    val rest = question.copy(measures = Nil).map(afterJoin)
+    Parts.of(rest.filtered(joined), rest.groups, terms)
+  }
+}

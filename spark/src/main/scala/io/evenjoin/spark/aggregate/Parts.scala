@@ -1,0 +1,39 @@
+package io.evenjoin.spark.aggregate
+
+import io.evenjoin.spark.aggregate.Parts.Term
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Expression}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project, Union}
+
+/** A plan whose every row stands for some rows of one group, with a term for each measure of a [[Question]]. */
+private final case class Parts(plan: LogicalPlan, groups: Seq[Attribute], terms: Seq[Term]) {
+  def union(other: Parts): Parts = Parts.reading(Union(plan, other.plan), groups, terms)
+
+  def total(measures: Seq[Measure]): Summary = {
+    val states = measures.zip(terms).map { case (measure, term) =>
+      measure.kind.total(term.state, term.weight).map(Alias(_, measure.kind.toString)())
+    }
+    Summary(Aggregate(groups, groups ++ states.flatten, plan), groups, measures.zip(states.map(_.map(_.toAttribute))).toMap)
+  }
+}
+
+private object Parts {
+
+  /** A measure's state, and how many times over it counts. */
+  final case class Term(state: Seq[Expression], weight: Expression)
+
+  def of(plan: LogicalPlan, groups: Seq[Expression], terms: Seq[Term]): Parts = {
+    val columns = groups.map(Alias(_, "group")()) ++
+      terms.flatMap(term => term.state.map(Alias(_, "state")()) :+ Alias(term.weight, "weight")())
+    reading(Project(columns, plan), groups, terms)
+  }
+
+  /** The plan's columns are these, in this order. */
+  private def reading(plan: LogicalPlan, groups: Seq[Expression], terms: Seq[Term]): Parts = {
+    val columns = plan.output.iterator
+    def next(like: Seq[Expression]) = like.toList.map(_ => columns.next())
+    Parts(plan, next(groups), terms.toList.map(term => Term(next(term.state), columns.next())))
+  }
+}
+
+/** A plan with one row for each group: the answer to a [[Question]]. */
+private final case class Summary(plan: LogicalPlan, groups: Seq[Attribute], states: Map[Measure, Seq[Attribute]])

@@ -1,0 +1,45 @@
+package io.evenjoin.spark.aggregate
+
+import io.evenjoin.spark.packed.PackedRelation
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project}
+import org.apache.spark.sql.execution.datasources.LogicalRelation
+
+/** Some measures of each group, among those of a plan's rows that pass the filters. */
+private final case class Question(groups: Seq[Expression], measures: Seq[Measure], filters: Seq[Expression] = Nil)
+    extends PredicateHelper {
+
+  /** The ordinary way: a part for each row. */
+  def rowByRow(plan: LogicalPlan): Parts =
+    Parts.of(filtered(plan), groups, measures.map(measure => Parts.Term(measure.ofOneRow, Literal(1L))))
+
+  /** Parts for which no product is expanded, if the plan has one that can be avoided. */
+  def withoutProducts(plan: LogicalPlan): Option[Parts] = plan match {
+    case _ if !plan.expressions.forall(Question.canMove) => None
+    case project: Project => map(replaceAlias(_, getAliasMap(project))).withoutProducts(project.child)
+    case Filter(condition, child) =>
+      copy(filters = splitConjunctivePredicates(condition) ++ filters).withoutProducts(child)
+    case join: Join => JoinOfSummaries.parts(this, join)
+    case table: LogicalRelation => Some(table.relation).collect { case packed: PackedRelation => packed }.flatMap { packed =>
+        val unfiltered = copy(filters = Nil)
+        unfiltered
+          .withoutProducts(packed.products(table.output, filters))
+          .map(unfiltered.rowByRow(packed.flatRows(table.output, filters)).union)
+      }
+    case _ => None
+  }
+
+  def filtered(plan: LogicalPlan): LogicalPlan = filters.reduceOption(And).fold(plan)(Filter(_, plan))
+
+  def map(change: Expression => Expression): Question =
+    Question(groups.map(change), measures.map(_.map(change)), filters.map(change))
+}
+
+private object Question {
+
+  /** Whether it means the same wherever, and however often, it is evaluated. */
+  def canMove(expression: Expression): Boolean = expression.deterministic && !expression.exists {
+    case _: PlanExpression[_] | _: OuterReference => true
+    case _ => false
+  }
+}
