@@ -1,5 +1,6 @@
 package io.evenjoin.cli.verify;
 
+import java.io.Serializable;
 import java.math.BigInteger;
 import java.util.List;
 
@@ -15,7 +16,7 @@ import java.util.List;
  *   sum over the pairs of h(l) * g(r)  =  (sum of h(l)) * (sum of g(r))
  * </pre>
  */
-record Fingerprint(BigInteger rows, BigInteger first, BigInteger second) {
+record Fingerprint(BigInteger rows, BigInteger first, BigInteger second) implements Serializable {
     static final Fingerprint EMPTY = new Fingerprint(BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO);
 
     /** From the one row of a query of three sums, which are null over no rows. */

@@ -6,9 +6,11 @@ import static io.evenjoin.cli.verify.Fingerprint.secondHalf;
 import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.spec.JoinDefinition;
 import io.evenjoin.cli.spec.Names;
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,8 +39,6 @@ record ReferenceJoin(
         Map<Side, RowHash> hashes,
         Indicator indicator) {
     private static final long BYTES_PER_GROUP = 200;
-    /** A hash join tests every pair of a key. Above this many, the key is joined alone, where DuckDB can sort instead. */
-    private static final long MAX_TESTED_PAIRS = 100_000_000;
 
     Fingerprint fingerprint(DoubleConsumer progress) throws SQLException {
         List<String> keyTypes = keyTypes();
@@ -46,14 +46,24 @@ record ReferenceJoin(
         Fingerprint total = Fingerprint.EMPTY;
         for (long slice = 0; slice < slices; slice++) {
             progress.accept((double) slice / slices);
-            String left = groups(Side.LEFT, keyTypes, slice, slices);
-            String right = groups(Side.RIGHT, keyTypes, slice, slices);
-            total = total.plus(
-                    condition.isEmpty()
-                            ? join(left, right, sameKeys("\"left\"", "\"right\""))
-                            : joinUnder(condition.get(), left, right));
+            String inSlice = slices == 1 ? "true" : keyHash() + " % " + slices + " = " + slice;
+            Both<String> groups =
+                    Both.of(side -> groups(side, keyTypes, sides.get(side).view(), inSlice));
+            total = total.plus(groupJoin().fingerprint(duckDb, groups.left(), groups.right()));
         }
         return total;
+    }
+
+    /** Groups each file by itself, which the identity allows as well. */
+    Fingerprint fingerprint(Workers workers, long inputRows, String setUp) throws SQLException {
+        List<String> keyTypes = keyTypes();
+        Map<Side, Workers.Groups> groups = new EnumMap<>(Side.class);
+        for (ReferenceSide side : sides.values()) {
+            Map<String, String> types = duckDb.describe(groups(side.side(), keyTypes, side.view(), "true"));
+            String query = groups(side.side(), keyTypes, Workers.PORTION, "true");
+            groups.put(side.side(), new Workers.Groups(side.table(), query, types, keyHash()));
+        }
+        return workers.join(Both.of(groups::get), inputRows, setUp, groupJoin());
     }
 
     private long slices() throws SQLException {
@@ -78,7 +88,7 @@ record ReferenceJoin(
         return List.copyOf(duckDb.describe(String.join(" UNION ALL ", selects)).values());
     }
 
-    private String groups(Side which, List<String> keyTypes, long slice, long slices) {
+    private String groups(Side which, List<String> keyTypes, String rows, String wanted) {
         ReferenceSide side = sides.get(which);
         List<String> keys = spec.keys(which);
         String tested = condition.stream()
@@ -97,50 +107,24 @@ record ReferenceJoin(
                 side.matchable(keys, spec.neverMatch()),
                 tested,
                 hashes.get(which).ofInputRow(),
-                side.view(),
-                slices == 1
-                        ? "true"
-                        : "hash(hash(" + eachKey(", ", ReferenceJoin::key) + ")) % " + slices + " = " + slice);
+                rows,
+                wanted);
     }
 
-    private Fingerprint joinUnder(Condition where, String left, String right) throws SQLException {
-        duckDb.execute("CREATE OR REPLACE TABLE left_groups AS " + left);
-        duckDb.execute("CREATE OR REPLACE TABLE right_groups AS " + right);
-        long heavyKeys = setHeavyKeysAside();
-        Fingerprint total = join(
-                "FROM left_groups ANTI JOIN heavy ON " + sameKeys("left_groups", "heavy"),
-                "FROM right_groups ANTI JOIN heavy ON " + sameKeys("right_groups", "heavy"),
-                sameKeys("\"left\"", "\"right\"") + " AND (" + where.sql() + "\n)");
-        for (long heavy = 1; heavy <= heavyKeys; heavy++) {
-            String ofKey = "_heavy WHERE \"#heavy\" = " + heavy;
-            total = total.plus(join("FROM left" + ofKey, "FROM right" + ofKey, where.sql()));
-        }
-        return total;
-    }
-
-    /** Numbers them in the table heavy, and copies their groups to left_heavy and right_heavy. */
-    private long setHeavyKeysAside() throws SQLException {
-        duckDb.execute("""
-                CREATE OR REPLACE TABLE heavy AS SELECT row_number() OVER () AS "#heavy", l.* EXCLUDE (n)
-                FROM (SELECT %s, count(*) AS n FROM left_groups GROUP BY ALL HAVING n > 100) l
-                JOIN (SELECT %s, count(*) AS n FROM right_groups GROUP BY ALL HAVING n > 100) r ON %s
-                WHERE l.n * r.n > %d""".formatted(keyList(), keyList(), sameKeys("l", "r"), MAX_TESTED_PAIRS));
-        for (Side side : Side.values()) {
-            duckDb.execute("""
-                    CREATE OR REPLACE TABLE %1$s_heavy AS SELECT "#heavy", g.*
-                    FROM %1$s_groups g JOIN heavy ON %2$s ORDER BY 1""".formatted(Names.of(side), sameKeys("g", "heavy")));
-        }
-        return duckDb.queryLong("SELECT count(*) FROM heavy");
-    }
-
-    private Fingerprint join(String left, String right, String on) throws SQLException {
+    private GroupJoin groupJoin() {
         List<String> signs = List.of("", indicator.signInReference(Side.LEFT), indicator.signInReference(Side.RIGHT));
         String sums = IntStream.range(0, 3)
                 .mapToObj(i -> "sum(" + factors(Side.LEFT).get(i) + " * "
                         + factors(Side.RIGHT).get(i) + signs.get(i) + ")")
                 .collect(Collectors.joining(", "));
-        return Fingerprint.of(duckDb.query("SELECT %s FROM (%s) \"left\" %s JOIN (%s) \"right\" ON %s"
-                .formatted(sums, left, spec.how(), right, on)));
+        return new GroupJoin(
+                spec.how().toString(),
+                IntStream.range(0, spec.leftKeys().size())
+                        .mapToObj(ReferenceJoin::key)
+                        .toList(),
+                spec.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ",
+                condition.map(Condition::sql).orElse(""),
+                sums);
     }
 
     /** What one side contributes to each of the three sums. A missing side counts as one row of nulls. */
@@ -156,14 +140,12 @@ record ReferenceJoin(
                 "coalesce(" + table + ".\"#second\", " + secondHalf(padding) + ")");
     }
 
-    private String sameKeys(String one, String other) {
-        String equals = spec.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ";
-        return eachKey(" AND ", i -> one + "." + key(i) + equals + other + "." + key(i))
-                + " AND %s.\"#matchable\" = %s.\"#matchable\"".formatted(one, other);
+    private String keyHash() {
+        return "hash(hash(" + eachKey(", ", ReferenceJoin::key) + "))";
     }
 
     private String keyList() {
-        return eachKey(", ", ReferenceJoin::key) + ", \"#matchable\"";
+        return eachKey(", ", ReferenceJoin::key) + ", " + GroupJoin.MATCHABLE;
     }
 
     private String eachKey(String separator, IntFunction<String> sql) {

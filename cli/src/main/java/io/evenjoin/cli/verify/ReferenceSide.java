@@ -5,6 +5,7 @@ import static io.evenjoin.cli.duckdb.DuckDb.literal;
 
 import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.spec.Names;
+import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.batch.Side;
 import java.sql.SQLException;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  *
  * @param types of its columns, in order
  */
-record ReferenceSide(Side side, Map<String, String> types) {
+record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
     static ReferenceSide create(DuckDb duckDb, Side side, ParquetScan scan) throws SQLException {
         // DuckDB would also make columns of folder names above the table's own.
         String columns = Stream.concat(
@@ -27,7 +28,7 @@ record ReferenceSide(Side side, Map<String, String> types) {
                 .map(DuckDb::identifier)
                 .collect(Collectors.joining(", "));
         duckDb.execute("CREATE VIEW " + viewOf(side) + " AS SELECT " + columns + " FROM " + scan.partitioned());
-        return new ReferenceSide(side, duckDb.describe("FROM " + viewOf(side)));
+        return new ReferenceSide(side, scan.table(), duckDb.describe("FROM " + viewOf(side)));
     }
 
     String view() {

@@ -39,13 +39,17 @@ record ResultScan(DuckDb duckDb, TableFiles result, Indicator indicator) {
         for (int i = 0; i < portions.size(); i++) {
             progress.accept((double) i / portions.size());
             ParquetScan scan = ParquetScan.of(result, portions.get(i), duckDb.scratch());
-            total = total.plus(Fingerprint.of(duckDb.query(sums(scan, hashes))));
+            total = total.plus(Fingerprint.of(duckDb.query(sums(scan.stored(), hashes))));
             scan.deleteCopies();
         }
         return total;
     }
 
-    private String sums(ParquetScan scan, Map<Side, RowHash> hashes) {
+    Fingerprint fingerprint(Map<Side, RowHash> hashes, Workers workers) {
+        return workers.sum(result, sums(Workers.PORTION, hashes));
+    }
+
+    private String sums(String rows, Map<Side, RowHash> hashes) {
         return """
                 SELECT count(*), sum(%s * %s%s), sum(%s * %s%s)
                 FROM (SELECT *, %s AS "#h", %s AS "#g" FROM %s)""".formatted(
@@ -57,7 +61,7 @@ record ResultScan(DuckDb duckDb, TableFiles result, Indicator indicator) {
                         indicator.signInResult(Side.RIGHT),
                         hashes.get(Side.LEFT).ofResultRow(),
                         hashes.get(Side.RIGHT).ofResultRow(),
-                        scan.stored());
+                        rows);
     }
 
     private List<List<FileStatus>> portions() {

@@ -28,9 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.DoubleConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 
 /**
  * Compares a result, as a reader would find it in its folder, with DuckDB's join of the inputs that its manifest names.
@@ -42,10 +44,14 @@ public final class Verifier {
     private final Manifest manifest;
     private final JoinDefinition spec;
     private final Indicator indicator;
+    private final Optional<Workers> workers;
     private final JoinProgress progress;
     private final List<String> changedInputs = new ArrayList<>();
 
-    public Verifier(DuckDb duckDb, Configuration hadoop, Manifest manifest, JoinProgress progress) {
+    /** @param workers if present they do the reading, and this machine only looks at one file of each table */
+    public Verifier(
+            DuckDb duckDb, Configuration hadoop, Manifest manifest, Optional<Workers> workers, JoinProgress progress) {
+        this.workers = workers;
         this.duckDb = duckDb;
         this.hadoop = hadoop;
         this.manifest = manifest;
@@ -72,11 +78,8 @@ public final class Verifier {
         for (ReferenceSide side : sides.values()) {
             hashes.put(side.side(), rowHash(side, columns));
         }
-        double inputShare = inputShare();
-        Fingerprint expected = new ReferenceJoin(duckDb, spec, condition, sides, hashes, indicator)
-                .fingerprint(done -> progress.update("joining the inputs in DuckDB", inputShare * done));
-        Fingerprint found = scan.fingerprint(
-                hashes, done -> progress.update("reading the result", inputShare + (1 - inputShare) * done));
+        Fingerprint expected = expected(new ReferenceJoin(duckDb, spec, condition, sides, hashes, indicator));
+        Fingerprint found = found(scan, hashes);
         if (!manifest.packed()) {
             return judge(Stream.of(visible), found, expected);
         }
@@ -89,6 +92,26 @@ public final class Verifier {
                         products.chunks().right()),
                 found.plus(products.fingerprint(hashes)),
                 expected);
+    }
+
+    private Fingerprint expected(ReferenceJoin reference) throws IOException, SQLException {
+        DoubleConsumer report = done -> progress.update("joining the inputs in DuckDB", inputShare() * done);
+        report.accept(0);
+        if (workers.isEmpty()) {
+            return reference.fingerprint(report);
+        }
+        return reference.fingerprint(
+                workers.get(), inputRows(), reference.condition().isPresent() ? setUp() : "SELECT 1");
+    }
+
+    private Fingerprint found(ResultScan scan, Map<Side, RowHash> hashes) throws IOException, SQLException {
+        DoubleConsumer report = done -> progress.update("reading the result", inputShare() + (1 - inputShare()) * done);
+        report.accept(0);
+        return workers.isEmpty() ? scan.fingerprint(hashes, report) : scan.fingerprint(hashes, workers.get());
+    }
+
+    private long inputRows() {
+        return manifest.report().counts().left() + manifest.report().counts().right();
     }
 
     private Verdict judge(Stream<TableFiles> tables, Fingerprint found, Fingerprint expected) {
@@ -121,23 +144,27 @@ public final class Verifier {
         if (!Input.of(recorded.path(), table.files()).equals(recorded)) {
             changedInputs.add("The files of " + recorded.path() + " have changed since the commit.");
         }
-        return ReferenceSide.create(duckDb, side, ParquetScan.of(table, table.files(), duckDb.scratch()));
+        List<FileStatus> readHere =
+                workers.isEmpty() ? table.files() : table.files().subList(0, 1);
+        return ReferenceSide.create(duckDb, side, ParquetScan.of(table, readHere, duckDb.scratch()));
     }
 
     /** Of the time. An input row, which is grouped and joined, takes about as long as ten result rows. */
     private double inputShare() {
-        double inputCost = 10.0
-                * (manifest.report().counts().left()
-                        + manifest.report().counts().right());
+        double inputCost = 10.0 * inputRows();
         return inputCost / (inputCost + manifest.storedRows() + 1);
     }
 
-    private void prepare(Condition condition) throws IOException, SQLException {
+    /** What a condition needs of any DuckDB that evaluates it. */
+    private String setUp() throws IOException {
+        String zone = manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC");
         try (InputStream functions = Verifier.class.getResourceAsStream("spark-functions.sql")) {
-            duckDb.execute(new String(functions.readAllBytes(), UTF_8));
+            return "SET TimeZone = " + DuckDb.literal(zone) + ";\n" + new String(functions.readAllBytes(), UTF_8);
         }
-        duckDb.execute(
-                "SET TimeZone = " + DuckDb.literal(manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC")));
+    }
+
+    private void prepare(Condition condition) throws IOException, SQLException {
+        duckDb.execute(setUp());
         try {
             duckDb.describe("FROM left_input \"left\" JOIN right_input \"right\" ON " + condition.sql());
         } catch (SQLException rejection) {

@@ -5,7 +5,9 @@ import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.ProgressDisplay;
 import io.evenjoin.cli.console.Summary;
 import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -56,13 +58,22 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "For spills, and for copies of inputs that are on HDFS. By default, ${DEFAULT-VALUE}.")
     private Path scratch;
 
+    @Option(
+            names = "--on-workers",
+            description =
+                    "Runs a DuckDB on every worker instead of one here. Each table's files must have the same columns.")
+    private boolean onWorkers;
+
     @Mixin
     private SparkOptions sparkOptions;
 
     @Override
     public Integer call() throws Exception {
         Console console = Console.of(command);
-        Verdict verdict = verify(console, sparkOptions.settings().hadoop());
+        SparkSettings settings = sparkOptions.settings();
+        Verdict verdict = onWorkers
+                ? verifyOnWorkers(console, settings)
+                : verify(console, settings.hadoop(), Optional.empty(), () -> {});
         console.tell(
                 verdict.isExact()
                         ? "Verified: all " + Units.count(verdict.rows()) + " rows are exactly those of DuckDB's join."
@@ -75,7 +86,15 @@ public final class VerifyCommand implements Callable<Integer> {
         return verdict.isExact() ? 0 : MISMATCH;
     }
 
-    private Verdict verify(Console console, Configuration hadoop) throws Exception {
+    private Verdict verifyOnWorkers(Console console, SparkSettings settings) throws Exception {
+        try (Session session = new Session(settings)) {
+            session.awaitWorkers(console::tell);
+            return verify(console, session.hadoop(), Optional.of(new Workers(session.spark())), session::stop);
+        }
+    }
+
+    private Verdict verify(Console console, Configuration hadoop, Optional<Workers> workers, Runnable stopWorkers)
+            throws Exception {
         Manifest manifest = Manifest.read(hadoop, TableFiles.qualified(hadoop, folder));
         TableFiles result = TableFiles.list(hadoop, folder);
         try (DuckDb duckDb = new DuckDb(scratch);
@@ -83,8 +102,11 @@ public final class VerifyCommand implements Callable<Integer> {
             if (memory.isPresent()) {
                 duckDb.limitMemory(memory.get());
             }
-            Verifier verifier = new Verifier(duckDb, hadoop, manifest, progress);
-            return Interruption.guard(() -> verifier.verify(result, restated), duckDb::cancel);
+            Verifier verifier = new Verifier(duckDb, hadoop, manifest, workers, progress);
+            return Interruption.guard(() -> verifier.verify(result, restated), () -> {
+                duckDb.cancel();
+                stopWorkers.run();
+            });
         } catch (SQLException failure) {
             throw explained(failure);
         }

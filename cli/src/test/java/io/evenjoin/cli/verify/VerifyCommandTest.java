@@ -138,6 +138,25 @@ class VerifyCommandTest {
     }
 
     @Test
+    void acceptsAndCatchesTheSameOnWorkers() throws Exception {
+        assertThat(work.verify("--on-workers", "--master=local[3]")
+                        .succeeded()
+                        .get("rows")
+                        .asLong())
+                .isEqualTo(ROWS);
+        rewrite("SELECT * REPLACE (if(id IN (1, 2) AND id = partner, 3 - partner, partner) AS partner) FROM result");
+        assertThat(work.verify("--on-workers", "--master=local[3]").err()).contains("not the rows of DuckDB's join");
+    }
+
+    @Test
+    void joinsAKeyFromSeveralFilesOnWorkers(@TempDir Path folder) throws Exception {
+        String rows = "SELECT i % 7 AS k, i AS t FROM range(100) t(i)";
+        work = new Workspace(folder).tables(rows, rows).write("left/2.parquet", rows);
+        work.join("--on=k", "--how=full", "--where=left.t > right.t + 50").succeeded();
+        work.verify("--on-workers", "--master=local[3]").succeeded();
+    }
+
+    @Test
     void namesAFolderThatIsNoResult() {
         Run.of("verify", committed.path("left")).failed(2, "MISSING_INPUT", "not a committed result");
     }
