@@ -149,8 +149,13 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        started.forEach(process -> process.destroyForcibly().onExit().join());
+    public void close() throws InterruptedException {
+        // One that has ended may have passed its pid on to a stranger.
+        for (Process process : started.stream().filter(Process::isAlive).toList()) {
+            List<ProcessHandle> daemons = process.descendants().toList();
+            process.destroyForcibly().waitFor();
+            daemons.forEach(ProcessHandle::destroyForcibly);
+        }
         if (Files.exists(folder.resolve("cluster.json"))) {
             Run.of("cluster", "down", "--dir", folder).succeeded();
         }

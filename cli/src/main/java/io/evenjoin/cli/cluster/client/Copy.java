@@ -1,5 +1,6 @@
 package io.evenjoin.cli.cluster.client;
 
+import io.evenjoin.cli.cluster.layout.Patience;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Paths;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -22,6 +24,7 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 /** Copies a file or a folder between file systems. The target appears whole or not at all: half a table looks whole. */
 public final class Copy {
     private static final int BUFFER_BYTES = 1 << 20;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private record FileCopy(Path source, Path target) {}
 
@@ -69,12 +72,25 @@ public final class Copy {
         }
     }
 
+    /** A name node that has just taken over, or a data node that has just died, fails a write for a few seconds. */
     private long copy(FileCopy file) {
+        Patience patience = null;
+        while (true) {
+            try {
+                return copyOnce(file);
+            } catch (IOException failure) {
+                patience = patience == null ? new Patience(PATIENCE) : patience;
+                if (!patience.waitsLonger()) {
+                    throw new UncheckedIOException(failure);
+                }
+            }
+        }
+    }
+
+    private long copyOnce(FileCopy file) throws IOException {
         try (InputStream in = from.open(file.source(), BUFFER_BYTES);
-                OutputStream out = to.create(file.target(), false, BUFFER_BYTES)) {
+                OutputStream out = to.create(file.target(), true, BUFFER_BYTES)) {
             return in.transferTo(out);
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
         }
     }
 

@@ -27,7 +27,9 @@ record Membership(Node node) {
             int workers = master.map(active -> active.workers().size()).orElse(0);
             intervalMillis = Math.max(MIN_INTERVAL.toMillis(), workers * INTERVAL_FOR_EACH_WORKER.toMillis());
         }
-        worker.descendants().forEach(ProcessHandle::destroyForcibly);
-        worker.destroyForcibly();
+        if (worker.isAlive()) {
+            worker.descendants().forEach(ProcessHandle::destroyForcibly);
+            worker.destroyForcibly();
+        }
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -120,7 +121,8 @@ public final class CatchUp {
         Map<String, String> sources = sources(part, listings);
         long promise =
                 listings.values().stream().mapToLong(Listing::promise).max().orElseThrow();
-        if (promise == own.promise() && sources.values().stream().allMatch(node.host()::equals)) {
+        if (promise == own.promise()
+                && sources.equals(own.files().stream().collect(Collectors.toMap(file -> file, file -> node.host())))) {
             return;
         }
         Path staged = part.in(folder).resolveSibling("staged");
@@ -143,6 +145,7 @@ public final class CatchUp {
                 .reduce((best, host) -> listings.get(host).isAheadOf(listings.get(best)) ? host : best)
                 .orElseThrow();
         listings.get(furthest).files().forEach(file -> sources.putIfAbsent(file, furthest));
+        sources.keySet().removeIf(part.supersededAmong(sources.keySet()));
         return sources;
     }
 

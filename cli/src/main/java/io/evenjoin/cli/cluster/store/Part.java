@@ -8,8 +8,10 @@ import io.evenjoin.cli.cluster.layout.NodeFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,14 +44,22 @@ enum Part {
 
         @Override
         long[] progress(Path copy, List<String> files) throws IOException {
-            long finished = highest(files, "edits_(\\d+)-\\d+", 10);
-            long open = highest(files, "edits_inprogress_(\\d+)", 10);
+            long finished = highest(files, FINISHED_SEGMENT, 10);
+            long open = highest(files, OPEN_SEGMENT, 10);
             if (open <= finished) {
                 return new long[] {finished, 1};
             }
             long epoch =
                     Math.max(number(copy.resolve("last-writer-epoch")), recoveryEpoch(copy.resolve("paxos/" + open)));
-            return new long[] {open, 0, epoch, writtenBytes(copy.resolve("edits_inprogress_%019d".formatted(open)))};
+            return new long[] {open, 0, epoch, writtenBytes(copy.resolve(openSegment(open)))};
+        }
+
+        /** Only the very last segment can be open. A journal node cannot serve one that it has both open and finished. */
+        @Override
+        Predicate<String> supersededAmong(Collection<String> files) {
+            long open = highest(files, OPEN_SEGMENT, 10);
+            boolean isLast = open > highest(files, FINISHED_SEGMENT, 10);
+            return file -> file.matches(OPEN_SEGMENT) && !(isLast && file.equals(openSegment(open)));
         }
     },
 
@@ -71,6 +81,8 @@ enum Part {
 
     static final String IDENTITY_FILE = "VERSION";
 
+    private static final String OPEN_SEGMENT = "edits_inprogress_(\\d+)";
+    private static final String FINISHED_SEGMENT = "edits_(\\d+)-\\d+";
     private static final byte SEGMENT_FILLER = -1;
     private static final Pattern RECOVERY_EPOCH = Pattern.compile("acceptedInEpoch: (\\d+)");
 
@@ -87,6 +99,10 @@ enum Part {
     abstract Path in(NodeFolder folder);
 
     abstract long[] progress(Path copy, List<String> files) throws IOException;
+
+    Predicate<String> supersededAmong(Collection<String> files) {
+        return file -> false;
+    }
 
     boolean isCopied(String file) {
         return copied.matcher(file).matches();
@@ -116,7 +132,11 @@ enum Part {
         }
     }
 
-    private static long highest(List<String> files, String pattern, int radix) {
+    private static String openSegment(long first) {
+        return "edits_inprogress_%019d".formatted(first);
+    }
+
+    private static long highest(Collection<String> files, String pattern, int radix) {
         return files.stream()
                 .map(Pattern.compile(pattern)::matcher)
                 .filter(Matcher::matches)

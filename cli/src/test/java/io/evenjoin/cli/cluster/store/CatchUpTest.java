@@ -112,6 +112,22 @@ class CatchUpTest {
     }
 
     @Test
+    void anOpenSegmentThatWasFinishedElsewhereIsNeitherKeptNorCopied() throws IOException {
+        a.promised(1).writing(1, 1, "w").holding(finished(1, 4), "wxyz").writing(5, 1, "z");
+        b.promised(1).writing(1, 1, "w").writing(5, 1, "z");
+        assertThat(catchUpFrom(b)).isEmpty();
+        assertThat(Part.JOURNAL.list(a.folder()).files())
+                .contains(finished(1, 4), open(5))
+                .doesNotContain(open(1));
+
+        b.writing(5, 1, "zz");
+        assertThat(attempt(b)).isEmpty();
+        assertThat(Part.JOURNAL.list(a.folder()).files())
+                .contains(finished(1, 4), open(5))
+                .doesNotContain(open(1));
+    }
+
+    @Test
     void aReplacementThatWasCutShortIsUndone() throws IOException {
         a.promised(1).writing(1, 1, "wx");
         b.promised(1).writing(1, 1, "w");

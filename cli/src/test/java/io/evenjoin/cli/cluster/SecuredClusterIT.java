@@ -1,0 +1,114 @@
+package io.evenjoin.cli.cluster;
+
+import static io.evenjoin.cli.cluster.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.cli.cluster.TestCluster.Started;
+import io.evenjoin.cli.cluster.layout.Http;
+import io.evenjoin.cli.cluster.layout.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes started one by one, as on several machines. The first worker's folder serves as --cluster. */
+class SecuredClusterIT {
+    private static final int FIRST_PORT = 9000;
+
+    private final String secret = UUID.randomUUID().toString();
+
+    @TempDir
+    private Path scratch;
+
+    @TempDir
+    private Path secrets;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    @BeforeEach
+    void start() throws Exception {
+        cluster = new TestCluster(scratch);
+        Path right = Files.writeString(secrets.resolve("right"), secret + "\n");
+        cluster.start("node", "init", "--dir", scratch.resolve("1")).finish().succeeded();
+        startNode("coordinator", 1, scratch.resolve("1"), right);
+        startNode("worker", 2, cluster.folder(), right);
+        startNode("worker", 3, scratch.resolve("3"), right);
+        startNode("worker", 4, scratch.resolve("4"), Files.writeString(secrets.resolve("wrong"), "x" + secret));
+        eventually("two workers", () -> cluster.run("cluster", "status").out().contains("\"workers\": 2"));
+    }
+
+    @Test
+    void theSecretKeepsStrangersOutAndShowsNowhere() throws Exception {
+        cluster.run("generate", "nightly", "--scale=0.01", "--out=/").succeeded();
+        Started join = cluster.startOnCluster("join", "/left", "/right", "--on=device_id", "--out=/joined");
+        eventually("an executor", () -> cluster.node(host(2)).get("pids").size() > 3);
+        assertThat(shownToOthers()).contains("CoarseGrainedExecutorBackend").doesNotContain(secret);
+
+        assertThat(join.finish().succeeded().get("workers")).hasSize(2);
+        cluster.run("verify", "/joined").succeeded();
+        Path strangersLog = scratch.resolve("4/logs/worker.log");
+        eventually("a refusal", () -> Files.readString(strangersLog).contains("Authentication failed"));
+        assertThat(cluster.status().get("workers").asInt()).isEqualTo(2);
+        assertNoFileHoldsTheSecret();
+    }
+
+    private void startNode(String role, int number, Path folder, Path secretFile) throws IOException {
+        Stream<String> size = role.equals("worker") ? Stream.of("--cores=1", "--memory=1g") : Stream.of();
+        Stream<String> options = Stream.of(
+                "node",
+                role,
+                "--dir=" + folder,
+                "--host=" + host(number),
+                "--coordinators=" + host(1),
+                "--port=" + FIRST_PORT,
+                "--secret-file=" + secretFile);
+        cluster.start(Stream.concat(options, size).toArray());
+    }
+
+    private String host(int number) {
+        return LocalCluster.subnetFor(scratch) + "." + number;
+    }
+
+    /** Every command line, and the web pages that show settings. */
+    private String shownToOthers() throws IOException {
+        StringBuilder shown = new StringBuilder();
+        for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
+            shown.append(read(Path.of("/proc/" + process.pid() + "/cmdline")));
+        }
+        try (InputStream master = Http.open(host(1) + ":" + (FIRST_PORT + 1), "/environment/");
+                InputStream worker = Http.open(host(2) + ":" + (FIRST_PORT + 12), "/json/")) {
+            return shown
+                    + new String(master.readAllBytes(), ISO_8859_1)
+                    + new String(worker.readAllBytes(), ISO_8859_1);
+        }
+    }
+
+    /** That covers logs, settings, the master's memory of jobs, and the manifest in its blocks. */
+    private void assertNoFileHoldsTheSecret() throws IOException, InterruptedException {
+        cluster.close();
+        try (Stream<Path> files = Files.walk(scratch)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                assertThat(read(file).contains(secret))
+                        .as("the secret is in %s", file)
+                        .isFalse();
+            }
+        }
+    }
+
+    private static String read(Path file) throws IOException {
+        try {
+            return new String(Files.readAllBytes(file), ISO_8859_1);
+        } catch (NoSuchFileException gone) {
+            return "";
+        }
+    }
+}
