@@ -32,6 +32,10 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             // Our shuffle blocks are large and already packed.
             entry("spark.shuffle.compress", "false"),
             entry("spark.shuffle.checksum.enabled", "false"),
+            // Spark would give every task pages of 64 MB, each of them fresh memory to be zeroed.
+            entry("spark.buffer.pageSize", "4m"),
+            // Below this many slots, Spark would write a file for each and then copy them all into one.
+            entry("spark.shuffle.sort.bypassMergeThreshold", "0"),
             // The engine places its tasks itself; Spark must not hand them to whoever is free.
             entry("spark.locality.wait.process", "24h"));
 
@@ -44,9 +48,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             // Nothing crosses the network, so its native library and a thread for each core would only take time.
             "spark.io.mode.default", "NIO",
             "spark.rpc.io.threads", "1",
-            "spark.shuffle.io.threads", "1",
-            // Spark would give every task pages of 64 MB, each of them fresh memory to be zeroed.
-            "spark.buffer.pageSize", "4m");
+            "spark.shuffle.io.threads", "1");
 
     public static SparkSettings defaultsFor(String master) {
         if (!master.matches("local(\\[.+]|-cluster.+)?|yarn|\\w+://.+")) {

@@ -36,6 +36,7 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles) implements 
 
     Iterator<Product2<Integer, Block>> route(
             Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
+        Introductions.begin();
         TaskMemory memory = TaskMemory.reserve(context, Mapper.memoryBytes(spec, routes));
         List<Mapper> mappers = new ArrayList<>();
         Iterator<Block> blocks = Iterators.flatMap(inputs.iterator(), rows -> {
