@@ -1,7 +1,7 @@
 package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.AggregateBeforeJoin
-import io.evenjoin.spark.sql.{EvenJoinStrategy, Reasons, ResolvePreferences}
+import io.evenjoin.spark.sql.{EvenJoinStrategy, ResolvePreferences}
 import org.apache.spark.sql.SparkSessionExtensions
 
 /** The class to name in `spark.sql.extensions`. */
@@ -9,9 +9,6 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolvePreferences)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
-    extensions.injectPlannerStrategy { session =>
-      Reasons.showIn(session)
-      EvenJoinStrategy
-    }
+    extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
   }
 }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
@@ -7,11 +8,14 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 /** Plans the joins that [[JoinPolicy]] takes, and the writes over them that [[WritePolicy]] takes. */
 object EvenJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case join: Join if JoinPolicy.objection(join).isEmpty =>
-      val joinType = EvenJoinNode.typeOf(join.joinType).get
-      Seq(EvenJoinExec(joinType, join.condition.get, planLater(join.left), planLater(join.right)))
+    case join: Join =>
+      SparkSession.getActiveSession.foreach(Reasons.showIn)
+      if (JoinPolicy.objection(join).isEmpty) Seq(operator(join)) else Nil
     case write: InsertIntoHadoopFsRelationCommand =>
       WritePolicy.plan(write).toSeq.map(direct => EvenJoinWriteExec(direct, planLater(direct.join)))
     case _ => Nil
   }
+
+  private def operator(join: Join) =
+    EvenJoinExec(EvenJoinNode.typeOf(join.joinType).get, join.condition.get, planLater(join.left), planLater(join.right))
 }

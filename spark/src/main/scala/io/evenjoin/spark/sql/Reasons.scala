@@ -13,21 +13,24 @@ import org.apache.spark.sql.internal.SQLConf
 final class Reasons extends ExtendedExplainGenerator with AdaptiveSparkPlanHelper {
   override def title: String = "evenjoin"
 
-  override def generateExtendedInfo(plan: SparkPlan): String = collectWithSubqueries(plan) {
+  override def generateExtendedInfo(plan: SparkPlan): String =
+    reasons(plan).reduceOption(_ + "\n" + _).getOrElse("No join stays Spark's.")
+
+  private def reasons(plan: SparkPlan): Seq[String] = collectWithSubqueries(plan) {
     case operator: BaseJoinExec =>
       operator.logicalLink.flatMap(_.collectFirst { case join: Join => join }).flatMap { join =>
         val on = join.condition.fold("")(" on " + _.sql)
-        JoinPolicy.objection(join).map(why => s"${operator.nodeName}$on stays Spark's: $why.\n")
+        JoinPolicy.objection(join).map(why => s"${operator.nodeName}$on stays Spark's: $why.")
       }
     case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, rows)
         if find(rows)(_.isInstanceOf[EvenJoinExec]).nonEmpty =>
-      WritePolicy.plan(write).swap.toOption.map(why => s"The write stays Spark's, and is not atomic: $why.\n")
-  }.flatten.mkString
+      WritePolicy.plan(write).swap.toOption.map(why => s"The write stays Spark's, and is not atomic: $why.")
+  }.flatten
 }
 
 object Reasons {
 
-  /** Spares the user a second setting. */
+  /** Spares the user a second setting. Spark heads every plan with our title from then on, so wait for a first join. */
   def showIn(session: SparkSession): Unit = {
     val setting = SQLConf.EXTENDED_EXPLAIN_PROVIDERS.key
     val providers = session.conf.get(setting, "").split(',').map(_.trim).filter(_.nonEmpty)
