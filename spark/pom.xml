@@ -106,7 +106,7 @@
   </build>
 
   <profiles>
-    <!-- Spark's own queries and answers, for the test classes named *Suite. See .ci/spark-sql. -->
+    <!-- Spark's own queries and answers, for the test classes named *Suite. See .ci/spark-suites. -->
     <profile>
       <id>spark-suites</id>
       <build>

@@ -83,6 +83,9 @@ public final class JobFailures {
         if (!(failure instanceof SparkThrowable error) || error.getCondition() == null) {
             return Optional.empty();
         }
+        if (error.getCondition().equals("SPARK_JOB_CANCELLED")) {
+            return Optional.of(new EvenJoinException(ErrorCode.INTERRUPTED, gist(failure), "Nothing was committed.", failure));
+        }
         if (error.getCondition().startsWith("FAILED_READ_FILE")) {
             return Optional.of(ofReading(error.getMessageParameters().get("path"), failure));
         }

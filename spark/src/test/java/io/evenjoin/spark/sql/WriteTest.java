@@ -114,6 +114,18 @@ class WriteTest {
         assertThat(written().count()).isEqualTo(5);
     }
 
+    /** Any other failure of a job is worth starting over. */
+    @Test
+    void aCancelledWriteStaysCancelled() {
+        spark.sparkContext().setJobGroup("cancelled", "", false);
+        spark.sparkContext().cancelJobGroupAndFutureJobs("cancelled");
+
+        assertThatThrownBy(() -> spark.sql(JOIN).write().parquet(out.toString())).hasMessageStartingWith("[INTERRUPTED]");
+
+        spark.sparkContext().clearJobGroup();
+        assertThat(out).doesNotExist();
+    }
+
     @Test
     void anOverwriteRefreshesWhatWasCached() {
         spark.sql(JOIN + " LIMIT 1").write().parquet(out.toString());
