@@ -84,7 +84,8 @@ public final class JobFailures {
             return Optional.empty();
         }
         if (error.getCondition().equals("SPARK_JOB_CANCELLED")) {
-            return Optional.of(new EvenJoinException(ErrorCode.INTERRUPTED, gist(failure), "Nothing was committed.", failure));
+            return Optional.of(
+                    new EvenJoinException(ErrorCode.INTERRUPTED, gist(failure), "Nothing was committed.", failure));
         }
         if (error.getCondition().startsWith("FAILED_READ_FILE")) {
             return Optional.of(ofReading(error.getMessageParameters().get("path"), failure));

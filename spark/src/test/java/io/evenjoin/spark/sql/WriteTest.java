@@ -120,7 +120,8 @@ class WriteTest {
         spark.sparkContext().setJobGroup("cancelled", "", false);
         spark.sparkContext().cancelJobGroupAndFutureJobs("cancelled");
 
-        assertThatThrownBy(() -> spark.sql(JOIN).write().parquet(out.toString())).hasMessageStartingWith("[INTERRUPTED]");
+        assertThatThrownBy(() -> spark.sql(JOIN).write().parquet(out.toString()))
+                .hasMessageStartingWith("[INTERRUPTED]");
 
         spark.sparkContext().clearJobGroup();
         assertThat(out).doesNotExist();
