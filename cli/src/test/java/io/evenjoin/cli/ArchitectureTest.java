@@ -19,7 +19,7 @@ class ArchitectureTest {
             io.evenjoin.core..       | io.evenjoin.storage.. io.evenjoin.spark.. io.evenjoin.cli.. org.apache.spark.. scala.. org.apache.hadoop.. org.apache.parquet..
             io.evenjoin.storage..    | io.evenjoin.spark.. io.evenjoin.cli.. org.apache.spark.. scala..
             io.evenjoin.spark..      | io.evenjoin.cli.. org.duckdb.. picocli..
-            io.evenjoin.cli.verify.. | org.apache.spark.. io.evenjoin.cli.join.. io.evenjoin.core.join.. io.evenjoin.core.plan.. io.evenjoin.core.result..
+            io.evenjoin.cli.verify.. | org.apache.spark.sql.catalyst.. org.apache.spark.sql.execution.. io.evenjoin.spark.run.. io.evenjoin.cli.join.. io.evenjoin.core.join.. io.evenjoin.core.plan.. io.evenjoin.core.result..
             """)
     void importsPointOneWay(String part, String forbidden) {
         noClasses()

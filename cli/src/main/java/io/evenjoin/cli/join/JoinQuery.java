@@ -96,11 +96,19 @@ final class JoinQuery {
                     spec.where().map(where -> on.and(expr(where))).orElse(on),
                     spec.how().toString());
         } catch (Exception failure) {
-            if (failure instanceof AnalysisException rejection && spec.where().isPresent()) {
-                throw badCondition(spec.where().get(), rejection);
+            if (failure instanceof AnalysisException rejection) {
+                throw spec.where().map(where -> badCondition(where, rejection)).orElseGet(() -> badKeys(rejection));
             }
             throw failure;
         }
+    }
+
+    private static EvenJoinException badKeys(AnalysisException rejection) {
+        return new EvenJoinException(
+                ErrorCode.INCOMPARABLE_KEYS,
+                "Spark cannot compare the keys: " + JobFailures.gist(rejection),
+                "Choose other keys, or convert one of them.",
+                rejection);
     }
 
     private EvenJoinException badCondition(String where, AnalysisException rejection) {

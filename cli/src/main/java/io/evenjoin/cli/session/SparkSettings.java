@@ -28,6 +28,9 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.ui.enabled", "false"),
             // A condition means the same on every machine that runs or verifies it.
             entry(TIME_ZONE, "UTC"),
+            // Types that pandas and Polars write, and that Spark would otherwise refuse.
+            entry("spark.sql.timestampNanosTypes.enabled", "true"),
+            entry("spark.sql.timeType.enabled", "true"),
             entry("spark.hadoop.parquet.page.verify-checksum.enabled", "true"),
             // Our shuffle blocks are large and already packed.
             entry("spark.shuffle.compress", "false"),

@@ -5,6 +5,7 @@ import static io.evenjoin.cli.cluster.TestCluster.signal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenjoin.cli.Workspace;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -65,6 +66,24 @@ class LocalClusterIT {
         Files.move(disk.resolve("store"), coordinator.resolve("store"));
         cluster.run("cluster", "up").succeeded();
         cluster.assertHolds("/file");
+    }
+
+    @Test
+    void joinsAndVerifiesPartitionedTablesOnHdfs() throws Exception {
+        Workspace tables = new Workspace(scratch.resolve("tables"))
+                .write("left/day=1/1.parquet", "SELECT i % 10 k FROM range(1000) t(i)")
+                .write("left/day=2/1.parquet", "SELECT 99::BIGINT k")
+                .write("right/1.parquet", "SELECT i % 20 k FROM range(1000) t(i)");
+        cluster.run("cluster", "put", tables.folder(), "/tables").succeeded();
+
+        cluster.run("join", "/tables/left", "/tables/right", "--on=k", "--how=full", "--out=/joined")
+                .succeeded();
+        assertThat(cluster.run("verify", "/joined").succeeded().get("rows").asLong())
+                .isEqualTo(50_501);
+
+        cluster.run("cluster", "put", tables.path("right/1.parquet"), "/tables/right/2.parquet")
+                .succeeded();
+        assertThat(cluster.run("verify", "/joined").exitCode()).isOne();
     }
 
     private long daemon(String node, String daemon) {

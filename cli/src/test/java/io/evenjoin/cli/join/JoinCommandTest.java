@@ -92,6 +92,18 @@ class JoinCommandTest {
     }
 
     @Test
+    void keepsAndComparesNanoseconds() throws Exception {
+        String table =
+                "SELECT make_timestamp_ns(i % 2) k, make_timestamp_ns(i) t, TIME '10:00:01' clock FROM range(3) t(i)";
+        work.tables(table, table)
+                .join("--on=k", "--where=left.t < right.t", "--select=t_right,clock")
+                .succeeded();
+
+        assertResult("1970-01-01 00:00:00.000000002 10:00:01");
+        assertThat(work.columns()).containsExactly("t_right TIMESTAMP_NS", "clock TIME");
+    }
+
+    @Test
     void takesNamesWithDotsSpacesAndCommas() throws Exception {
         work.tables("SELECT 1 \"user.id\", 2 \"a b\", 3 \"c,d\"", "SELECT 1 \"USER.ID\", 5 \"a b\"")
                 .join("--on", "user.id", "--where", "left.`a b` < right.`a b`", "--select", "`c,d`,right.a b,user.id")

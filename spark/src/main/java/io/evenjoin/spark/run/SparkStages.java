@@ -115,9 +115,9 @@ final class SparkStages<R extends Serializable> implements Stages {
                         shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()));
     }
 
-    /** Does not wait. Shuffle files that are gone early are never written back to the disk that the result needs. */
     void removeShuffles() {
-        shuffles.forEach(shuffle -> spark.shuffleDriverComponents().removeShuffle(shuffle.shuffleId(), false));
+        ShuffleFiles.remove(
+                spark, shuffles.stream().map(ShuffleDependency::shuffleId).toList());
     }
 
     private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<Demand> demands) {
