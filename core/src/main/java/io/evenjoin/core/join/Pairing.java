@@ -16,6 +16,8 @@ import io.evenjoin.core.spec.JoinSpec;
  * all the key's inner rows, or beside its {@link Windows window} of them.
  */
 final class Pairing implements Pieces {
+    private static final int FIRST_TRIES = 8;
+
     private final JoinSpec spec;
     private final PairFilter filter;
     private final Both<Loaded> sides;
@@ -28,6 +30,8 @@ final class Pairing implements Pieces {
     private final int[] innerRows;
     private final long minTilePairs;
     private int listed;
+    private int listLimit;
+    private int tries = FIRST_TRIES;
     private int group;
     // Where listing stopped inside the current group.
     private int outerDone;
@@ -44,6 +48,7 @@ final class Pairing implements Pieces {
         inner = groups.members().on(outerSide.other());
         outerRows = new int[spec.tuning().batchRows()];
         innerRows = new int[spec.tuning().batchRows()];
+        listLimit = outerRows.length;
         minTilePairs = spec.conditional() ? Long.MAX_VALUE : spec.tuning().minTilePairs();
         if (!spec.conditional()) {
             markWholeGroups(Side.LEFT);
@@ -73,15 +78,26 @@ final class Pairing implements Pieces {
     private void listGroup() {
         int outerFrom = outer.starts()[group];
         int outerCount = outer.rows(group);
-        for (; outerDone < outerCount; outerDone++, innerDone = 0) {
+        for (; outerDone < outerCount; outerDone++, innerDone = 0, tries = FIRST_TRIES) {
             int outerRow = outer.positions()[outerFrom + outerDone];
-            boolean settled = !spec.type().emitsPairs() && sides.left().isMatched(outerRow);
-            if (!settled && !(windows == null ? listAll(outerRow) : listWindow(outerRow))) {
+            if (!spec.type().emitsPairs()) {
+                if (sides.left().isMatched(outerRow)) {
+                    continue;
+                }
+                ration();
+            }
+            if (!(windows == null ? listAll(outerRow) : listWindow(outerRow))) {
                 return;
             }
         }
         outerDone = 0;
         group++;
+    }
+
+    /** A semi or anti join needs one match, so a row's candidates go to the filter a few at first, then twice as many. */
+    private void ration() {
+        listLimit = Math.min(outerRows.length, listed + tries);
+        tries = Math.min(outerRows.length, 2 * tries);
     }
 
     /** Returns false if the list filled up first. */
@@ -121,12 +137,13 @@ final class Pairing implements Pieces {
     }
 
     private boolean isFull() {
-        return listed == outerRows.length;
+        return listed == listLimit;
     }
 
     private Pairs takeListed() {
         Pairs pairs = pairs(listed);
         listed = 0;
+        listLimit = outerRows.length;
         if (!spec.conditional()) {
             return pairs;
         }
