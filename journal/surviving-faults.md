@@ -1,0 +1,62 @@
+# A job that outlives its machines
+
+**Problem.** A minority that is killed, frozen or cut off may cost a job its calm time again plus 60 s, and too few
+machines must be an error within two minutes. With Spark's and HDFS's defaults the fault harness measured, on 5 workers:
+
+| fault | defaults | now |
+| --- | --- | --- |
+| workers cut only from the other workers | hung until killed at 300 s | 47 s |
+| a worker frozen while padding | 193 s | 21 s |
+| three of seven frozen while routing | not run | 36 s |
+| all workers cut off | | exit code 4 after 81 s |
+| the only coordinator loses power for 6 to 17 s | exit code 4 | committed after 64 to 68 s |
+
+These are whole commands, each a single run under a different schedule, on an overloaded machine where a calm job took 13
+to 30 s. `docs/promises.md` has the campaign's figures.
+
+## Finding the lost
+
+**Shorter time-outs** were the obvious answer, and we set some (`FaultSettings`). But Spark kills an executor that misses
+its time-out, so that cannot go much below 30 s on a one-core worker that collects garbage; and seven of sixteen failing
+in turn would pay it seven times. Nor does it see a worker that has lost only its peers, since that still sends heartbeats.
+
+**Blaming by fetch failures** was our first plan for those. A failure comes only after the time-outs, names both ends
+alike, and makes Spark drop the shuffle output of the healthy end. We did not build it.
+
+**Lookouts** (`spark/lookout`) instead knock on two random peers a second, and on every suspect. A knock is a TCP
+connection, which kernels make without either JVM's help, so a busy worker never looks cut off. The driver removes the
+workers with the most broken links until the rest can all reach each other. A frozen process does answer knocks, and is
+found by its silence. Both take about 7 s. We can be that hasty because the verdict is cheap to take back: the worker
+gets no tasks and its shuffle output is made again, but it is not killed. Each false alarm doubles that worker's grace.
+
+## HDFS is the slower half
+
+The name node keeps offering a data node that it hears from, and a client forgets a bad one with each new file. With two
+of five workers cut from the others, five pipelines in six cross the cut, at 15 to 25 s each.
+
+- Favoured nodes steer only writes, and need the list of data nodes, which only a superuser may see.
+- A socket factory that refuses bad hosts cannot steer a pipeline's second hop, and is harmful when it is wrong.
+- So `Detours` stands between the client and the name node. It sorts avoided machines last for reads, and hands back a
+  pipeline that has one. When it is wrong, it costs only balance.
+
+A killed task must also let go of its core. Cancelling interrupts it, and its file is closed on another thread.
+
+## Never a hang
+
+The job runs on its own thread under a `Watchdog`, because a thread inside Hadoop's retries cannot always be interrupted.
+That raised a danger of its own: a job reported as failed, whose abandoned thread later commits. The `Gate` settles it.
+
+## Wrong guesses
+
+- *Placing a stage anew is always safe.* Each new submission resets Spark's count of failures, so a task that kills every
+  executor it lands on ran for ever. `Setbacks` ends that. And one executor in a crash loop cancelled everyone's tasks
+  each time that it died; now only the loss of a worker that had tasks does.
+- *What works on our cluster works on a stock one.* There our classes come through `spark.jars`, which Spark's RPC cannot
+  see. The first answer to a lookout dropped the executor's connection, and every executor died within a second.
+- *Each job can time its own patience.* Jobs in a queue then found out one after another that a majority was gone: the
+  second took 184 s. The clock now runs while a job waits its turn.
+
+## Not covered
+
+A worker that answers but whose task never ends, as on a hung local disk, holds the job: nothing runs a task twice on a
+guess. A verdict of "cut off" drops that worker's shuffle output even if it is back a second later.
