@@ -1,15 +1,17 @@
 # A job that outlives its machines
 
 **Problem.** A minority that is killed, frozen or cut off may cost a job its calm time again plus 60 s, and too few
-machines must be an error within two minutes. With Spark's and HDFS's defaults the fault harness measured, on 5 workers:
+machines must be an error within two minutes. The fault harness measured, on 5 or 7 workers, with Spark's
+defaults and then with what follows:
 
 | fault | defaults | now |
 | --- | --- | --- |
 | workers cut only from the other workers | hung until killed at 300 s | 47 s |
-| a worker frozen while padding | 193 s | 21 s |
-| three of seven frozen while routing | not run | 36 s |
-| all workers cut off | | exit code 4 after 81 s |
-| the only coordinator loses power for 6 to 17 s | exit code 4 | committed after 64 to 68 s |
+| one worker without power, another frozen while padding | 193 s | not repeated |
+| three of seven frozen while routing | not run | 36 s and 51 s |
+| three of seven lost in turn: power, peers only, deaf | not run | 44 s |
+| all workers cut off | not run | exit code 4 after 81 s |
+| the only coordinator loses power for 6 to 17 s, near the commit | exit code 4 | committed after 64 to 68 s |
 
 These are whole commands, each a single run under a different schedule, on an overloaded machine where a calm job took 13
 to 30 s. `docs/promises.md` has the campaign's figures.
