@@ -28,8 +28,10 @@ record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows) {
         Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), tuning, coverage));
         List<Optional<Long>> knownRows = new ArrayList<>();
         for (Side side : Side.values()) {
+            // A table with no rows has no split, and yet Spark gives it a partition.
             tables.on(side)
                     .rowsByPartition(tuning)
+                    .filter(rows -> !rows.isEmpty())
                     .ifPresentOrElse(
                             rows -> rows.forEach(each -> knownRows.add(Optional.of(each))),
                             () -> knownRows.addAll(

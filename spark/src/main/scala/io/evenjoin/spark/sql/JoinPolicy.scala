@@ -8,12 +8,16 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, ShuffleQueryStageExec}
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
 
 /** Decides whose join it is. Ours is any that Spark would shuffle both sides of, and that is large. */
 object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
+
+  /** A side that has been joined or aggregated is taken to be this many times smaller than what it read. */
+  private val Shrinkage = 16
 
   /** Why the join stays Spark's, if it does. */
   def objection(join: Join): Option[String] = impossible(join).orElse(unwanted(join)).orElse(underWay(join))
@@ -57,9 +61,12 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else None
   }
 
+  private def likelyBytes(side: LogicalPlan): BigInt =
+    if (side.containsAnyPattern(JOIN, AGGREGATE)) bytesRead(side) / Shrinkage else bytesRead(side)
+
   /** Without column statistics Spark takes a join to be as large as its sides multiplied. */
-  private def likelyBytes(plan: LogicalPlan): BigInt =
-    if (plan.children.isEmpty) plan.stats.sizeInBytes else plan.stats.sizeInBytes.min(plan.children.map(likelyBytes).sum)
+  private def bytesRead(plan: LogicalPlan): BigInt =
+    if (plan.children.isEmpty) plan.stats.sizeInBytes else plan.stats.sizeInBytes.min(plan.children.map(bytesRead).sum)
 
   private def hasBucketedSide(join: Join): Boolean = join match {
     case ExtractEquiJoinKeys(_, leftKeys, rightKeys, _, _, left, right, _) =>

@@ -75,7 +75,7 @@ class StrategyTest {
     @CsvSource(delimiter = '|', textBlock = """
             right side is small enough   | SELECT * FROM l JOIN range(3) ON k = id
             left side is small enough    | SELECT * FROM range(3) RIGHT JOIN l ON k = id
-            under 4000 bytes             | SELECT * FROM range(3) FULL JOIN range(5) USING (id)
+            under 500 bytes              | SELECT * FROM range(3) FULL JOIN range(5) USING (id)
             bucketed by the key          | SELECT * FROM l JOIN bucketed USING (k)
             the hint merge               | SELECT /*+ MERGE(l) */ * FROM l JOIN r USING (k)
             the hint no_evenjoin         | SELECT /*+ NO_EVENJOIN */ * FROM l JOIN r USING (k)
@@ -102,6 +102,15 @@ class StrategyTest {
         spark.conf().set(Setting.MODE.key(), "on");
         assertThatThrownBy(() -> spark.sql("SELECT * FROM l JOIN r USING (k)").count())
                 .hasMessageContaining("spark.evenjoin.mode is 'on'");
+    }
+
+    @Test
+    void sidesWithoutPartitionsGiveNoRows() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.sql("CREATE TABLE nothing (k INT) USING parquet");
+
+        assertThat(sorted(spark.sql("FROM nothing a LEFT JOIN nothing b USING (k) JOIN nothing c USING (k)")))
+                .isEmpty();
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.evenjoin.spark.suites;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,7 +42,7 @@ record GoldenFile(String name) {
     }
 
     List<String[]> settings() {
-        return SETTINGS.matcher(read(INPUTS.resolve(name)))
+        return SETTINGS.matcher(Suites.read(INPUTS.resolve(name)))
                 .results()
                 .flatMap(line -> Stream.of(line.group(1).split(",")))
                 .map(setting -> setting.strip().split("\\s*=\\s*", 2))
@@ -51,7 +50,7 @@ record GoldenFile(String name) {
     }
 
     List<Statement> statements() {
-        return Stream.of(read(Suites.FILES.resolve("sql-tests/results/" + name + ".out"))
+        return Stream.of(Suites.read(Suites.FILES.resolve("sql-tests/results/" + name + ".out"))
                         .split("(?m)^-- !query\n"))
                 .skip(1)
                 .map(block -> block.split("(?m)^-- !query (schema|output)\n", -1))
@@ -62,13 +61,5 @@ record GoldenFile(String name) {
     @Override
     public String toString() {
         return name;
-    }
-
-    private static String read(Path file) {
-        try {
-            return Files.readString(file);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -3,6 +3,9 @@ package io.evenjoin.spark.suites;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.sql.EvenJoinExec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,14 @@ final class Suites {
                 .master("local[" + THREADS + "]")
                 .config("spark.log.level", "OFF")
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName());
+    }
+
+    static String read(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A metric, summed over our operators in a plan that has run. One that was only planned adds nothing. */

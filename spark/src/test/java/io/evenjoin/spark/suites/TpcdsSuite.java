@@ -1,6 +1,7 @@
 package io.evenjoin.spark.suites;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.evenjoin.spark.Setting;
@@ -10,65 +11,103 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Every TPC-DS query at scale 1 gives Spark's answer, with our operator forced on and with the default settings. */
+/** All TPC-DS queries at scale 1, against Spark's own joins. */
 class TpcdsSuite {
-    private static final List<String> MODES = List.of("never", "auto", "always");
+    private static final int QUERIES_AT_ONCE = 4;
+
+    private static SparkSession spark;
+    private static List<Path> queries;
 
     /** @param rows sorted, and rounded where the order of a sum may show */
     private record Run(List<String> rows, boolean ours, double seconds, double cpuSeconds) {}
 
+    @BeforeAll
+    static void start() throws IOException {
+        spark = Suites.session()
+                .config("spark.sql.shuffle.partitions", Suites.THREADS)
+                .getOrCreate();
+        TpcdsTables.register(spark);
+        try (Stream<Path> files = Files.list(Suites.FILES.resolve("tpcds"))) {
+            queries = files.sorted().toList();
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
     @Test
-    void everyQueryGivesSparksAnswer() throws IOException {
-        Map<String, List<Run>> runs = new LinkedHashMap<>();
-        List<String> different = new ArrayList<>();
-        try (SparkSession spark = Suites.session().getOrCreate();
-                Stream<Path> files = Files.list(Suites.FILES.resolve("tpcds"))) {
-            TpcdsTables.register(spark);
-            List<String> order = new ArrayList<>(MODES);
-            for (Path file : files.sorted().toList()) {
-                String query = Files.readString(file);
-                // The first run pays for compiling what the modes share.
-                List<String> expected = run(spark, "never", query).rows();
-                Collections.rotate(order, 1);
-                for (String mode : order) {
-                    Run run = run(spark, mode, query);
-                    runs.computeIfAbsent(mode, any -> new ArrayList<>()).add(run);
-                    System.err.printf(
-                            "DBG %s %s %s %.2f %.2f %d%n",
-                            file.getFileName(),
-                            mode,
-                            run.ours(),
-                            run.seconds(),
-                            run.cpuSeconds(),
-                            run.rows().size());
-                    if (!run.rows().equals(expected)) {
-                        different.add(file.getFileName() + " under " + mode);
-                    }
-                }
+    void forcedOnItGivesSparksAnswers() {
+        List<Run> runs = new CopyOnWriteArrayList<>();
+        ExecutorService pool = Executors.newFixedThreadPool(QUERIES_AT_ONCE);
+
+        List<CompletableFuture<Void>> checks = queries.stream()
+                .map(query -> CompletableFuture.runAsync(
+                        () -> {
+                            Run ours = run("always", query);
+                            runs.add(ours);
+                            boolean same =
+                                    ours.rows().equals(run("never", query).rows());
+                            System.err.printf(
+                                    "DBG %s %s %s %.1f%n", query.getFileName(), same, ours.ours(), ours.seconds());
+                            assertThat(same).as("%s has Spark's answer", query).isTrue();
+                        },
+                        pool))
+                .toList();
+
+        pool.shutdown();
+        assertAll(checks.stream().map(check -> check::join));
+        assertThat(runs).filteredOn(Run::ours).hasSizeGreaterThan(95);
+        System.out.printf(
+                "TPC-DS forced on: %d of %d queries ran on our operator%n",
+                runs.stream().filter(Run::ours).count(), runs.size());
+    }
+
+    /** Prints the times, which only a quiet machine can judge. */
+    @Test
+    void byDefaultItGivesSparksAnswers() {
+        Map<String, List<Run>> runs = Map.of("never", new ArrayList<>(), "auto", new ArrayList<>());
+        List<String> modes = new ArrayList<>(List.of("never", "auto"));
+        for (Path query : queries) {
+            // The first run pays for compiling what both share.
+            List<String> expected = run("never", query).rows();
+            Collections.reverse(modes);
+            for (String mode : modes) {
+                Run run = run(mode, query);
+                System.err.printf(
+                        "DBG %s %s %s %.2f %.2f%n",
+                        query.getFileName(), mode, run.ours(), run.seconds(), run.cpuSeconds());
+                assertThat(run.rows()).as("%s under %s", query, mode).isEqualTo(expected);
+                runs.get(mode).add(run);
             }
         }
         runs.forEach(TpcdsSuite::print);
-        assertThat(different).isEmpty();
-        assertThat(runs.get("always")).filteredOn(Run::ours).hasSizeGreaterThan(95);
     }
 
-    private static Run run(SparkSession spark, String mode, String query) {
-        spark.conf().set(Setting.MODE.key(), mode);
+    private static Run run(String mode, Path query) {
+        SparkSession session = ((org.apache.spark.sql.classic.SparkSession) spark).cloneSession();
+        session.conf().set(Setting.MODE.key(), mode);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         long start = System.nanoTime();
         long cpuStart = system.getProcessCpuTime();
-        Dataset<Row> result = spark.sql(query);
+        Dataset<Row> result = session.sql(Suites.read(query));
         List<String> rows = result.collectAsList().stream()
                 .map(TpcdsSuite::rounded)
                 .sorted()
