@@ -2,7 +2,7 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.spark.sql.{EvenJoinNode, JoinPolicy}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 
 /**
  * Answers a question about a join by summarising its sides first. Rows of a side that agree on the key and on their
@@ -19,6 +19,9 @@ import org.apache.spark.sql.catalyst.plans.logical.Join
  * A side that no group reads shrinks to a row a key. Then there is no product left, and the other side stays as it is.
  */
 private object JoinOfSummaries extends PredicateHelper {
+  /** Two tables of this size can make a product that takes minutes, however little there is to shuffle. */
+  private val MinTableBytes = 4L << 20
+
   def parts(question: Question, join: Join): Option[Parts] = for {
     joinType <- EvenJoinNode.typeOf(join.joinType).filter(_.emitsPairs)
     conjuncts <- join.condition.map(splitConjunctivePredicates)
@@ -27,22 +30,33 @@ private object JoinOfSummaries extends PredicateHelper {
     // Rows that a test or a measure takes in pairs seldom agree, so summarising them would only cost time.
     if (conjuncts.filterNot(isKey(_, sides)) ++ question.filters ++ question.measures.map(_.argument))
       .forall(expression => sides.exists(_.computes(expression)))
-    summarised = worthSummarising(join, sides)
+    summarised = worthSummarising(sides, mayBeLarge(join, question))
     if summarised.nonEmpty && summarised.forall(_.canBeSummarised)
   } yield partsOf(question, join, summarised.map(_.summarised))
 
   private def isKey(conjunct: Expression, sides: Seq[JoinSide]): Boolean = sides.forall(_.keyIn(conjunct).nonEmpty)
 
-  /** A join that Spark keeps is small or has a small side. It is left alone, unless a product lies further down. */
-  private def worthSummarising(join: Join, sides: Seq[JoinSide]): Seq[JoinSide] = {
+  /** A join that we take, or a report over just two tables. The many small joins of a star query pay nothing. */
+  private def mayBeLarge(join: Join, question: Question): Boolean = {
+    def isSizeableTable(side: LogicalPlan) = side.collectLeaves() match {
+      case Seq(table) => table.stats.sizeInBytes >= MinTableBytes
+      case _ => false
+    }
+    JoinPolicy.objection(join).isEmpty ||
+      !question.isOfSide && JoinPolicy.permits(join) && join.children.forall(isSizeableTable)
+  }
+
+  /** A side that has a product further down always is. */
+  private def worthSummarising(sides: Seq[JoinSide], mayBeLarge: Boolean): Seq[JoinSide] = {
     val (deep, plain) = sides.partition(_.hidesProduct)
-    if (JoinPolicy.objection(join).nonEmpty || sides.exists(_.hasUniqueKeys) || deep.exists(_.shrinksToItsKeys)) deep
+    if (!mayBeLarge || sides.exists(_.hasUniqueKeys) || deep.exists(_.shrinksToItsKeys)) deep
     else plain.filter(_.shrinksToItsKeys).minByOption(_.plan.stats.sizeInBytes).fold(sides)(deep :+ _)
   }
 
   private def partsOf(question: Question, join: Join, sides: Seq[SummarisedSide]): Parts = {
     def afterJoin(expression: Expression) = sides.foldLeft(expression)((changed, side) => side.afterJoin(changed))
-    def weight(of: Seq[SummarisedSide]) = of.map(_.rows).reduceOption(Multiply(_, _, EvalMode.ANSI)).getOrElse(Literal(1L))
+    def weight(of: Seq[SummarisedSide]) =
+      of.map(_.rows).reduceOption(Multiply(_, _, EvalMode.ANSI)).getOrElse(Literal(1L))
     val children = join.children.map(child => sides.find(_.original eq child).fold(child)(_.plan))
     val condition = sides.foldLeft(join.condition.get)((changed, side) => side.inCondition(changed))
     val joined = join.copy(left = children(0), right = children(1), condition = Some(condition))

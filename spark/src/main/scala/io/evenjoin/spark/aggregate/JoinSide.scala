@@ -20,7 +20,7 @@ private final class JoinSide(val plan: LogicalPlan, isPadded: Boolean, conjuncts
     (question.groups.filterNot(canComputeEarly) ++ question.filters ++ unmeasured.map(_.argument)).flatMap(earlyParts)
 
   private val kept = (tested ++ question.groups.filter(canComputeEarly) ++ ingredients).distinctBy(_.canonicalized)
-  private val own = Question(kept, (measured :+ Measure.Rows).distinct)
+  private val own = Question(kept, (measured :+ Measure.Rows).distinct, isOfSide = true)
   private lazy val deepParts = if (canBeSummarised) own.withoutProducts(plan) else None
 
   def computes(expression: Expression): Boolean = expression.references.subsetOf(plan.outputSet)

@@ -12,7 +12,8 @@ private final case class Parts(plan: LogicalPlan, groups: Seq[Attribute], terms:
     val states = measures.zip(terms).map { case (measure, term) =>
       measure.kind.total(term.state, term.weight).map(Alias(_, measure.kind.toString)())
     }
-    Summary(Aggregate(groups, groups ++ states.flatten, plan), groups, measures.zip(states.map(_.map(_.toAttribute))).toMap)
+    val columns = states.map(_.map(_.toAttribute))
+    Summary(Aggregate(groups, groups ++ states.flatten, plan), groups, measures.zip(columns).toMap)
   }
 }
 

@@ -5,8 +5,16 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project}
 import org.apache.spark.sql.execution.datasources.LogicalRelation
 
-/** Some measures of each group, among those of a plan's rows that pass the filters. */
-private final case class Question(groups: Seq[Expression], measures: Seq[Measure], filters: Seq[Expression] = Nil)
+/**
+ * Some measures of each group, among those of a plan's rows that pass the filters.
+ *
+ * @param isOfSide whether it is about one side of a join, on the way to the user's question
+ */
+private final case class Question(
+    groups: Seq[Expression],
+    measures: Seq[Measure],
+    filters: Seq[Expression] = Nil,
+    isOfSide: Boolean = false)
     extends PredicateHelper {
 
   /** The ordinary way: a part for each row. */
@@ -20,19 +28,22 @@ private final case class Question(groups: Seq[Expression], measures: Seq[Measure
     case Filter(condition, child) =>
       copy(filters = splitConjunctivePredicates(condition) ++ filters).withoutProducts(child)
     case join: Join => JoinOfSummaries.parts(this, join)
-    case table: LogicalRelation => Some(table.relation).collect { case packed: PackedRelation => packed }.flatMap { packed =>
-        val unfiltered = copy(filters = Nil)
-        unfiltered
-          .withoutProducts(packed.products(table.output, filters))
-          .map(unfiltered.rowByRow(packed.flatRows(table.output, filters)).union)
-      }
+    case table: LogicalRelation => ofPacked(table)
     case _ => None
   }
 
   def filtered(plan: LogicalPlan): LogicalPlan = filters.reduceOption(And).fold(plan)(Filter(_, plan))
 
   def map(change: Expression => Expression): Question =
-    Question(groups.map(change), measures.map(_.map(change)), filters.map(change))
+    copy(groups.map(change), measures.map(_.map(change)), filters.map(change))
+
+  private def ofPacked(table: LogicalRelation): Option[Parts] = table.relation match {
+    case packed: PackedRelation =>
+      val unfiltered = copy(filters = Nil)
+      val flat = unfiltered.rowByRow(packed.flatRows(table.output, filters))
+      unfiltered.withoutProducts(packed.products(table.output, filters)).map(flat.union)
+    case _ => None
+  }
 }
 
 private object Question {

@@ -22,6 +22,9 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   /** Why the join stays Spark's, if it does. */
   def objection(join: Join): Option[String] = impossible(join).orElse(unwanted(join)).orElse(underWay(join))
 
+  /** Whether nothing but our own judgement of its sides stands against it. */
+  def permits(join: Join): Boolean = objection(join).forall(sparkDoesBetter(join).contains)
+
   private def impossible(join: Join): Option[String] = {
     val inputs = new Both(Expressions.list(join.left.output), Expressions.list(join.right.output))
     if (join.isStreaming) Some("it is a streaming join")

@@ -96,7 +96,7 @@ class AggregateBeforeJoinTest {
             boolean portable = seed % 2 == 0;
             String query = report(JOINS.get(seed % JOINS.size()), portable, random);
             List<String> ours = assertSameAsSpark(query, random.nextBoolean());
-            assertThat(isRewritten(query)).as(query).isTrue();
+            assertThat(isRewritten(spark, query)).as(query).isTrue();
             if (portable) {
                 assertThat(ours).as(query).isEqualTo(inDuckDb(query));
             }
@@ -122,7 +122,7 @@ class AggregateBeforeJoinTest {
     void overflowsAndFailsOnlyWhereSparkDoes(String aggregate, boolean fails) {
         for (String groups : List.of("rk", "rg")) {
             String query = "SELECT " + aggregate + " FROM l JOIN r ON lk = rk GROUP BY " + groups;
-            assertThat(isRewritten(query)).isTrue();
+            assertThat(isRewritten(spark, query)).isTrue();
             assertSameAsSpark(query, false);
             List<String> strict = assertSameAsSpark(query, true);
             if (groups.equals("rk")) {
@@ -141,7 +141,7 @@ class AggregateBeforeJoinTest {
                 "SELECT count(*) FROM l FULL JOIN r ON lk = rk AND li < ri",
                 "SELECT lg, count(*) FROM l SEMI JOIN r ON lk = rk GROUP BY lg",
                 "SELECT lg, rg, sum(li) FROM l JOIN r ON lk = rk GROUP BY ROLLUP (lg, rg)",
-                "SELECT rg, string(if(li < 0, -ld, ld)), count(*) FROM l JOIN r ON lk = rk GROUP BY ALL",
+                "SELECT rg, string(z), count(*) FROM (SELECT lk, li * 0D z FROM l) JOIN r ON lk = rk GROUP BY ALL",
                 "SELECT lg, count(*) FROM packed WHERE li < (SELECT max(ri) FROM r WHERE rg = lg) GROUP BY lg",
                 "SELECT DISTINCT lg, rs FROM l FULL JOIN r ON lk = rk",
                 "SELECT lg, sum(lcost) / count(*) x FROM packed GROUP BY lg HAVING max(ri) > 0 ORDER BY x",
@@ -149,6 +149,15 @@ class AggregateBeforeJoinTest {
             })
     void anyOtherQueryIsRightToo(String query) {
         assertThat(assertSameAsSpark(query, true)).noneMatch(row -> row.endsWith("Exception"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600000, '', true", "600000, /*+ BROADCAST(b) */, false", "1000, '', false"})
+    void byDefaultOnlyASmallTableOrAHintKeepsTheOrdinaryPlan(int rows, String hint, boolean rewritten) {
+        SparkSession session = session(true);
+        session.conf().unset(Setting.MODE.key());
+        String query = "SELECT %s count(*) FROM range(700000) a JOIN range(%d) b ON a.id %% 9 = b.id %% 7";
+        assertThat(isRewritten(session, query.formatted(hint, rows))).isEqualTo(rewritten);
     }
 
     /** A trillion pairs. */
@@ -206,8 +215,8 @@ class AggregateBeforeJoinTest {
         return session;
     }
 
-    private static boolean isRewritten(String query) {
-        return spark.sql(query).queryExecution().optimizedPlan().toString().contains("state#");
+    private static boolean isRewritten(SparkSession session, String query) {
+        return session.sql(query).queryExecution().optimizedPlan().toString().contains("state#");
     }
 
     private static List<String> outcome(SparkSession session, String query) {
