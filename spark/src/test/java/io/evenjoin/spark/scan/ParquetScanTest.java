@@ -165,7 +165,10 @@ class ParquetScanTest {
     void readsDuckDbsFiles(String options) throws SQLException {
         String rows = "(SELECT id, (hash(id)::HUGEINT - 9223372036854775807)::BIGINT AS h FROM range(1, 5000) t(id))";
         writeInDuckDb("SELECT " + withNulls(DUCKDB_VALUES) + " FROM " + rows, options);
-        assertSameRows(spark.read().parquet(table()));
+        // Spark 4.1's vectorized reader lacks BYTE_STREAM_SPLIT.
+        SparkSession rowByRow = spark.newSession();
+        rowByRow.conf().set("spark.sql.parquet.enableVectorizedReader", false);
+        assertSameRows(rowByRow.read().parquet(table()));
     }
 
     @ParameterizedTest
