@@ -7,7 +7,7 @@ import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Join, LogicalPlan, NO_BROADCAST_AND_REPLICATION}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, ShuffleQueryStageExec}
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
@@ -31,8 +31,14 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else if (EvenJoinNode.typeOf(join.joinType).isEmpty) Some("evenjoin has no such type of join")
     else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
     else if (!join.condition.exists(new OnClause(_, inputs).hasKeys)) Some("it has no equality between its sides")
+    else if (mustKeepMatchesTogether(join)) Some("a row's matches must stay in one task")
+    else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin would read it twice")
     else None
   }
+
+  /** MERGE looks within each task for a target row that matched twice, and would miss one that is in two tiles. */
+  private def mustKeepMatchesTogether(join: Join): Boolean =
+    (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.contains(NO_BROADCAST_AND_REPLICATION))
 
   /** A hint outranks the setting, and the setting outranks our own judgement. */
   private def unwanted(join: Join): Option[String] = hints(join) match {

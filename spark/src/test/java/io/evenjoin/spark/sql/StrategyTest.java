@@ -15,15 +15,22 @@ import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.HintInfo;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
+import org.apache.spark.sql.catalyst.plans.logical.NO_BROADCAST_AND_REPLICATION$;
 import org.apache.spark.sql.execution.ui.SQLExecutionUIData;
+import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import scala.Option;
 
 /** Which joins of plain SQL are ours, and what the user is told. */
 class StrategyTest {
@@ -102,6 +109,29 @@ class StrategyTest {
         spark.conf().set(Setting.MODE.key(), "on");
         assertThatThrownBy(() -> spark.sql("SELECT * FROM l JOIN r USING (k)").count())
                 .hasMessageContaining("spark.evenjoin.mode is 'on'");
+    }
+
+    @Test
+    void anObservedSideIsCountedOnce() throws InterruptedException {
+        Observation seen = new Observation();
+        Dataset<Row> joined =
+                spark.table("l").observe(seen, functions.expr("count(*) AS n")).join(spark.table("r"), "k", "full");
+
+        joined.collectAsList();
+
+        assertThat(seen.getAsJava()).containsEntry("n", 2000L);
+    }
+
+    @Test
+    void theJoinOfAMergeStaysSparks() {
+        Join join =
+                (Join) spark.sql("FROM l FULL JOIN r ON a = b").queryExecution().optimizedPlan();
+        JoinHint ofMerge = new JoinHint(
+                Option.apply(new HintInfo(Option.apply(NO_BROADCAST_AND_REPLICATION$.MODULE$))), Option.empty());
+        Join merge = new Join(join.left(), join.right(), join.joinType(), join.condition(), ofMerge);
+
+        assertThat(JoinPolicy.objection(join).isEmpty()).isTrue();
+        assertThat(JoinPolicy.objection(merge).get()).contains("must stay in one task");
     }
 
     @Test

@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -27,7 +26,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** All TPC-DS queries at scale 1, against Spark's own joins. */
+/** All TPC-DS queries at scale 1, against Spark's own joins. {@code -Dquery=q72} picks one. */
 class TpcdsSuite {
     private static final int QUERIES_AT_ONCE = 4;
 
@@ -44,7 +43,9 @@ class TpcdsSuite {
                 .getOrCreate();
         TpcdsTables.register(spark);
         try (Stream<Path> files = Files.list(Suites.FILES.resolve("tpcds"))) {
-            queries = files.sorted().toList();
+            queries = files.filter(file -> file.toString().contains(System.getProperty("query", "")))
+                    .sorted()
+                    .toList();
         }
     }
 
@@ -55,29 +56,16 @@ class TpcdsSuite {
 
     @Test
     void forcedOnItGivesSparksAnswers() {
-        List<Run> runs = new CopyOnWriteArrayList<>();
         ExecutorService pool = Executors.newFixedThreadPool(QUERIES_AT_ONCE);
-
-        List<CompletableFuture<Void>> checks = queries.stream()
-                .map(query -> CompletableFuture.runAsync(
-                        () -> {
-                            Run ours = run("always", query);
-                            runs.add(ours);
-                            boolean same =
-                                    ours.rows().equals(run("never", query).rows());
-                            System.err.printf(
-                                    "DBG %s %s %s %.1f%n", query.getFileName(), same, ours.ours(), ours.seconds());
-                            assertThat(same).as("%s has Spark's answer", query).isTrue();
-                        },
-                        pool))
+        List<CompletableFuture<Run>> runs = queries.stream()
+                .map(query -> CompletableFuture.supplyAsync(() -> forced(query), pool))
                 .toList();
-
         pool.shutdown();
-        assertAll(checks.stream().map(check -> check::join));
-        assertThat(runs).filteredOn(Run::ours).hasSizeGreaterThan(95);
-        System.out.printf(
-                "TPC-DS forced on: %d of %d queries ran on our operator%n",
-                runs.stream().filter(Run::ours).count(), runs.size());
+
+        assertAll(runs.stream().map(run -> run::join));
+        long ours = runs.stream().filter(run -> run.join().ours()).count();
+        System.out.printf("TPC-DS forced on: %d of %d queries ran on our operator%n", ours, runs.size());
+        assertThat(ours).isGreaterThan(9L * runs.size() / 10);
     }
 
     /** Prints the times, which only a quiet machine can judge. */
@@ -91,14 +79,17 @@ class TpcdsSuite {
             Collections.reverse(modes);
             for (String mode : modes) {
                 Run run = run(mode, query);
-                System.err.printf(
-                        "DBG %s %s %s %.2f %.2f%n",
-                        query.getFileName(), mode, run.ours(), run.seconds(), run.cpuSeconds());
                 assertThat(run.rows()).as("%s under %s", query, mode).isEqualTo(expected);
                 runs.get(mode).add(run);
             }
         }
         runs.forEach(TpcdsSuite::print);
+    }
+
+    private static Run forced(Path query) {
+        Run run = run("always", query);
+        assertThat(run.rows()).as("%s", query).isEqualTo(run("never", query).rows());
+        return run;
     }
 
     private static Run run(String mode, Path query) {
