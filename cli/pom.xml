@@ -11,7 +11,7 @@
   <description>Commands, progress, report, the launcher for Spark and HDFS daemons, and the DuckDB reference.</description>
 
   <properties>
-    <!-- The self-contained folder: bin/, conf/, jars/ and hdfs/. It needs only a JRE. -->
+    <!-- The self-contained folder: bin/, conf/, jars/, hdfs/ and iceberg/. It needs only a JRE. -->
     <dist.directory>${project.build.directory}/evenjoin</dist.directory>
   </properties>
 
@@ -23,6 +23,13 @@
     <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
+    </dependency>
+    <!-- Provided by the folder iceberg/, which only a command with a catalog has on its class path. -->
+    <dependency>
+      <groupId>io.evenjoin</groupId>
+      <artifactId>evenjoin-iceberg</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -84,6 +91,18 @@
             <configuration>
               <outputDirectory>${dist.directory}/jars</outputDirectory>
               <includeScope>runtime</includeScope>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <execution>
+            <id>dist-iceberg</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${dist.directory}/iceberg</outputDirectory>
+              <includeScope>provided</includeScope>
               <silent>true</silent>
             </configuration>
           </execution>

@@ -47,6 +47,9 @@ public final class ExplainCommand implements Callable<Integer> {
     @Option(names = "--overwrite", hidden = true)
     void ignoreOverwrite(boolean overwrite) {}
 
+    @Option(names = "--out-table", hidden = true)
+    void ignoreOutTable(String table) {}
+
     @Option(names = "--indicator", hidden = true)
     void ignoreIndicator(boolean indicator) {}
 

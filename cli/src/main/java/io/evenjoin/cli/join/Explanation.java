@@ -4,7 +4,7 @@ import static io.evenjoin.core.report.Units.count;
 
 import io.evenjoin.cli.console.Summary;
 import io.evenjoin.cli.spec.JoinDefinition;
-import io.evenjoin.cli.table.Table;
+import io.evenjoin.cli.table.Source;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
@@ -91,14 +91,14 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
         return forecast().hotKeys().stream().filter(key -> key.path() == path).count();
     }
 
-    private static String describe(Table table, long rows, long nullKeys) {
+    private static String describe(Source table, long rows, long nullKeys) {
         return "%s rows, of which %s can match nothing; %s in %s files of %s"
                 .formatted(
                         count(rows),
                         count(nullKeys),
-                        Units.bytes((double) table.files().bytes()),
-                        count(table.files().files().size()),
-                        table.files().root());
+                        Units.bytes((double) table.bytes()),
+                        count(table.fileCount()),
+                        table.location());
     }
 
     private static Summary json(HotKey key) {

@@ -4,12 +4,14 @@ import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.spec.JoinDefinition;
 import io.evenjoin.cli.spec.JoinOptions;
+import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.spark.sql.SparkSession;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,16 +23,18 @@ public final class JobOptions {
     @Mixin
     private JoinOptions join;
 
+    @Option(names = "--out", paramLabel = "DIR", description = "The result's folder, local or on HDFS.")
+    private Optional<String> out = Optional.empty();
+
     @Option(
-            names = "--out",
-            paramLabel = "DIR",
-            required = true,
-            description = "The result's folder, local or on HDFS.")
-    private String out;
+            names = "--out-table",
+            paramLabel = "NAME",
+            description = "Instead of --out: an Iceberg table of --catalog, such as ads.joined. It may be on S3.")
+    private Optional<String> outTable = Optional.empty();
 
     @Option(
             names = "--overwrite",
-            description = "Replaces a result at --out, which stays until the new one is committed.")
+            description = "Replaces an earlier result, which stays until the new one is committed.")
     private boolean overwrite;
 
     @Option(
@@ -52,17 +56,33 @@ public final class JobOptions {
     /** Checks all that can be checked without reading a row. */
     public JoinJob prepare(Session session) throws IOException {
         Cardinality declared = new Cardinality(cardinality);
+        String destination = destination(session);
         Inputs inputs = Inputs.open(session.hadoop(), spec());
-        String destination = TableFiles.qualified(session.hadoop(), out).toString();
         SparkSession spark = session.spark();
         WriteRequest request = new WriteRequest(
                 destination,
                 overwrite,
-                inputs.left().files().root().toString(),
-                inputs.right().files().root().toString(),
+                inputs.left().location(),
+                inputs.right().location(),
                 manifestOptions(spark),
                 size.limit());
         return new JoinJob(inputs, inputs.query(spark), declared, request);
+    }
+
+    private String destination(Session session) throws IOException {
+        if (out.isPresent() == outTable.isPresent()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, "The result needs one place.", "Give either --out DIR or --out-table NAME.");
+        }
+        if (outTable.isPresent() && size.isPacked()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "A table's readers cannot unpack a result.",
+                    "Leave --packed out, or use --out.");
+        }
+        return out.isPresent()
+                ? TableFiles.qualified(session.hadoop(), out.get()).toString()
+                : Catalog.SCHEME + outTable.get();
     }
 
     private Map<String, String> manifestOptions(SparkSession spark) {

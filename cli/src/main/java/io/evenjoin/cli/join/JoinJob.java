@@ -1,15 +1,19 @@
 package io.evenjoin.cli.join;
 
 import io.evenjoin.cli.spec.Names;
+import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.commit.Output;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
 
 /** A join that has passed every check that reads no row, and is ready to run. */
 public final class JoinJob {
@@ -40,12 +44,12 @@ public final class JoinJob {
     }
 
     public long inputBytes() {
-        return inputs.left().files().bytes() + inputs.right().files().bytes();
+        return inputs.left().bytes() + inputs.right().bytes();
     }
 
     /** {@link #run} does this too. */
     public void checkOutput() {
-        CommittedJoin.checkOutput(joined, request);
+        CommittedJoin.checkOutput(joined, output(), request);
     }
 
     public JoinSummary run(JoinProgress progress) {
@@ -53,6 +57,16 @@ public final class JoinJob {
             progress.update("validate", 0);
             cardinality.requireUnique(side, query.matchableKeys(side));
         }
-        return new JoinSummary(CommittedJoin.run(joined, request, progress), request.out());
+        return new JoinSummary(CommittedJoin.run(joined, output(), request, progress), request.out());
+    }
+
+    private Output output() {
+        if (!Catalog.holds(request.out())) {
+            return CommittedJoin.folder(joined.sparkSession(), request);
+        }
+        String indicator = request.options().get(WriteRequest.INDICATOR);
+        StructType columns =
+                indicator == null ? joined.schema() : joined.schema().add(indicator, DataTypes.StringType);
+        return Catalog.of(joined.sparkSession().sessionState().newHadoopConf()).output(request.out(), columns);
     }
 }

@@ -3,6 +3,7 @@ package io.evenjoin.cli.report;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Summary;
 import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -29,7 +30,7 @@ public final class ReportCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "DIR", description = "A committed result.")
+    @Parameters(paramLabel = "DIR", description = "A committed result, or iceberg:NAME[@SNAPSHOT].")
     private String folder;
 
     @Option(names = "--out", paramLabel = "FILE", description = "By default, NAME-report.html in the current folder.")
@@ -44,11 +45,16 @@ public final class ReportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Configuration hadoop = sparkOptions.settings().hadoop();
-        var result = TableFiles.qualified(hadoop, folder);
-        Manifest manifest = Manifest.read(hadoop, result);
-        Path page = out.orElse(Path.of(result.getName() + "-report.html")).toAbsolutePath();
+        boolean table = Catalog.holds(folder);
+        Manifest manifest = table
+                ? Catalog.of(hadoop).manifest(folder)
+                : Manifest.read(hadoop, TableFiles.qualified(hadoop, folder));
+        String name = table
+                ? folder.substring(Catalog.SCHEME.length())
+                : TableFiles.qualified(hadoop, folder).getName();
+        Path page = out.orElse(Path.of(name + "-report.html")).toAbsolutePath();
         try {
-            Files.writeString(page, new ReportPage(result.getName(), manifest, redact).html());
+            Files.writeString(page, new ReportPage(name, manifest, redact).html());
         } catch (FileSystemException failure) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,

@@ -37,8 +37,18 @@ public final class SparkOptions {
             description = "Fails if fewer workers are up for long. By default, a majority of those at the start.")
     private Optional<Integer> minWorkers = Optional.empty();
 
+    @Option(
+            names = "--catalog",
+            paramLabel = "FILE",
+            description = "The properties of an Iceberg catalog. See docs/iceberg.md.")
+    private Optional<Path> catalog = Optional.empty();
+
     /** Our defaults, then the cluster's settings, then the user's. */
     public SparkSettings settings() throws IOException {
+        return catalog.isPresent() ? withoutCatalog().withCatalog(catalog.get()) : withoutCatalog();
+    }
+
+    private SparkSettings withoutCatalog() throws IOException {
         minWorkers.ifPresent(workers -> overrides.put(Setting.MIN_WORKERS.key(), workers.toString()));
         if (cluster == null) {
             return SparkSettings.defaultsFor(master == null ? "local[*]" : master)

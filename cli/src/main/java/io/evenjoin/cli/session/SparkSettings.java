@@ -3,13 +3,19 @@ package io.evenjoin.cli.session;
 import static java.util.Map.entry;
 
 import io.evenjoin.cli.cluster.client.ClusterClient;
+import io.evenjoin.cli.cluster.layout.Installation;
+import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.FaultSettings;
 import io.evenjoin.spark.PlannedJoin;
 import io.evenjoin.storage.commit.Manifest;
+import java.io.IOException;
 import java.net.URL;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -79,6 +85,18 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         Map<String, String> merged = new LinkedHashMap<>(values);
         merged.putAll(overrides);
         return new SparkSettings(merged, cluster);
+    }
+
+    /** No worker has Iceberg's jars on its class path, so the job brings them along. */
+    SparkSettings withCatalog(Path file) throws IOException {
+        SparkSettings settings = with(
+                Map.of(HADOOP_PREFIX + Catalog.SETTING, file.toAbsolutePath().toString()));
+        if (isEmbedded(values.get("spark.master"))) {
+            return settings;
+        }
+        List<String> jars = new ArrayList<>(Installation.current().icebergJars());
+        Optional.ofNullable(values.get("spark.jars")).ifPresent(jars::add);
+        return settings.with(Map.of("spark.jars", String.join(",", jars)));
     }
 
     /** For reading files without waiting for Spark, or without Spark at all. */

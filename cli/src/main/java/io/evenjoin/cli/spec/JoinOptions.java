@@ -10,7 +10,10 @@ import picocli.CommandLine.Parameters;
 
 /** The options that {@code join} and {@code explain} share. */
 public final class JoinOptions {
-    @Parameters(index = "0", paramLabel = "LEFT", description = "A Parquet file, or a folder of them.")
+    @Parameters(
+            index = "0",
+            paramLabel = "LEFT",
+            description = "A Parquet file, a folder of them, or iceberg:NAME[@SNAPSHOT].")
     private String left;
 
     @Parameters(index = "1", paramLabel = "RIGHT", description = "Likewise. Either folder may be partitioned.")

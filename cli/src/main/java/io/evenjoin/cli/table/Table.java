@@ -29,11 +29,10 @@ import org.apache.spark.sql.types.StructType;
  * An input table whose footers have all been read. Left alone, Spark would run a job to read just one of them: it would
  * find a truncated file only halfway through the join, and silently drop a column that only newer files have.
  */
-public record Table(TableFiles files, List<Footer> footers) {
+public record Table(TableFiles files, List<Footer> footers) implements Source {
     private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
 
-    /** Needs no Spark, and so can run while Spark starts. */
-    public static Table open(Configuration hadoop, String location) throws IOException {
+    static Table open(Configuration hadoop, String location) throws IOException {
         TableFiles files = TableFiles.list(hadoop, location);
         ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop)
                 .withMetadataFilter(SKIP_ROW_GROUPS)
@@ -45,6 +44,22 @@ public record Table(TableFiles files, List<Footer> footers) {
                 footers.stream().filter(footer -> schemas.add(schemaOf(footer))).toList());
     }
 
+    @Override
+    public String location() {
+        return files.root().toString();
+    }
+
+    @Override
+    public int fileCount() {
+        return files.files().size();
+    }
+
+    @Override
+    public long bytes() {
+        return files.bytes();
+    }
+
+    @Override
     public Dataset<Row> read(SparkSession spark) {
         return spark.read()
                 .schema(schema(spark.sessionState().conf()))

@@ -8,12 +8,10 @@ import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.session.SparkSettings;
-import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.watch.JobFailures;
-import io.evenjoin.storage.commit.Manifest;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -36,7 +34,7 @@ public final class VerifyCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "DIR", description = "A committed result.")
+    @Parameters(paramLabel = "DIR", description = "A committed result, or iceberg:NAME[@SNAPSHOT].")
     private String folder;
 
     @Option(
@@ -55,7 +53,7 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--scratch",
             paramLabel = "DIR",
             defaultValue = "${sys:java.io.tmpdir}",
-            description = "For spills, and for copies of inputs that are on HDFS. By default, ${DEFAULT-VALUE}.")
+            description = "For spills, and for copies of what is on HDFS or in Iceberg. By default, ${DEFAULT-VALUE}.")
     private Path scratch;
 
     @Option(
@@ -95,15 +93,15 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private Verdict verify(Console console, Configuration hadoop, Optional<Workers> workers, Runnable stopWorkers)
             throws Exception {
-        Manifest manifest = Manifest.read(hadoop, TableFiles.qualified(hadoop, folder));
-        TableFiles result = TableFiles.list(hadoop, folder);
         try (DuckDb duckDb = new DuckDb(scratch);
                 ProgressDisplay progress = console.progress()) {
             if (memory.isPresent()) {
                 duckDb.limitMemory(memory.get());
             }
-            Verifier verifier = new Verifier(duckDb, hadoop, manifest, workers, progress);
-            return Interruption.guard(() -> verifier.verify(result, restated), () -> {
+            PlainResult result =
+                    PlainResult.open(hadoop, folder, onWorkers ? Optional.empty() : Optional.of(duckDb.scratch()));
+            Verifier verifier = new Verifier(duckDb, hadoop, result.manifest(), workers, progress);
+            return Interruption.guard(() -> verifier.verify(result.files(), restated), () -> {
                 duckDb.cancel();
                 stopWorkers.run();
             });

@@ -3,7 +3,7 @@ package io.evenjoin.spark.watch;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.Daemons;
-import io.evenjoin.storage.commit.Destination;
+import io.evenjoin.storage.commit.Output;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -16,12 +16,12 @@ final class SilentStore implements Alarm {
 
     private final ScheduledExecutorService asker =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-store-watch"));
-    private final Destination destination;
+    private final Output output;
     private final Outage outage;
 
     @SuppressWarnings("FutureReturnValueIgnored") // Should asking ever fail for good, the alarm rings.
-    SilentStore(Destination destination, Duration patience) {
-        this.destination = destination;
+    SilentStore(Output output, Duration patience) {
+        this.output = output;
         this.outage = new Outage(patience);
         long millis = Math.max(1, patience.toMillis() / ASKS_PER_PATIENCE);
         asker.scheduleWithFixedDelay(this::ask, millis, millis, TimeUnit.MILLISECONDS);
@@ -32,7 +32,7 @@ final class SilentStore implements Alarm {
         return outage.hasOutlastedPatience()
                 ? Optional.of(new EvenJoinException(
                         ErrorCode.TOO_FEW_MACHINES,
-                        "The file system of " + destination + " has not answered for " + outage + ".",
+                        "The file system of " + output + " has not answered for " + outage + ".",
                         "Bring its name node back, and run the same command again."))
                 : Optional.empty();
     }
@@ -43,7 +43,7 @@ final class SilentStore implements Alarm {
     }
 
     private void ask() {
-        if (destination.answers()) {
+        if (output.answers()) {
             outage.end();
         }
     }

@@ -6,7 +6,7 @@ import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.Setting;
 import io.evenjoin.spark.lookout.Reachability;
 import io.evenjoin.storage.commit.Daemons;
-import io.evenjoin.storage.commit.Destination;
+import io.evenjoin.storage.commit.Output;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,9 +44,9 @@ public final class Watchdog implements AutoCloseable {
         this.alarms = new ArrayList<>(List.<Alarm>of(this::checkQuorum, new MissingInput(spark, patience)));
     }
 
-    public static Watchdog forWriting(SparkSession session, Destination destination) {
+    public static Watchdog forWriting(SparkSession session, Output output) {
         Watchdog watchdog = new Watchdog(session);
-        watchdog.alarms.add(new SilentStore(destination, patience(session)));
+        watchdog.alarms.add(new SilentStore(output, patience(session)));
         return watchdog;
     }
 

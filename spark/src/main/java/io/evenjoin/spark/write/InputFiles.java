@@ -44,7 +44,11 @@ public record InputFiles(Both<LogicalPlan> sides) {
     }
 
     List<Path> roots() {
-        return indexes().flatMap(index -> asJava(index.rootPaths()).stream()).toList();
+        Stream<Path> tables = Stream.of(sides.left(), sides.right())
+                .flatMap(side -> versioned(side).stream())
+                .map(VersionedRelation::root);
+        return Stream.concat(tables, indexes().flatMap(index -> asJava(index.rootPaths()).stream()))
+                .toList();
     }
 
     List<Path> files() {
@@ -57,8 +61,21 @@ public record InputFiles(Both<LogicalPlan> sides) {
                 .flatMap(Optional::stream);
     }
 
-    /** A side that reads anything but files is described as having none, and so never counts as unchanged. */
     private static Input describe(String path, LogicalPlan side) {
+        return versioned(side).map(VersionedRelation::version).orElseGet(() -> describeFiles(path, side));
+    }
+
+    private static Optional<VersionedRelation> versioned(LogicalPlan side) {
+        List<LogicalPlan> leaves = asJava(side.collectLeaves());
+        if (leaves.size() != 1 || !(leaves.get(0) instanceof LogicalRelation table)) {
+            return Optional.empty();
+        }
+        Object source = table.relation() instanceof HadoopFsRelation files ? files.location() : table.relation();
+        return source instanceof VersionedRelation versioned ? Optional.of(versioned) : Optional.empty();
+    }
+
+    /** A side that reads anything but files is described as having none, and so never counts as unchanged. */
+    private static Input describeFiles(String path, LogicalPlan side) {
         return Input.of(
                 path,
                 leavesOf(side).allMatch(Optional::isPresent)

@@ -19,19 +19,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.types.DataTypes;
 
 /** How a result's pieces become files. */
 @SuppressWarnings("NonApiType") // A receipt must be serialisable.
 sealed interface ResultFormat extends Serializable {
-    static ResultFormat of(PlannedJoin join, Map<String, String> options) {
+    /** @param adopt has the last word on a plain result's layout */
+    static ResultFormat of(PlannedJoin join, Map<String, String> options, UnaryOperator<ResultLayout> adopt) {
         if (options.containsKey(WriteRequest.INDICATOR)) {
-            return Indicated.of(join, options.get(WriteRequest.INDICATOR));
+            return Indicated.of(join, options.get(WriteRequest.INDICATOR), adopt);
         }
         return join.isPacked()
                 ? new Packed(ParquetLayouts.packed(join.schema(), join.columns()))
-                : new Plain(ParquetLayouts.of(join.schema(), join.columns()));
+                : new Plain(adopt.apply(ParquetLayouts.of(join.schema(), join.columns())));
     }
 
     long writerMemoryBytes();
@@ -64,7 +66,7 @@ sealed interface ResultFormat extends Serializable {
 
     /** @param leftShapes of the left batches' columns, as far as the last that the result has */
     record Indicated(Plain plain, List<Shape> leftShapes) implements ResultFormat {
-        static Indicated of(PlannedJoin join, String name) {
+        static Indicated of(PlannedJoin join, String name, UnaryOperator<ResultLayout> adopt) {
             List<ResultColumn> columns = new ArrayList<>(join.columns());
             List<Shape> shapes = new ArrayList<>();
             for (int field = 0; field < columns.size(); field++) {
@@ -79,7 +81,8 @@ sealed interface ResultFormat extends Serializable {
             }
             columns.add(new ResultColumn(Side.LEFT, shapes.size()));
             return new Indicated(
-                    new Plain(ParquetLayouts.of(join.schema().add(name, DataTypes.StringType), columns)), shapes);
+                    new Plain(adopt.apply(ParquetLayouts.of(join.schema().add(name, DataTypes.StringType), columns))),
+                    shapes);
         }
 
         @Override

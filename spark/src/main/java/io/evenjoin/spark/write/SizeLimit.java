@@ -2,7 +2,7 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.core.size.Refusal;
-import io.evenjoin.storage.commit.Destination;
+import io.evenjoin.storage.commit.Output;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,7 +14,7 @@ import java.util.Optional;
 public record SizeLimit(Optional<Long> maxRows, Refusal refusal) {
     public static final SizeLimit FREE_SPACE = new SizeLimit(Optional.empty(), new Refusal(List.of("...")));
 
-    public Ceiling at(Destination destination) {
-        return maxRows.map(Ceiling::ofRows).orElseGet(() -> Ceiling.ofFreeSpace(destination.freeBytes()));
+    public Ceiling at(Output output) {
+        return maxRows.map(Ceiling::ofRows).orElseGet(() -> Ceiling.ofFreeSpace(output.freeBytes()));
     }
 }

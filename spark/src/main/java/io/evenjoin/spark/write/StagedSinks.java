@@ -5,7 +5,7 @@ import io.evenjoin.core.result.PieceSink;
 import io.evenjoin.spark.SinkFactory;
 import io.evenjoin.spark.run.TaskMemory;
 import io.evenjoin.storage.commit.Daemons;
-import io.evenjoin.storage.commit.Staging;
+import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.apache.spark.TaskContext;
 
 /** Gives each attempt of a task a writer into the job's staging folder. */
 @SuppressWarnings("NonApiType") // A receipt must be serialisable.
-record StagedSinks(Staging staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
+record StagedSinks(StagingArea staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
     @Override
     public PieceSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
         TaskMemory memory = TaskMemory.reserve(TaskContext.get(), Math.min(memoryBytes, format.writerMemoryBytes()));

@@ -2,14 +2,11 @@ package io.evenjoin.storage.commit;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * it found when it began, so the same holds for two that overwrite. If the rename's answer is lost, the job fences its
  * own folder and looks whether the result has left. If even that fails, the outcome is unknown and all stays as it is.
  */
-public final class Commit implements Admission, AutoCloseable {
+public final class Commit implements PendingCommit {
     private static final String SUCCESS_MARKER = "_SUCCESS";
 
     private static final int WRITE_ATTEMPTS = 2;
@@ -69,16 +66,14 @@ public final class Commit implements Admission, AutoCloseable {
         }
     }
 
+    @Override
     public Staging staging() {
         return Staging.of(store.root(), folder, destination.hadoop());
     }
 
-    /**
-     * Commits exactly these files. Any error but {@link ErrorCode#COMMIT_UNKNOWN} means that they never will be.
-     * Returns a rival's result if that won the race with the same job.
-     */
+    @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
-        Manifest manifest = describe(files, report);
+        Manifest manifest = Manifest.of(folder.jobId(), job, files, report);
         try {
             store.gather(folder.attempts(), files.stream().map(DataFile::name).collect(toSet()), folder.result());
             steps.accept(CommitStep.STAGED);
@@ -94,7 +89,6 @@ public final class Commit implements Admission, AutoCloseable {
         }
     }
 
-    /** Cleans up, even in an interrupted thread, unless the outcome is unknown. */
     @Override
     public void close() {
         boolean interrupted = Thread.interrupted();
@@ -118,29 +112,13 @@ public final class Commit implements Admission, AutoCloseable {
         }
     }
 
-    private Manifest describe(List<DataFile> files, JoinReport report) {
-        long rows = files.stream().mapToLong(DataFile::rows).reduce(0, Math::addExact);
-        if (rows != report.counts().stored()) {
-            throw countsDisagree("The join made " + report.counts().stored() + " rows, but its files hold " + rows);
-        }
-        String now = Instant.now().toString();
-        return new Manifest(
-                folder.jobId(),
-                now,
-                job.left(),
-                job.right(),
-                job.options(),
-                report.counts().result(),
-                files,
-                report);
-    }
-
     private void complete(Manifest manifest) throws IOException {
         write(folder.result() + "/" + Manifest.FILE_NAME, manifest.toJson());
         store.create(folder.result() + "/" + SUCCESS_MARKER).close();
         Occupant staged = Occupant.of(store.listDurable(folder.result()));
         if (staged.entries().size() != manifest.files().size() || !staged.isExactly(manifest.files())) {
-            throw countsDisagree("The staged files' names or sizes are not those that the tasks reported");
+            throw StorageFailure.countsDisagree(
+                    "The staged files' names or sizes are not those that the tasks reported");
         }
     }
 
@@ -216,10 +194,5 @@ public final class Commit implements Admission, AutoCloseable {
         return rival.isEmpty() || rival.equals(replaced)
                 ? Optional.empty()
                 : Optional.of(destination.earlierResult(job, rival.get(), "was taken during this job by"));
-    }
-
-    private static EvenJoinException countsDisagree(String problem) {
-        return new EvenJoinException(
-                ErrorCode.COUNTS_DISAGREE, problem + ".", "Nothing was committed. Run the same command again.");
     }
 }

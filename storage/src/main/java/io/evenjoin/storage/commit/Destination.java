@@ -11,7 +11,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
 /** An output folder, and the rules on who may write it. */
-public final class Destination {
+public final class Destination implements Output {
     private static final String CHOOSE_ANOTHER = "Choose another --out.";
 
     private final Configuration hadoop;
@@ -40,6 +40,7 @@ public final class Destination {
     }
 
     /** Refuses to write into an input, or over one. */
+    @Override
     public void requireApartFrom(Collection<Path> inputs) {
         try {
             for (Path path : inputs) {
@@ -57,6 +58,7 @@ public final class Destination {
     }
 
     /** Settles what earlier jobs left undone here, then answers with the job's result or lets it begin. */
+    @Override
     public Admission admit(Job job, IfExists ifExists) {
         try {
             new Sweeper(store).settle(name());
@@ -71,7 +73,7 @@ public final class Destination {
         }
     }
 
-    /** Whether the file system answers at all. May block for as long as its client retries. */
+    @Override
     public boolean answers() {
         try {
             store.exists(name());
@@ -81,7 +83,7 @@ public final class Destination {
         }
     }
 
-    /** Refuses now what {@link #admit} would refuse later, as far as that can be known. Changes nothing. */
+    @Override
     public void requireAdmissible(Job job, IfExists ifExists) {
         try {
             Optional<Occupant> occupant = occupant();
@@ -95,6 +97,7 @@ public final class Destination {
         }
     }
 
+    @Override
     public long freeBytes() {
         try {
             return store.freeBytes();

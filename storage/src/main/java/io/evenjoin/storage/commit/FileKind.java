@@ -34,7 +34,7 @@ public enum FileKind {
         return FLAT.matches(name) || LEFT_CHUNKS.matches(name) || RIGHT_CHUNKS.matches(name);
     }
 
-    String name(String middle) {
+    public String name(String middle) {
         return prefix + middle + suffix;
     }
 }

@@ -11,7 +11,7 @@ import org.apache.hadoop.fs.FileStatus;
 /**
  * One side of a join, as the job found it.
  *
- * @param digest SHA-256 over every file's full name, size and modification time
+ * @param digest SHA-256 over every file's full name, size and modification time; or a table's id and snapshot
  */
 public record Input(String path, int files, long bytes, String digest) {
     public static Input of(String path, Collection<FileStatus> files) {

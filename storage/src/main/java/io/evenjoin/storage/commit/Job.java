@@ -6,7 +6,7 @@ import java.util.Optional;
 /** All that decides a result. */
 public record Job(Input left, Input right, Map<String, String> options) {
     /** Why the earlier job's result cannot stand for this one's, if it cannot. */
-    Optional<String> differenceFrom(Job earlier) {
+    public Optional<String> differenceFrom(Job earlier) {
         if (!options.equals(earlier.options)) {
             return Optional.of("a join with other options, " + earlier.options);
         }

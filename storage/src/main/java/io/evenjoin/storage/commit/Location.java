@@ -45,7 +45,7 @@ record Location(Path path) {
             throw new EvenJoinException(
                     ErrorCode.NO_ATOMIC_RENAME,
                     "Cannot commit to " + this + ": " + kind + " is not known to rename a folder atomically.",
-                    "Write to a local disk or to hdfs://, and copy the result from there.");
+                    "Write to a local disk or to hdfs://, or to an Iceberg table with --out-table.");
         }
     }
 

@@ -9,6 +9,7 @@ import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
@@ -46,11 +47,30 @@ public record Manifest(
                         "Give the folder that a join's --out named."));
     }
 
-    static Manifest fromJson(byte[] json) throws IOException {
+    /** Throws unless the files hold as many rows as the join made. */
+    public static Manifest of(String jobId, Job job, List<DataFile> files, JoinReport report) {
+        long rows = files.stream().mapToLong(DataFile::rows).reduce(0, Math::addExact);
+        if (rows != report.counts().stored()) {
+            throw StorageFailure.countsDisagree(
+                    "The join made " + report.counts().stored() + " rows, but its files hold " + rows);
+        }
+        String now = Instant.now().toString();
+        return new Manifest(
+                jobId,
+                now,
+                job.left(),
+                job.right(),
+                job.options(),
+                report.counts().result(),
+                files,
+                report);
+    }
+
+    public static Manifest fromJson(byte[] json) throws IOException {
         return JSON.readValue(json, Manifest.class);
     }
 
-    byte[] toJson() throws IOException {
+    public byte[] toJson() throws IOException {
         return writer().writeValueAsBytes(this);
     }
 
@@ -75,7 +95,15 @@ public record Manifest(
         return files.stream().filter(file -> kind.matches(file.name())).toList();
     }
 
-    Job job() {
+    public Manifest withFiles(List<DataFile> others) {
+        return new Manifest(jobId, committedAt, left, right, options, rows, others, report);
+    }
+
+    public Manifest withInputs(Input otherLeft, Input otherRight) {
+        return new Manifest(jobId, committedAt, otherLeft, otherRight, options, rows, files, report);
+    }
+
+    public Job job() {
         return new Job(left, right, options);
     }
 }

@@ -3,7 +3,6 @@ package io.evenjoin.storage.commit;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
 import java.io.IOException;
-import java.io.Serializable;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,13 +12,13 @@ import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * Where a job's tasks write. Nothing written here counts until {@link Commit#publish} is given its name.
+ * The staging area of a {@link Commit}.
  *
  * @param hadoopSettings those that are not Hadoop's defaults. They are few enough to travel with each task, whereas a
  *     broadcast might have to be fetched from a worker that has since been cut off.
  */
 public record Staging(URI root, String folder, String jobId, Map<String, String> hadoopSettings)
-        implements Serializable {
+        implements StagingArea {
     static Staging of(URI root, JobFolder folder, Configuration hadoop) {
         Map<String, String> settings = new HashMap<>();
         if (!isLocal(root)) {
@@ -34,6 +33,7 @@ public record Staging(URI root, String folder, String jobId, Map<String, String>
         return filesOf(FileKind.PLAIN, attemptName);
     }
 
+    @Override
     public FileSource filesOf(FileKind kind, String attemptName) {
         AtomicInteger files = new AtomicInteger();
         return () -> {
@@ -43,6 +43,7 @@ public record Staging(URI root, String folder, String jobId, Map<String, String>
         };
     }
 
+    @Override
     public boolean isLocal() {
         return isLocal(root);
     }

@@ -2,7 +2,6 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -35,7 +34,7 @@ public final class StorageFailure {
     }
 
     /** For a failure before any work, when the path itself may be to blame. */
-    static EvenJoinException opening(Object out, Exception failure) {
+    public static EvenJoinException opening(Object out, Exception failure) {
         return find(failure, UNUSABLE)
                 .map(reason -> new EvenJoinException(
                         ErrorCode.BAD_OPTION,
@@ -45,7 +44,7 @@ public final class StorageFailure {
                 .orElseGet(() -> committing(out, failure));
     }
 
-    static EvenJoinException committing(Object out, Exception failure) {
+    public static EvenJoinException committing(Object out, Exception failure) {
         return diskFull(failure)
                 .orElseGet(() -> new EvenJoinException(
                         ErrorCode.JOB_FAILED,
@@ -54,7 +53,12 @@ public final class StorageFailure {
                         failure));
     }
 
-    static EvenJoinException unknown(Object out, IOException failure) {
+    public static EvenJoinException countsDisagree(String problem) {
+        return new EvenJoinException(
+                ErrorCode.COUNTS_DISAGREE, problem + ".", "Nothing was committed. Run the same command again.");
+    }
+
+    public static EvenJoinException unknown(Object out, Exception failure) {
         return new EvenJoinException(
                 ErrorCode.COMMIT_UNKNOWN,
                 "The result may or may not be committed to " + out + " (" + firstLine(failure) + ").",

@@ -3,8 +3,10 @@ package io.evenjoin.storage.parquet;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
@@ -36,6 +38,13 @@ public final class ResultLayout implements Serializable {
                 new ParquetMetadataConverter().toParquetMetadata(FORMAT_VERSION, new ParquetMetadata(file, List.of()));
         this.fields = List.copyOf(fields);
         this.leaves = schema.getPaths().size();
+    }
+
+    /** @param labels adds to the schema, such as field ids, and changes no name or type */
+    public ResultLayout labelled(UnaryOperator<MessageType> labels) {
+        Map<String, String> metadata = new HashMap<>();
+        emptyFooter.getKey_value_metadata().forEach(entry -> metadata.put(entry.getKey(), entry.getValue()));
+        return new ResultLayout(labels.apply(schema()), metadata, fields);
     }
 
     /** The heap that one {@link ResultWriter} takes at most, apart from a few copies of the largest row. */

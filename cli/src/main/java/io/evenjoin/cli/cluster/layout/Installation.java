@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,6 +41,15 @@ public record Installation(Path home) {
 
     public String hdfsJars() {
         return home.resolve("hdfs") + "/*";
+    }
+
+    /** As URIs, which a default file system of HDFS does not change. Only a client talks to a catalog's database. */
+    public List<String> icebergJars() throws IOException {
+        try (Stream<Path> jars = Files.list(home.resolve("iceberg"))) {
+            return jars.filter(jar -> !jar.getFileName().toString().startsWith("sqlite-"))
+                    .map(jar -> jar.toUri().toString())
+                    .toList();
+        }
     }
 
     private String jars(Predicate<Path> filter) throws IOException {

@@ -1,0 +1,79 @@
+package io.evenjoin.iceberg.catalog;
+
+import io.evenjoin.storage.commit.DurableFolder;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import org.apache.hadoop.fs.Path;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.apache.iceberg.io.ResolvingFileIO;
+
+/**
+ * Iceberg's own file access, but that it forces local and HDFS files to disk. Iceberg never does, so after a power loss
+ * a catalog could point at metadata that is gone, and the table would be lost with all its history.
+ */
+public final class DurableFileIO extends ResolvingFileIO {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public OutputFile newOutputFile(String location) {
+        try {
+            return DurableFolder.at(new Path(location).getParent(), getConf())
+                    .<OutputFile>map(folder -> new ForcedFile(folder, newInputFile(location), location))
+                    .orElseGet(() -> super.newOutputFile(location));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private record ForcedFile(DurableFolder folder, InputFile toInputFile, String location) implements OutputFile {
+        @Override
+        public PositionOutputStream create() {
+            try {
+                folder.make();
+                return new CountingStream(folder.create(new Path(location).getName()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        /** Every name that Iceberg writes holds a random id, so there is never anything to overwrite. */
+        @Override
+        public PositionOutputStream createOrOverwrite() {
+            return create();
+        }
+    }
+
+    private static final class CountingStream extends PositionOutputStream {
+        private final OutputStream out;
+        private long position;
+
+        CountingStream(OutputStream out) {
+            this.out = out;
+        }
+
+        @Override
+        public long getPos() {
+            return position;
+        }
+
+        @Override
+        public void write(int oneByte) throws IOException {
+            out.write(oneByte);
+            position++;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
+            position += length;
+        }
+
+        @Override
+        public void close() throws IOException {
+            out.close();
+        }
+    }
+}

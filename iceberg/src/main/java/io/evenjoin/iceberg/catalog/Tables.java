@@ -1,0 +1,90 @@
+package io.evenjoin.iceberg.catalog;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.watch.JobFailures;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+
+/** The tables of one catalog. Like Hadoop's file systems, a catalog is opened once in a process and stays open. */
+public record Tables(Catalog catalog, Configuration hadoop) {
+    private static final Map<Map<String, String>, Catalog> OPEN = new ConcurrentHashMap<>();
+
+    /** @param file Iceberg's own catalog properties, and the catalog's {@code name} */
+    public static Tables of(Path file, Configuration hadoop) {
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            properties.load(reader);
+        } catch (IOException e) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "Cannot read the catalog's file " + file + ".",
+                    "Give --catalog a file of properties; docs/iceberg.md has examples.",
+                    e);
+        }
+        Map<String, String> given = new HashMap<>();
+        properties.stringPropertyNames().forEach(key -> given.put(key, properties.getProperty(key)));
+        return of(given, hadoop);
+    }
+
+    public static Tables of(Map<String, String> given, Configuration hadoop) {
+        Map<String, String> properties = new HashMap<>(given);
+        properties.putIfAbsent(CatalogProperties.FILE_IO_IMPL, DurableFileIO.class.getName());
+        if (!properties.containsKey(CatalogProperties.CATALOG_IMPL)) {
+            boolean jdbc = properties.getOrDefault(CatalogProperties.URI, "").startsWith("jdbc:");
+            properties.putIfAbsent(CatalogUtil.ICEBERG_CATALOG_TYPE, jdbc ? "jdbc" : "rest");
+        }
+        return new Tables(OPEN.computeIfAbsent(properties, same -> open(properties, hadoop)), hadoop);
+    }
+
+    public static TableIdentifier identifier(String name) {
+        if (!name.matches("[^./:]+(\\.[^./:]+)+")) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, "'" + name + "' is no table's name.", "Give one such as ads.clicks.");
+        }
+        return TableIdentifier.parse(name);
+    }
+
+    /** As the table is now. */
+    public Optional<Table> find(TableIdentifier name) {
+        try {
+            return Optional.of(catalog.loadTable(name));
+        } catch (NoSuchTableException absent) {
+            return Optional.empty();
+        }
+    }
+
+    public Table require(TableIdentifier name) {
+        return find(name)
+                .orElseThrow(() -> new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        "The catalog '" + catalog.name() + "' has no table " + name + ".",
+                        "Check the table's name, and the catalog's name in the file that --catalog gives."));
+    }
+
+    private static Catalog open(Map<String, String> properties, Configuration hadoop) {
+        try {
+            return CatalogUtil.buildIcebergCatalog(properties.getOrDefault("name", "default"), properties, hadoop);
+        } catch (IllegalArgumentException | NullPointerException | UnsupportedOperationException rejection) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "Cannot use the catalog: " + JobFailures.gist(rejection),
+                    "Correct the file that --catalog gives; docs/iceberg.md has examples.",
+                    rejection);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.evenjoin.iceberg.read;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.iceberg.catalog.Tables;
+import io.evenjoin.storage.commit.Input;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/**
+ * A table at one snapshot, whatever is committed to it later.
+ *
+ * @param location {@code iceberg:NAME@SNAPSHOT#SCHEMA}, which finds the same rows and columns again
+ */
+public record PinnedTable(
+        String location, Table table, Optional<Snapshot> snapshot, Schema schema, List<FileScanTask> files) {
+    /** How a location says that it is a table. */
+    public static final String SCHEME = "iceberg:";
+
+    /** Stands for the snapshot of a table that has none yet. */
+    private static final String EMPTY = "none";
+
+    /** @param location {@code iceberg:NAME} for the table as it is now, and {@code @SNAPSHOT} after it for an older one */
+    public static PinnedTable open(Tables tables, String location) {
+        String[] parts = location.substring(SCHEME.length()).split("[@#]", 3);
+        Table table = tables.require(Tables.identifier(parts[0]));
+        Optional<Snapshot> snapshot =
+                parts.length > 1 ? snapshot(table, parts[1]) : Optional.ofNullable(table.currentSnapshot());
+        Schema schema = parts.length > 2
+                ? schema(table, parts[2])
+                : snapshot.filter(older -> parts.length > 1)
+                        .map(older -> table.schemas().get(older.schemaId()))
+                        .orElse(table.schema());
+        String id = snapshot.map(found -> Long.toString(found.snapshotId())).orElse(EMPTY);
+        return new PinnedTable(
+                SCHEME + parts[0] + "@" + id + "#" + schema.schemaId(),
+                table,
+                snapshot,
+                schema,
+                snapshot.map(found -> files(table, found)).orElse(List.of()));
+    }
+
+    public Dataset<Row> read(SparkSession spark) {
+        return spark.baseRelationToDataFrame(
+                PlainFiles.suffice(this) ? PlainFiles.relation(spark, this) : new SnapshotRelation(spark, this));
+    }
+
+    public long bytes() {
+        return files.stream().mapToLong(FileScanTask::length).sum();
+    }
+
+    /** The table's metadata counts as a file, since it shows even an empty table to be unchanged. */
+    Input version() {
+        return new Input(location, files.size() + 1, bytes(), table.uuid() + location.substring(location.indexOf('@')));
+    }
+
+    LiveRows rows() {
+        return new LiveRows(table.io(), schema, new HashMap<>(table.properties()));
+    }
+
+    private static Optional<Snapshot> snapshot(Table table, String id) {
+        if (id.equals(EMPTY)) {
+            return Optional.empty();
+        }
+        for (Snapshot snapshot : table.snapshots()) {
+            if (Long.toString(snapshot.snapshotId()).equals(id)) {
+                return Optional.of(snapshot);
+            }
+        }
+        throw missing(table, "snapshot " + id);
+    }
+
+    private static Schema schema(Table table, String id) {
+        return table.schemas().values().stream()
+                .filter(schema -> Integer.toString(schema.schemaId()).equals(id))
+                .findFirst()
+                .orElseThrow(() -> missing(table, "schema " + id));
+    }
+
+    private static List<FileScanTask> files(Table table, Snapshot snapshot) {
+        List<FileScanTask> files = new ArrayList<>();
+        try (CloseableIterable<FileScanTask> planned =
+                table.newScan().useSnapshot(snapshot.snapshotId()).planFiles()) {
+            planned.forEach(files::add);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (files.stream().anyMatch(task -> task.file().format() == FileFormat.ORC)) {
+            throw new EvenJoinException(
+                    ErrorCode.MISSING_INPUT, table.name() + " has ORC files.", "Rewrite them as Parquet.");
+        }
+        files.sort(Comparator.comparing(task -> task.file().location()));
+        return files;
+    }
+
+    private static EvenJoinException missing(Table table, String what) {
+        return new EvenJoinException(
+                ErrorCode.MISSING_INPUT, table.name() + " has no " + what + ".", "Check the id; it may have expired.");
+    }
+}

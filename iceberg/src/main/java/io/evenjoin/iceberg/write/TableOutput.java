@@ -1,0 +1,120 @@
+package io.evenjoin.iceberg.write;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.iceberg.catalog.ColumnTypes;
+import io.evenjoin.iceberg.catalog.Tables;
+import io.evenjoin.storage.commit.Admission;
+import io.evenjoin.storage.commit.Committed;
+import io.evenjoin.storage.commit.Destination;
+import io.evenjoin.storage.commit.DurableFolder;
+import io.evenjoin.storage.commit.IfExists;
+import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.storage.commit.Output;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.Optional;
+import org.apache.hadoop.fs.Path;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.hadoop.HadoopCatalog;
+import org.apache.spark.sql.types.StructType;
+
+/** An output table, and the rules on who may write it. They are those of a {@link Destination}. */
+public final class TableOutput implements Output {
+    private final Tables tables;
+    private final TableIdentifier name;
+    private final Schema schema;
+
+    public TableOutput(Tables tables, String name, StructType columns) {
+        if (tables.catalog() instanceof HadoopCatalog) {
+            throw new EvenJoinException(
+                    ErrorCode.NO_ATOMIC_RENAME,
+                    "A catalog of the type hadoop cannot commit atomically on every file system.",
+                    "Use a JDBC or REST catalog.");
+        }
+        this.tables = tables;
+        this.name = Tables.identifier(name);
+        this.schema = ColumnTypes.toIceberg(columns);
+    }
+
+    /** A commit removes no file, so a job may even replace the table that it reads. */
+    @Override
+    public void requireApartFrom(Collection<Path> inputs) {}
+
+    @Override
+    public void requireAdmissible(Job job, IfExists ifExists) {
+        if (ifExists == IfExists.KEEP) {
+            find().ifPresent(table -> earlierResult(job, table, "already holds"));
+        }
+    }
+
+    @Override
+    public Admission admit(Job job, IfExists ifExists) {
+        Optional<Table> found = find();
+        return found.isPresent() && ifExists == IfExists.KEEP
+                ? earlierResult(job, found.get(), "already holds")
+                : new TableCommit(this, job, found);
+    }
+
+    @Override
+    public boolean answers() {
+        try {
+            find();
+            return true;
+        } catch (RuntimeException silence) {
+            return false;
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        try {
+            Optional<DurableFolder> folder = durable(propose(find()).table().location());
+            return folder.isPresent() ? folder.get().freeBytes() : Long.MAX_VALUE;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the table " + name;
+    }
+
+    Optional<Table> find() {
+        return tables.find(name);
+    }
+
+    Proposal propose(Optional<Table> found) {
+        return found.map(table -> Proposal.toReplace(table, schema))
+                .orElseGet(() -> Proposal.toCreate(tables.catalog(), name, schema));
+    }
+
+    Optional<DurableFolder> durable(String folder) throws IOException {
+        return DurableFolder.at(new Path(folder), tables.hadoop());
+    }
+
+    /** The table's rows, if they are just the result of the same job. */
+    Committed earlierResult(Job job, Table table, String holds) {
+        Manifest manifest = Optional.ofNullable(table.currentSnapshot())
+                .filter(snapshot -> Integer.valueOf(table.schema().schemaId()).equals(snapshot.schemaId()))
+                .flatMap(snapshot -> SnapshotManifest.read(table, snapshot))
+                .orElseThrow(() -> exists(holds + " something other than a join's result"));
+        Optional<String> difference = job.differenceFrom(manifest.job());
+        if (difference.isPresent()) {
+            throw exists(holds + " the result of " + difference.get());
+        }
+        return new Committed(manifest, true);
+    }
+
+    private EvenJoinException exists(String problem) {
+        return new EvenJoinException(
+                ErrorCode.OUTPUT_EXISTS,
+                "The table " + name + " " + problem + ".",
+                "Choose another --out-table, or pass --overwrite to replace it.");
+    }
+}

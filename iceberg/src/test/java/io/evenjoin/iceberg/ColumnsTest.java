@@ -1,0 +1,93 @@
+package io.evenjoin.iceberg;
+
+import static io.evenjoin.iceberg.Warehouse.RESULT;
+import static io.evenjoin.iceberg.Warehouse.SPARK;
+import static io.evenjoin.iceberg.Warehouse.records;
+import static org.apache.spark.sql.functions.expr;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.write.WriteRequest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ColumnsTest {
+    private Warehouse warehouse;
+
+    @BeforeEach
+    void openCatalog(@TempDir Path folder) {
+        warehouse = Warehouse.in(folder, Map.of());
+    }
+
+    @Test
+    void everyTypeComesBackEvenUnderAnotherName() {
+        Dataset<Row> joined = commit(
+                "id % 2 = 0 AS flag",
+                "tinyint(-id) AS tiny",
+                "smallint(id) AS small",
+                "int(id) AS `odd. name`",
+                "float(id / 3) AS single",
+                "id / 7 AS wide",
+                "cast(id / 7 AS decimal(7, 2)) AS d7",
+                "cast(-id / 7 AS decimal(15, 4)) AS d15",
+                "cast(-id / 7 AS decimal(30, 9)) AS d30",
+                "date_add(date'1500-01-01', int(id)) AS day",
+                "timestamp_micros(id - 50) AS at",
+                "timestamp_ntz'2027-01-04 01:02:03.456789' AS local",
+                "repeat('é', int(id)) AS text",
+                "binary(string(id)) AS raw",
+                "array(id, null) AS list",
+                "map(string(id), array(named_struct('n', id))) AS pairs",
+                "named_struct('p', id, 'q', named_struct('r', 's')) AS nested");
+        warehouse.result().updateSchema().renameColumn("text", "words").commit();
+
+        assertThat(json(warehouse.read(RESULT).withColumnRenamed("words", "text")))
+                .containsExactlyInAnyOrderElementsOf(json(joined));
+    }
+
+    @Test
+    void aFilesBoundsLetReadersSkipItButNeverWrongly() {
+        commit("string(id) AS text", "if(id = 20, double('NaN'), id) AS score");
+        Table table = warehouse.result();
+
+        assertThat(table.newScan().filter(Expressions.greaterThan("id", 99)).planFiles())
+                .isEmpty();
+        assertThat(records(IcebergGenerics.read(table).where(Expressions.equal("text", "99"))))
+                .hasSize(1);
+        assertThat(records(IcebergGenerics.read(table).where(Expressions.isNull("id"))))
+                .hasSize(10);
+        assertThat(records(IcebergGenerics.read(table).where(Expressions.isNaN("score"))))
+                .hasSize(1);
+        assertThat(records(IcebergGenerics.read(table).where(Expressions.equal("score", 21.0))))
+                .hasSize(1);
+    }
+
+    @Test
+    void aTypeThatIcebergLacksIsRefused() {
+        assertThatThrownBy(() -> commit("make_dt_interval(1) AS lag")).hasMessageContainingAll("'lag'", "--select");
+    }
+
+    private static List<String> json(Dataset<Row> rows) {
+        return rows.toJSON().collectAsList();
+    }
+
+    private Dataset<Row> commit(String... columns) {
+        Dataset<Row> left = SPARK.range(0, 100, 1, 2).toDF();
+        for (String column : columns) {
+            left = left.selectExpr("*", column);
+        }
+        Dataset<Row> joined = left.join(SPARK.range(10, 110, 1, 2).toDF("key"), expr("id = key"), "full");
+        warehouse.commit(joined, new WriteRequest(RESULT, false, "left", "right", Map.of()), JoinProgress.NONE);
+        return joined;
+    }
+}

@@ -1,0 +1,10 @@
+package io.evenjoin.iceberg;
+
+import java.util.Map;
+
+class LocalTableCommitTest extends TableCommitContract {
+    @Override
+    Map<String, String> store() {
+        return Map.of();
+    }
+}

@@ -1,0 +1,12 @@
+package io.evenjoin.spark.write;
+
+import io.evenjoin.storage.commit.Input;
+import org.apache.hadoop.fs.Path;
+
+/** A relation, or its index of files, that knows which rows it holds without a listing, as a table at one snapshot does. */
+public interface VersionedRelation {
+    Input version();
+
+    /** The folder that its files are under. */
+    Path root();
+}

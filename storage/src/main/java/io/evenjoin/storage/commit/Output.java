@@ -1,0 +1,21 @@
+package io.evenjoin.storage.commit;
+
+import java.util.Collection;
+import org.apache.hadoop.fs.Path;
+
+/** Where a result is committed: a folder, or a table in a catalog. */
+public interface Output {
+    /** Refuses an output whose commit could change or destroy one of these. */
+    void requireApartFrom(Collection<Path> inputs);
+
+    /** Refuses now what {@link #admit} would refuse later, as far as that can be known. Changes nothing. */
+    void requireAdmissible(Job job, IfExists ifExists);
+
+    /** Answers with the job's result, or lets it begin. */
+    Admission admit(Job job, IfExists ifExists);
+
+    /** Whether it answers at all. May block for as long as its client retries. */
+    boolean answers();
+
+    long freeBytes();
+}
