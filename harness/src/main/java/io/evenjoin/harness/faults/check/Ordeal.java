@@ -32,10 +32,9 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
         return clientStruck() || struck(setup.workers()) > 0 || struck(setup.coordinators()) > 0;
     }
 
-    /** Whether the promise is that the job commits. A full disk may fail a job, if it fails cleanly. */
+    /** Whether the promise is that the job commits.  */
     boolean survivable() {
         return !clientStruck()
-                && faults.stream().noneMatch(fault -> fault.kind() == FaultKind.FILL_DISK)
                 && 2 * struck(setup.workers()) < setup.workers().size()
                 && 2 * struck(setup.coordinators()) < setup.coordinators().size();
     }
