@@ -73,7 +73,7 @@ public final class Store implements AutoCloseable {
         }
     }
 
-    /** The data files that are part of no result, and were written before {@code cutoff}. */
+    /** The files that are part of no result, and were written before {@code cutoff}. */
     public List<String> strayFiles(Instant cutoff) throws IOException {
         List<String> stray = new ArrayList<>();
         for (var files = hdfs.listFiles(new Path(RESULTS), true); files.hasNext(); ) {
@@ -81,9 +81,7 @@ public final class Store implements AutoCloseable {
             Path folder = file.getPath().getParent();
             boolean inResult = folder.getName().startsWith("result-")
                     && folder.getParent().toUri().getPath().equals(RESULTS);
-            if (!inResult
-                    && file.getModificationTime() < cutoff.toEpochMilli()
-                    && isData(file.getPath().getName())) {
+            if (!inResult && file.getModificationTime() < cutoff.toEpochMilli()) {
                 stray.add(file.getPath().toUri().getPath());
             }
         }
