@@ -31,6 +31,7 @@ class RefusalTest {
                         "RESULT_TOO_LARGE",
                         "at least 1,001,000 rows",
                         "'no device': 1,000 left rows x 1,000 right rows",
+                        "evenjoin join " + work.path("left"),
                         "--max-output-rows=1000999 --packed",
                         "--never-match 'no device'");
         assertThat(work.folder().toFile().list()).containsExactlyInAnyOrder("left", "right");

@@ -38,7 +38,7 @@ public record Refusal(List<String> arguments) {
 
     private List<String> waysForward(HotKey heaviest) {
         List<String> ways = new ArrayList<>();
-        if (!has("--packed") && !has("--where")) {
+        if (!has("--packed") && !has("--where") && !has("--indicator")) {
             ways.add("Keep the exact result, with each giant key's rows stored once:" + command("--packed"));
         }
         // A placeholder is one column's value, and which part of a composite key that is, only the user knows.
