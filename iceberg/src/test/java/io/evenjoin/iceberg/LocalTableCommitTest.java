@@ -2,7 +2,7 @@ package io.evenjoin.iceberg;
 
 import java.util.Map;
 
-class LocalTableCommitTest extends TableCommitContract {
+class LocalTableCommitTest extends TableFaultContract {
     @Override
     Map<String, String> store() {
         return Map.of();

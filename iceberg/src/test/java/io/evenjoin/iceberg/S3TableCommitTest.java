@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Against S3Proxy, which checks every request's signature. */
-class S3TableCommitTest extends TableCommitContract {
+class S3TableCommitTest extends TableFaultContract {
     private static final String ENDPOINT = "http://127.0.0.1:15790";
     private static final Map<String, String> CLIENT = Map.of(
             "s3.endpoint", ENDPOINT,

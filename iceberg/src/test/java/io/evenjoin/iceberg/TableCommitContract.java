@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;
@@ -20,10 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
-import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -36,12 +33,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** What holds for a commit to a table, wherever its files are. */
 abstract class TableCommitContract {
     private static final int INNER_ROWS = 3000;
-    private static final int FULL_ROWS = 3050;
+    static final int FULL_ROWS = 3050;
 
     private static Dataset<Row> left;
     private static Dataset<Row> right;
 
-    private Warehouse warehouse;
+    Warehouse warehouse;
 
     abstract Map<String, String> store();
 
@@ -152,47 +149,6 @@ abstract class TableCommitContract {
     }
 
     @Test
-    void aSwapThatSucceededCountsWhateverItsAnswer() {
-        warehouse.catalog().onNextSwap(swap -> {
-            swap.run();
-            throw new CommitFailedException("The answer to a repeat of the request");
-        });
-
-        assertThat(create("full").alreadyThere()).isFalse();
-        assertThat(rows()).isEqualTo(FULL_ROWS);
-    }
-
-    @Test
-    void afterAnUnknownOutcomeTheSwapMayStillArrive() {
-        AtomicReference<Runnable> underWay = new AtomicReference<>();
-        warehouse.catalog().onNextSwap(swap -> {
-            underWay.set(swap);
-            throw new IllegalStateException("Timed out");
-        });
-        assertFails(ErrorCode.COMMIT_UNKNOWN, () -> create("full"));
-        assertThat(warehouse.tables().find(Tables.identifier(RESULT))).isEmpty();
-        underWay.get().run();
-
-        assertThat(create("full").alreadyThere()).isTrue();
-        assertThat(rows()).isEqualTo(FULL_ROWS);
-    }
-
-    @Test
-    void filesThatOutliveTheirExpiredSnapshotAreNotDeleted() {
-        warehouse.catalog().onNextSwap(swap -> {
-            swap.run();
-            Table table = warehouse.result();
-            long ours = table.currentSnapshot().snapshotId();
-            table.newAppend().commit();
-            table.expireSnapshots().expireSnapshotId(ours).commit();
-            throw new IllegalStateException("Timed out");
-        });
-        assertFails(ErrorCode.COMMIT_UNKNOWN, () -> create("full"));
-
-        assertThat(rows()).isEqualTo(FULL_ROWS);
-    }
-
-    @Test
     void anEmptyResultKeepsItsColumnsAndHasNoFile() {
         warehouse.commit(left.join(right, expr("a = b + 100")), request("inner", false), JoinProgress.NONE);
 
@@ -224,14 +180,14 @@ abstract class TableCommitContract {
         };
     }
 
-    private static void assertFails(ErrorCode code, ThrowingCallable job) {
+    static void assertFails(ErrorCode code, ThrowingCallable job) {
         assertThatThrownBy(job)
                 .isInstanceOfSatisfying(
                         EvenJoinException.class,
                         e -> assertThat(e.code()).as(e.toString()).isEqualTo(code));
     }
 
-    private Committed create(String how) {
+    Committed create(String how) {
         return run(how, false, JoinProgress.NONE);
     }
 
@@ -239,7 +195,7 @@ abstract class TableCommitContract {
         return warehouse.commit(join(how), request(how, overwrite), progress);
     }
 
-    private int rows() {
+    int rows() {
         return records(IcebergGenerics.read(warehouse.result())).size();
     }
 

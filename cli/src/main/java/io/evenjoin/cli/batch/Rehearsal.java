@@ -2,6 +2,7 @@ package io.evenjoin.cli.batch;
 
 import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.session.Session;
+import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
@@ -60,7 +61,8 @@ final class Rehearsal {
 
     private static boolean writesInto(WriteRequest writer, WriteRequest other) {
         String out = writer.out() + "/";
-        return Stream.of(other.out() + "/", other.left() + "/", other.right() + "/")
+        return Stream.of(other.out(), other.left(), other.right())
+                .map(location -> (Catalog.holds(location) ? location.replaceFirst("@.*", "") : location) + "/")
                 .anyMatch(folder -> folder.startsWith(out) || out.startsWith(folder));
     }
 }
