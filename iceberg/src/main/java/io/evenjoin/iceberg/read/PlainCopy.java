@@ -1,9 +1,14 @@
 package io.evenjoin.iceberg.read;
 
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.Files;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.Record;
@@ -12,20 +17,30 @@ import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileAppender;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 
 /** A table's live rows as a local Parquet folder, for a reader that knows no Iceberg. Spark takes no part. */
 public final class PlainCopy {
+    /** The footer's length, then the magic number. */
+    private static final int TAIL_BYTES = 8;
+
     private PlainCopy() {}
 
-    public static void write(PinnedTable table, Path folder) {
+    public static void write(PinnedTable table, Path folder) throws IOException {
         LiveRows rows = table.rows();
         Schema schema = table.schema();
         IntStream.range(0, table.files().size())
                 .parallel()
                 .forEach(i -> write(rows.of(table.files().get(i), schema), schema, folder.resolve(i + ".parquet")));
         writeColumns(schema, folder.resolve("columns.parquet"));
+        try (Stream<Path> copies = java.nio.file.Files.list(folder)) {
+            for (Path copy : copies.toList()) {
+                restoreNames(schema, copy);
+            }
+        }
     }
 
     private static void write(CloseableIterable<Record> rows, Schema schema, Path file) {
@@ -50,6 +65,30 @@ public final class PlainCopy {
                     .close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Iceberg's writer spells "a b" as "a_x20b". DuckDB takes names from the footer's schema alone, so that is mended. */
+    private static void restoreNames(Schema schema, Path copy) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(copy.toFile(), "rw")) {
+            long tail = file.length() - TAIL_BYTES;
+            file.seek(tail);
+            long start = tail - Integer.reverseBytes(file.readInt());
+            int magic = file.readInt();
+            file.seek(start);
+            FileMetaData footer =
+                    Util.readFileMetaData(new BufferedInputStream(Channels.newInputStream(file.getChannel())));
+            footer.getSchema().stream()
+                    .filter(element -> element.isSetField_id() && schema.findField(element.getField_id()) != null)
+                    .forEach(element -> element.setName(
+                            schema.findField(element.getField_id()).name()));
+            ByteArrayOutputStream mended = new ByteArrayOutputStream();
+            Util.writeFileMetaData(footer, mended);
+            file.setLength(start);
+            file.seek(start);
+            file.write(mended.toByteArray());
+            file.writeInt(Integer.reverseBytes(mended.size()));
+            file.writeInt(magic);
         }
     }
 }
