@@ -1,24 +1,26 @@
 package io.evenjoin.cli.console;
 
 import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.watch.JobFailures;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Handles Ctrl-C and SIGTERM. The JVM's own handling would run Spark's and Hadoop's shutdown hooks under the feet of the
  * commit. Instead the work is cancelled, and unwinds through its usual clean-up; a commit under way finishes, and is
- * reported as what it is. A second signal ends the process the usual way.
+ * reported as what it is. A scheduler may signal both the process and its group, so a repeat changes nothing; only one
+ * that comes much later gives up waiting, and then the outcome is unknown.
  */
 public final class Interruption {
-    /** For each signal, what brings back the JVM's own handler. */
-    private static final Map<String, Runnable> UNDO = new ConcurrentHashMap<>();
+    private static final Duration GRACE = Duration.ofSeconds(10);
 
     private final AtomicReference<String> received = new AtomicReference<>();
+
+    private final AtomicReference<Long> firstNanos = new AtomicReference<>();
 
     private Interruption() {}
 
@@ -29,7 +31,7 @@ public final class Interruption {
     public static <T> T guard(Callable<T> work, Runnable cancel) throws Exception {
         Interruption interruption = new Interruption();
         for (String signal : List.of("INT", "TERM")) {
-            UNDO.putIfAbsent(signal, Signals.handle(signal, () -> interruption.receive(signal, cancel)));
+            Signals.handle(signal, () -> interruption.receive(signal, cancel));
         }
         try {
             return work.call();
@@ -39,9 +41,12 @@ public final class Interruption {
     }
 
     private void receive(String signal, Runnable cancel) {
-        received.set(signal);
-        UNDO.values().forEach(Runnable::run);
-        cancel.run();
+        if (firstNanos.compareAndSet(null, System.nanoTime())) {
+            received.set(signal);
+            cancel.run();
+        } else if (System.nanoTime() - firstNanos.get() > GRACE.toNanos()) {
+            Runtime.getRuntime().halt(ErrorKind.UNKNOWN_OUTCOME.exitCode());
+        }
     }
 
     private Exception explain(Exception failure) {

@@ -9,25 +9,25 @@ import java.lang.invoke.MethodType;
 final class Signals {
     private Signals() {}
 
-    /** Makes the action the handler of a signal such as "INT", and returns what undoes that. */
-    static Runnable handle(String name, Runnable action) {
+    /** Makes the action the handler of a signal such as "INT". */
+    static void handle(String name, Runnable action) {
         try {
             Class<?> handlerType = Class.forName("sun.misc.SignalHandler");
             MethodHandle run = MethodHandles.lookup().bind(action, "run", MethodType.methodType(void.class));
-            Object previous = install(
+            install(
                     name,
                     MethodHandleProxies.asInterfaceInstance(
                             handlerType, MethodHandles.dropArguments(run, 0, Object.class)));
-            return () -> install(name, previous);
+
         } catch (ReflectiveOperationException absent) {
             throw new LinkageError("This JVM has no sun.misc.SignalHandler", absent);
         }
     }
 
-    private static Object install(String name, Object handler) {
+    private static void install(String name, Object handler) {
         try {
             Class<?> signal = Class.forName("sun.misc.Signal");
-            return signal.getMethod("handle", signal, Class.forName("sun.misc.SignalHandler"))
+            signal.getMethod("handle", signal, Class.forName("sun.misc.SignalHandler"))
                     .invoke(null, signal.getConstructor(String.class).newInstance(name), handler);
         } catch (ReflectiveOperationException absent) {
             throw new LinkageError("This JVM cannot handle SIG" + name, absent);
