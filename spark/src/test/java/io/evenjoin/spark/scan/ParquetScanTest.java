@@ -139,8 +139,8 @@ class ParquetScanTest {
             boolean legacyDecimals) {
         spark.conf().set("spark.sql.parquet.outputTimestampType", timestamps);
         spark.conf().set("spark.sql.parquet.writeLegacyFormat", legacyDecimals);
-        // Spark's vectorised reader misreads wide decimals in the version 2 pages of this one case.
-        spark.conf().set("spark.sql.parquet.enableVectorizedReader", !codec.equals("none"));
+        // Spark's vectorised reader lacks byte streams before 4.3, and misreads wide decimals in one of these cases.
+        spark.conf().set("spark.sql.parquet.enableVectorizedReader", !byteStreams);
         spark.sql("SELECT " + withNulls(SPARK_VALUES)
                         + " FROM (SELECT id, xxhash64(id) AS h FROM range(0, 3000, 1, 2))")
                 .write()
@@ -165,10 +165,9 @@ class ParquetScanTest {
     void readsDuckDbsFiles(String options) throws SQLException {
         String rows = "(SELECT id, (hash(id)::HUGEINT - 9223372036854775807)::BIGINT AS h FROM range(1, 5000) t(id))";
         writeInDuckDb("SELECT " + withNulls(DUCKDB_VALUES) + " FROM " + rows, options);
-        // Spark 4.1's vectorized reader lacks BYTE_STREAM_SPLIT.
-        SparkSession rowByRow = spark.newSession();
-        rowByRow.conf().set("spark.sql.parquet.enableVectorizedReader", false);
-        assertSameRows(rowByRow.read().parquet(table()));
+        // Spark's vectorised reader lacks byte streams before 4.3.
+        spark.conf().set("spark.sql.parquet.enableVectorizedReader", false);
+        assertSameRows(spark.read().parquet(table()));
     }
 
     @ParameterizedTest
