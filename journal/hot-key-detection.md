@@ -22,6 +22,12 @@ in each stride of 16, so a run of 32 equal keys is always seen and no periodic p
 **Wrong guess.** We expected the sample to win from the first run. It does not, presumably because the JDK's sort is a
 large method that is slow to compile.
 
+**Two later steps**, from profiles of whole jobs on 32 cores. On `uniform` 10 the profile took 33-36 CPU seconds of about 500.
+Reading only one row group in up to eight neighbours, where a task has enough of them, brought that to 20-29; a run of equal
+keys is then sure to be seen only if it fills half a scan task, which is still far below what the load promise needs. Most of
+what remained was the sort, running before it was compiled (6-17 s), so repeats are now counted in a hash table. That last
+step was not timed by itself. The stride now starts at 4, and doubles whenever 32,768 samples are held.
+
 **What a sample cannot see** is a hot key's few partners. So each frequent key is assumed to have as many partners as the
 sample could have missed. Calling a key hot by mistake costs two slots, because its tiles are laid out later from exact
 counts ([tiles-from-exact-counts](tiles-from-exact-counts.md)).

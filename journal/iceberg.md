@@ -26,7 +26,7 @@ That left the three outcomes to us. Two traps, both found by reading and both no
   every exception.
 - Not finding it proves nothing if the client was paused while others appended and expired it: its files are then live,
   and cleaning up would destroy the table. The job cleans up only if its sequence number is still free, or a rival's.
-  (Tables of format version 1 have no sequence numbers, and so lack this last check.)
+  (Tables of format version 1 have no sequence numbers, so there a failed swap is always of unknown outcome.)
 
 ## Durability
 

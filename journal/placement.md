@@ -26,3 +26,14 @@ that, Spark's ordinary first-come scheduling lets a fast worker take over the ta
 **What it costs.** Spark would hold a dead worker's tasks for it. So a supervisor watches the set of executors, and when
 one is lost cancels the job and submits its unfinished tasks, placed anew. Tasks running at that moment are lost with it.
 Under plain SQL, with Spark's default wait of 3 s, the placement is only advice.
+
+**Measured.** On 16 real one-core machines, whose speeds differ, the load ratio was 1.08-1.10 on `nightly` 1 and 1.21-1.28 on
+`uniform` 2. The second is sometimes above the 1.25 that we want for equal workers.
+
+**A trade-off that went both ways.** Spark packs a result's files into read tasks by bytes, so the tiny files of products all
+land in a few of them: the longest read task took 1.3-1.9 times that of DuckDB's result. If each product's task takes a bucket
+along, that falls to 0.8-1.0. But such a task is a product, and has no stand-ins; given them, simulated equal workers reached
+1.29-1.37. So tasks are blended only where there is one worker.
+
+**Not measured.** Executors connect to each other while they route, because a first fetch opens its connections one after
+another. That is reasoning about 400 workers, and has run only on small clusters.

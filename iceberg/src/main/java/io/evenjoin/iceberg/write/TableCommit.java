@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
@@ -188,10 +189,16 @@ final class TableCommit implements PendingCommit {
         }
     }
 
-    /** A client may be paused for days. It has lost only if its place in the history is still free, or a rival's. */
+    /**
+     * A client may be paused for days. It has lost only if its place in the history is still free, or a rival's. Format
+     * version 1 does not number those places, so there it can never be sure.
+     */
     private static boolean mayHaveExpired(Snapshot ours, Table table) {
-        List<Snapshot> history =
-                ((HasTableOperations) table).operations().current().snapshots();
+        TableMetadata metadata = ((HasTableOperations) table).operations().current();
+        if (metadata.formatVersion() == 1) {
+            return true;
+        }
+        List<Snapshot> history = metadata.snapshots();
         return history.stream().anyMatch(other -> other.sequenceNumber() > ours.sequenceNumber())
                 && history.stream().noneMatch(other -> other.sequenceNumber() == ours.sequenceNumber());
     }

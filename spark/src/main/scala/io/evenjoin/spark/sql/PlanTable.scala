@@ -33,7 +33,7 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
   override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
 
   private def throughSpark(columns: java.util.List[Attribute], batchRows: Int): RDD[Batch] = {
-    val source = files.map(narrowed(_, AttributeSet(columns.asScala))).getOrElse(child)
+    val source = child.session.withActive(files.map(narrowed(_, AttributeSet(columns.asScala))).getOrElse(child))
     val input = Expressions.list(source.output)
     val fields = Expressions.list(columns.asScala.toSeq.map(Expressions.bind(_, input).asInstanceOf[BoundReference]))
     val rows =
