@@ -191,7 +191,7 @@ abstract class TableCommitContract {
         return run(how, false, JoinProgress.NONE);
     }
 
-    private Committed run(String how, boolean overwrite, JoinProgress progress) {
+    Committed run(String how, boolean overwrite, JoinProgress progress) {
         return warehouse.commit(join(how), request(how, overwrite), progress);
     }
 

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.iceberg.catalog.Tables;
+import io.evenjoin.spark.JoinProgress;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
 /** The same, when the catalog's answer to the swap is lost or wrong. */
@@ -40,6 +45,29 @@ abstract class TableFaultContract extends TableCommitContract {
 
     @Test
     void filesThatOutliveTheirExpiredSnapshotAreNotDeleted() {
+        expireOurSnapshotBeforeItsAnswer();
+        assertFails(ErrorCode.COMMIT_UNKNOWN, () -> create("full"));
+
+        assertThat(rows()).isEqualTo(FULL_ROWS);
+    }
+
+    @Test
+    void norAreTheyWithoutSequenceNumbers() {
+        Schema schema = new Schema(Types.NestedField.optional(1, "old", Types.LongType.get()));
+        warehouse
+                .catalog()
+                .createTable(
+                        Tables.identifier(RESULT),
+                        schema,
+                        PartitionSpec.unpartitioned(),
+                        Map.of("format-version", "1"));
+        expireOurSnapshotBeforeItsAnswer();
+        assertFails(ErrorCode.COMMIT_UNKNOWN, () -> run("full", true, JoinProgress.NONE));
+
+        assertThat(rows()).isEqualTo(FULL_ROWS);
+    }
+
+    private void expireOurSnapshotBeforeItsAnswer() {
         warehouse.catalog().onNextSwap(swap -> {
             swap.run();
             Table table = warehouse.result();
@@ -48,8 +76,5 @@ abstract class TableFaultContract extends TableCommitContract {
             table.expireSnapshots().expireSnapshotId(ours).commit();
             throw new IllegalStateException("Timed out");
         });
-        assertFails(ErrorCode.COMMIT_UNKNOWN, () -> create("full"));
-
-        assertThat(rows()).isEqualTo(FULL_ROWS);
     }
 }
