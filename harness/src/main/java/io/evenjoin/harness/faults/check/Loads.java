@@ -29,8 +29,8 @@ final class Loads {
         long rowsOut = workers.stream()
                 .mapToLong(worker -> worker.path("rows_out").asLong())
                 .sum();
-        long storedRows =
-                summary.path("stored_rows").asLong(summary.path("rows").asLong());
+        boolean packed = ordeal.job().request().options().contains("--packed");
+        long storedRows = summary.path(packed ? "stored_rows" : "rows").asLong();
         if (rowsOut != storedRows) {
             return Optional.of("has workers that emitted %d rows, for a result of %d".formatted(rowsOut, storedRows));
         }

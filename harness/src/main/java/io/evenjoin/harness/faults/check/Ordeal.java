@@ -32,7 +32,7 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
         return clientStruck() || struck(setup.workers()) > 0 || struck(setup.coordinators()) > 0;
     }
 
-    /** Whether the promise is that the job commits.  */
+    /** Whether the promise is that the job commits. */
     boolean survivable() {
         return !clientStruck()
                 && 2 * struck(setup.workers()) < setup.workers().size()

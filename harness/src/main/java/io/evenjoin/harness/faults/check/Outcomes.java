@@ -88,6 +88,9 @@ final class Outcomes {
                 || (reply.exitCode() == Reply.BAD_USAGE && !lostRace(history, ordeal.job()))) {
             return Optional.of("has the wrong exit code: " + reply.message());
         }
+        if (reply.exitCode() == Reply.UNKNOWN && ordeal.job().startOf("commit").isEmpty()) {
+            return Optional.of("does not know its outcome, though it never began to commit");
+        }
         if (!reply.message().contains("error: ")
                 || STACK_FRAME.matcher(reply.message()).find()) {
             return Optional.of("gave no plain error: " + reply.message());
@@ -105,11 +108,10 @@ final class Outcomes {
                                 !rival.request().options().equals(job.request().options()));
     }
 
-    /** Counted from the job's turn, if it ever had one. */
+    /** A job that waits for its turn is owed the error as soon as one that runs. */
     private static double secondsUnder(Fault fault, Job job) {
-        long turnMillis = job.startOf("profile").orElse(job.span().startMillis());
         return new Span(
-                        Math.max(fault.span().startMillis(), turnMillis),
+                        Math.max(fault.span().startMillis(), job.span().startMillis()),
                         Math.min(fault.span().endMillis(), job.span().endMillis()))
                 .seconds();
     }

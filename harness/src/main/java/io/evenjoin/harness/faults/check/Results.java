@@ -111,9 +111,7 @@ final class Results {
 
     /** The old result has to stay until the commit begins. A progress line may reach the harness a little late. */
     private static Span committing(Job job) {
-        long startMillis = job.startOf("commit")
-                .map(millis -> millis - PROGRESS_LAG_MILLIS)
-                .orElse(job.span().startMillis());
+        long startMillis = job.startOf("commit").orElse(job.span().endMillis()) - PROGRESS_LAG_MILLIS;
         return new Span(startMillis, job.span().endMillis());
     }
 

@@ -58,6 +58,13 @@ final class Story {
         return job(from, until, new Request("out", true, List.of(expected.hashSum()), expected), reply);
     }
 
+    /** An overwriting job whose last stage is not the commit. */
+    Story stoppedIn(String stage, int from, int until, Reply reply) {
+        List<Job.Stage> stages = List.of(new Job.Stage(stage, 1000L * (until - 1)));
+        Request request = new Request("out", true, List.of(), FULL);
+        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply));
+    }
+
     Story fault(int from, int until, FaultKind kind, String... machines) {
         return add(new Fault(kind, List.of(machines), span(from, until)));
     }

@@ -18,6 +18,7 @@ import static io.evenjoin.harness.faults.history.Read.Sight.NOTHING;
 import static io.evenjoin.harness.faults.history.Read.Sight.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Inspection;
@@ -171,6 +172,33 @@ class VerdictTest {
     void catchesALateErrorWithTooFewMachines() {
         story.job(0, 126, INNER, FAILED).fault(5, 127, KILL, "w1", "w2", "w3");
         assertBroken(Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesALateErrorOfAJobThatWaitedForItsTurn() {
+        story.stoppedIn("profile", 0, 180, FAILED).fault(5, 181, KILL, "w1", "w2", "w3");
+        assertBroken(Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesAnUnknownOutcomeBeforeAnyCommit() {
+        story.stoppedIn("join 1", 0, 10, new Reply(Reply.UNKNOWN, "", "error: contact was lost"))
+                .fault(5, 11, FREEZE, "coordinator");
+        assertBroken(Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesAnOldResultHiddenByAJobThatNeverCommits() {
+        story.job(0, 10, INNER, COMMITTED).audit(11, INNER, "a");
+        story.stoppedIn("join 1", 20, 30, FAILED).fault(25, 31, FREEZE, "coordinator");
+        story.read(22, POLL, NOTHING).audit(32, INNER, "a");
+        assertBroken(Promise.DURABLE);
+    }
+
+    @Test
+    void catchesAJobFailedByAMinoritysFullDisks() {
+        story.job(0, 10, INNER, FAILED).fault(5, 11, FaultKind.FILL_DISK, "w1", "w2");
+        assertBroken(Promise.SURVIVES_MINORITY);
     }
 
     @Test
