@@ -48,6 +48,10 @@ final class ChunkInput extends InputStream {
         return taken;
     }
 
+    long remainingBytes() {
+        return limit - position + unfetchedBytes;
+    }
+
     void pass(int length) {
         requireLeft(length);
         if (length <= limit - position) {
@@ -82,7 +86,6 @@ final class ChunkInput extends InputStream {
     }
 
     private void requireLeft(int length) {
-        Malformed.unless(
-                length >= 0 && length <= limit - position + unfetchedBytes, "a column ends before its rows do");
+        Malformed.unless(length >= 0 && length <= remainingBytes(), "a column ends before its rows do");
     }
 }

@@ -19,6 +19,16 @@ final class Decompressor implements AutoCloseable {
         this.hadoop = hadoop;
     }
 
+    /** The most that so many bytes can stand for, given each format's best ratio. */
+    static long mostBytes(CompressionCodec codec, long compressedBytes) {
+        return switch (codec) {
+            case UNCOMPRESSED -> compressedBytes;
+            case SNAPPY, LZ4, LZ4_RAW -> compressedBytes * 256;
+            case GZIP, ZSTD -> compressedBytes * 32_768;
+            case LZO, BROTLI -> Long.MAX_VALUE;
+        };
+    }
+
     void decompress(CompressionCodec codec, Cursor source, byte[] target, int length) {
         try {
             int actual = length == 0

@@ -1,6 +1,7 @@
 package io.evenjoin.storage.scan;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +30,11 @@ public final class Footer {
         Malformed.unless(
                 metadata.getRow_groups().stream().allMatch(group -> group.getNum_rows() >= 0),
                 "a row group has a negative number of rows");
+        // Some old writers leave the total at 0.
+        long rows = Arrays.stream(rowGroupRows()).reduce(0, Math::addExact);
+        Malformed.unless(
+                metadata.getNum_rows() == rows || metadata.getNum_rows() == 0,
+                "its row groups do not add up to its rows");
         int leaves = 0;
         int descendantsLeft = 0;
         for (SchemaElement element : metadata.getSchema().subList(1, metadata.getSchemaSize())) {
@@ -60,8 +66,7 @@ public final class Footer {
     /** Whether a {@link SplitReader} can read this column of this file. */
     public boolean offers(ScanColumn column) {
         return source(column)
-                .filter(source -> rowGroups().stream()
-                        .allMatch(group -> isReadable(group, group.getColumns().get(source.chunkIndex()))))
+                .filter(source -> rowGroups().stream().allMatch(group -> isReadable(group, source)))
                 .isPresent();
     }
 
@@ -78,6 +83,7 @@ public final class Footer {
         SchemaElement element = namesakes.get(0).element();
         if (!element.getName().equals(column.name())
                 || !element.isSetType()
+                || !element.isSetRepetition_type()
                 || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
             return Optional.empty();
         }
@@ -85,10 +91,17 @@ public final class Footer {
                 .map(conversion -> new Source(element, namesakes.get(0).chunkIndex(), conversion));
     }
 
-    private static boolean isReadable(RowGroup group, ColumnChunk chunk) {
+    private static boolean isReadable(RowGroup group, Source source) {
+        ColumnChunk chunk = group.getColumns().get(source.chunkIndex());
         if (!chunk.isSetMeta_data() || chunk.isSetCrypto_metadata()) {
             return false;
         }
+        if (!chunk.getMeta_data()
+                .getPath_in_schema()
+                .equals(List.of(source.element().getName()))) {
+            return false;
+        }
+        Malformed.unless(chunk.getMeta_data().getType() == source.element().getType(), "its footer's types disagree");
         // The footer has no checksum, and a count that is too small would drop rows unnoticed.
         Malformed.unless(chunk.getMeta_data().getNum_values() == group.getNum_rows(), "its footer's counts disagree");
         // An encoding newer than the library is parsed as null.

@@ -2,7 +2,6 @@ package io.evenjoin.storage.scan;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
-import java.io.IOException;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -13,7 +12,6 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Util;
 
 /** The data pages of one column, a chunk at a time, in buffers that are used again for the next page. */
 final class Pages {
@@ -25,6 +23,7 @@ final class Pages {
     private SchemaElement column;
     private ColumnMetaData chunk;
     private Dictionary dictionary;
+    private long rowsLeft;
     private byte[] buffer = new byte[0];
 
     /**
@@ -45,6 +44,7 @@ final class Pages {
         this.column = column;
         this.chunk = chunk;
         dictionary = Dictionary.NONE;
+        rowsLeft = chunk.getNum_values();
         long dictionaryAt = chunk.getDictionary_page_offset();
         long dataAt = chunk.getData_page_offset();
         input.open(
@@ -59,7 +59,9 @@ final class Pages {
         while (true) {
             PageHeader header = nextHeader();
             int rows = rows(header);
-            Malformed.unless(rows >= 0, "a page has a negative number of values");
+            // No checksum covers a header, and a count that is too large would shift all later values to other rows.
+            Malformed.unless(rows >= 0 && rows <= rowsLeft, "its pages and its footer count different rows");
+            rowsLeft -= rows;
             if (header.getType() == PageType.DICTIONARY_PAGE) {
                 readDictionary(header);
             } else if (rowsPassed + rows <= rowsAhead) {
@@ -74,16 +76,13 @@ final class Pages {
     }
 
     private PageHeader nextHeader() {
-        try {
-            PageHeader header = Util.readPageHeader(input);
-            int length = header.getUncompressed_page_size();
-            Malformed.unless(
-                    length >= 0 && length <= Math.max(GIANT_BYTES, chunk.getTotal_uncompressed_size()),
-                    "a page is larger than its column");
-            return header;
-        } catch (IOException unparsable) {
-            throw new Malformed("a page's header cannot be parsed", unparsable);
-        }
+        PageHeader header = Thrift.read(new PageHeader(), input, input.remainingBytes(), "a page's header");
+        int length = header.getUncompressed_page_size();
+        long mostBytes = Math.min(
+                chunk.getTotal_uncompressed_size(),
+                Decompressor.mostBytes(chunk.getCodec(), header.getCompressed_page_size()));
+        Malformed.unless(length >= 0 && length <= Math.max(GIANT_BYTES, mostBytes), "a page is larger than it can be");
+        return header;
     }
 
     private static int rows(PageHeader header) {

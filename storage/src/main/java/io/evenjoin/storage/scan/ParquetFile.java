@@ -15,7 +15,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.Path;
-import org.apache.parquet.format.Util;
+import org.apache.parquet.format.FileMetaData;
 
 /**
  * An open input file. A failure to get its bytes is an {@link UncheckedIOException}, and may pass if tried again. Any
@@ -67,11 +67,8 @@ public final class ParquetFile implements AutoCloseable {
         Malformed.unless(length > 0 && length <= file.lengthBytes() - TAIL_BYTES, "its footer is longer than it is");
         byte[] footer = new byte[length];
         read(file.lengthBytes() - TAIL_BYTES - length, footer, 0, length);
-        try {
-            return Optional.of(new Footer(Util.readFileMetaData(new ByteArrayInputStream(footer))));
-        } catch (IOException unparsable) {
-            throw new Malformed("its footer cannot be parsed", unparsable);
-        }
+        return Optional.of(
+                new Footer(Thrift.read(new FileMetaData(), new ByteArrayInputStream(footer), length, "its footer")));
     }
 
     long lengthBytes() {

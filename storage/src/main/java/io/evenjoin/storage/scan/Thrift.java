@@ -1,0 +1,22 @@
+package io.evenjoin.storage.scan;
+
+import java.io.InputStream;
+import shaded.parquet.org.apache.thrift.TBase;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
+
+/** Parses footers and page headers. Parquet's own entry points allocate whatever a damaged length asks for. */
+final class Thrift {
+    private Thrift() {}
+
+    /** No string or list in the structure can be longer than the bytes that are there to hold it. */
+    static <T extends TBase<?, ?>> T read(T structure, InputStream input, long availableBytes, String what) {
+        try {
+            structure.read(new TCompactProtocol(new TIOStreamTransport(input), availableBytes, availableBytes));
+            return structure;
+        } catch (TException unparsable) {
+            throw new Malformed(what + " cannot be parsed", unparsable);
+        }
+    }
+}
