@@ -5,6 +5,7 @@ import io.evenjoin.cli.join.JobOptions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import picocli.CommandLine;
 /** One line for each job, with the arguments of {@code join}. Quotes, comments and a final backslash are as in a shell. */
 record BatchFile(List<Line> lines) {
     private static final Pattern QUOTED = Pattern.compile("'([^']*)'|\"([^\"]*)\"");
-    private static final Pattern WORD = Pattern.compile("#.*|(?:" + QUOTED.pattern() + "|\\S)+");
+    private static final Pattern WORD = Pattern.compile("#.*|(?:" + QUOTED.pattern() + "|\\S)++");
 
     record Line(int number, List<String> words) {
         JobOptions options() {
@@ -41,7 +42,12 @@ record BatchFile(List<Line> lines) {
                     file + " is no file.",
                     "Give a file with one join's arguments on each line.");
         }
-        return parse(Files.readAllLines(file));
+        try {
+            return parse(Files.readAllLines(file));
+        } catch (CharacterCodingException notText) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, file + " is not text in UTF-8.", "Save it as such.", notText);
+        }
     }
 
     static BatchFile parse(List<String> text) {

@@ -46,7 +46,11 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
     public static Path qualified(Configuration hadoop, String location) throws IOException {
         try {
             Path path = new Path(location);
-            return path.getFileSystem(hadoop).makeQualified(path);
+            Path qualified = path.getFileSystem(hadoop).makeQualified(path);
+            if (isLocal(qualified)) {
+                Links.requireNoStepBack(location.replaceFirst("^file:", ""));
+            }
+            return qualified;
         } catch (UnsupportedFileSystemException | IllegalArgumentException failure) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
@@ -61,7 +65,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
     }
 
     public boolean isLocal() {
-        return root.toUri().getScheme().equals("file");
+        return isLocal(root);
     }
 
     /** The columns whose values are in folder names, as in {@code day=2027-01-04}. */
@@ -102,7 +106,10 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
 
     private static void collect(FileSystem fileSystem, FileStatus entry, List<FileStatus> files) throws IOException {
         if (entry.isDirectory()) {
-            for (FileStatus child : fileSystem.listStatus(entry.getPath(), TableFiles::isVisible)) {
+            if (isLocal(entry.getPath())) {
+                Links.requireSoundIn(entry.getPath().toUri().getPath(), TableFiles::isVisible);
+            }
+            for (FileStatus child : fileSystem.listStatus(entry.getPath(), path -> isVisible(path.getName()))) {
                 collect(fileSystem, child, files);
             }
         } else if (entry.getLen() > 0) {
@@ -110,8 +117,11 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         }
     }
 
-    private static boolean isVisible(Path path) {
-        String name = path.getName();
+    private static boolean isLocal(Path path) {
+        return path.toUri().getScheme().equals("file");
+    }
+
+    private static boolean isVisible(String name) {
         return !name.startsWith(".") && !name.endsWith("._COPYING_") && (!name.startsWith("_") || name.contains("="));
     }
 

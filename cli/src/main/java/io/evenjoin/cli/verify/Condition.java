@@ -1,6 +1,8 @@
 package io.evenjoin.cli.verify;
 
 import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -22,9 +24,16 @@ record Condition(String sql) {
 
     /** Translates word by word, which suffices for comparisons, arithmetic, intervals and the usual functions. */
     static Condition ofSpark(String condition) {
-        return ofDuckDb(SPARK_TOKEN
-                .matcher(condition)
-                .replaceAll(token -> Matcher.quoteReplacement(translated(token.group()))));
+        String sql =
+                SPARK_TOKEN.matcher(condition).replaceAll(token -> Matcher.quoteReplacement(translated(token.group())));
+        // It comes from a manifest, which anyone may have written, and a second statement could write files.
+        if (sql.contains(";")) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "The manifest's condition has a semicolon outside its strings: " + condition,
+                    "If you trust it, restate it in DuckDB's SQL with `verify --where`.");
+        }
+        return ofDuckDb(sql);
     }
 
     /** DuckDB reserves the words left and right, so they get quotes. */
@@ -46,13 +55,18 @@ record Condition(String sql) {
     private static String translated(String token) {
         String inner = token.length() < 2 ? "" : token.substring(1, token.length() - 1);
         return switch (token.charAt(0)) {
-            case '\'' -> DuckDb.literal(StringEscapeUtils.unescapeEcmaScript(inner.replace("''", "\\'")));
-            case '"' -> DuckDb.literal(StringEscapeUtils.unescapeEcmaScript(inner));
+            case '\'' -> literal(inner.replace("''", "\\'"));
+            case '"' -> literal(inner);
             case '`' -> DuckDb.identifier(inner.replace("``", "`"));
             default ->
                 OPERATORS.getOrDefault(
                         token.toLowerCase(Locale.ROOT), token.replaceAll("(?i)^([\\d.]+)(L|BD|D)$", "$1"));
         };
+    }
+
+    private static String literal(String escaped) {
+        String literal = DuckDb.literal(StringEscapeUtils.unescapeEcmaScript(escaped));
+        return literal.contains(";") ? "(" + literal.replace(";", "' || chr(59) || '") + ")" : literal;
     }
 
     private static String quotedQualifier(MatchResult match) {

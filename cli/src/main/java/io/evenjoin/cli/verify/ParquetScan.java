@@ -29,7 +29,9 @@ record ParquetScan(TableFiles table, List<Path> paths) {
         if (table.isLocal()) {
             return new ParquetScan(
                     table,
-                    files.stream().map(file -> Path.of(file.getPath().toUri())).toList());
+                    files.stream()
+                            .map(file -> Path.of(file.getPath().toUri().getPath()))
+                            .toList());
         }
         Path copies = Files.createTempDirectory(scratch, "copies");
         return new ParquetScan(table, Concurrently.map(files, file -> copy(table, file, copies)));

@@ -19,7 +19,10 @@ private final case class ListedFiles(files: Seq[FileStatus]) extends FileIndex {
     val format = new ParquetFileFormat
     val schema = format.inferSchema(spark, Map.empty, files.take(1)).get
     // A file that cannot be read must fail the query, whatever the session says: without it, the rows are not the join.
-    val strict = Map("ignoreMissingFiles" -> "false", "ignoreCorruptFiles" -> "false")
+    val strict = Map(
+      "ignoreMissingFiles" -> "false",
+      "ignoreCorruptFiles" -> "false",
+      "parquet.page.verify-checksum.enabled" -> "true")
     HadoopFsRelation(this, partitionSchema, schema, None, format, strict)(spark)
   }
 

@@ -3,6 +3,7 @@ package io.evenjoin.storage.commit;
 import com.fasterxml.jackson.core.JacksonException;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
@@ -165,8 +166,8 @@ public final class Destination implements Output {
         Optional<byte[]> json = store.read(name() + "/" + Manifest.FILE_NAME);
         try {
             Manifest manifest = json.isPresent() ? Manifest.fromJson(json.get()) : null;
-            return Optional.ofNullable(manifest).filter(found -> found.jobId() != null && found.files() != null);
-        } catch (JacksonException someoneElses) {
+            return Optional.ofNullable(manifest).filter(Manifest::isSound);
+        } catch (JacksonException | CharConversionException | ArithmeticException damagedOrSomeoneElses) {
             return Optional.empty();
         }
     }

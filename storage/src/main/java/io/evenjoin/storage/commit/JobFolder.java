@@ -26,7 +26,7 @@ import java.util.regex.Pattern;
  */
 record JobFolder(Store store, String out, String jobId) {
     private static final Pattern NAME =
-            Pattern.compile("\\.(.+)\\.evenjoin-([0-9a-f]{16})\\.(lease|staging|fenced|trash)");
+            Pattern.compile("\\.(.+)\\.evenjoin-([0-9a-f]{16})\\.(lease|staging|fenced|trash)", Pattern.DOTALL);
     private static final String RESULT = "/result";
     private static final String PREVIOUS = "/previous";
 

@@ -64,9 +64,12 @@ final class LocalStore implements Store {
         return Files.getFileStore(existing).getUsableSpace();
     }
 
+    /** Looks through no link, so that one named like a dead job's folder cannot lead the sweep to others' files. */
     @Override
     public boolean exists(String path) throws IOException {
-        return attributes(root.resolve(path)).isPresent();
+        boolean behindLink =
+                path.contains("/") && Files.isSymbolicLink(root.resolve(path).getParent());
+        return !behindLink && attributes(root.resolve(path)).isPresent();
     }
 
     @Override

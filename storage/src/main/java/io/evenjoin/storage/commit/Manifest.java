@@ -12,6 +12,8 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
@@ -101,6 +103,29 @@ public record Manifest(
 
     public Manifest withInputs(Input otherLeft, Input otherRight) {
         return new Manifest(jobId, committedAt, otherLeft, otherRight, options, rows, files, report);
+    }
+
+    /** Whether it has all its parts, and they agree. A file that is listed twice, or not at all, would change the rows. */
+    boolean isSound() {
+        return isComplete()
+                && files.stream().map(DataFile::name).distinct().count() == files.size()
+                && files(FileKind.LEFT_CHUNKS).isEmpty() != packed()
+                && files(FileKind.RIGHT_CHUNKS).isEmpty() != packed()
+                && files.stream().mapToLong(DataFile::rows).sum() == storedRows()
+                && rows.equals(report.counts().result());
+    }
+
+    private boolean isComplete() {
+        return allNotNull(jobId, left, right, options, rows, files, report)
+                && allNotNull(left.path(), right.path(), left.digest(), right.digest(), report.counts())
+                && allNotNull(report.counts().packed(), report.workers(), report.hotKeys(), report.stages())
+                && report.counts().packed().pairs() != null
+                && !options.containsValue(null)
+                && files.stream().allMatch(file -> file != null && file.name() != null);
+    }
+
+    private static boolean allNotNull(Object... parts) {
+        return Stream.of(parts).allMatch(Objects::nonNull);
     }
 
     public Job job() {

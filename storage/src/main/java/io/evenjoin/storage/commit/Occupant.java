@@ -7,12 +7,16 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * What an existing output folder holds, apart from markers such as {@code _SUCCESS}. A result's file names carry its
  * job's id, so equal occupants are the same result.
  */
 record Occupant(Set<Store.Entry> entries) {
+    private static final Pattern MARKER =
+            Pattern.compile("_SUCCESS|_manifest\\.json|_(common_)?metadata|_(started|committed)_\\w+|\\..*\\.crc");
+
     static Optional<Occupant> of(Store store, String folder) throws IOException {
         return store.list(folder).map(Occupant::of);
     }
@@ -22,9 +26,12 @@ record Occupant(Set<Store.Entry> entries) {
     }
 
     boolean isExactly(List<DataFile> files) {
-        return entries.equals(files.stream()
-                .map(file -> new Store.Entry(file.name(), false, file.bytes()))
-                .collect(toSet()));
+        return entries.stream()
+                .filter(entry -> !isAside(entry))
+                .collect(toSet())
+                .equals(files.stream()
+                        .map(file -> new Store.Entry(file.name(), false, file.bytes()))
+                        .collect(toSet()));
     }
 
     /** Something that is no part of a result or of a flat Parquet table, and that overwriting must therefore not destroy. */
@@ -38,9 +45,11 @@ record Occupant(Set<Store.Entry> entries) {
     }
 
     private static boolean isMarker(Store.Entry entry) {
-        String name = entry.name();
-        return !entry.folder()
-                && !FileKind.isPacked(name)
-                && (name.startsWith("_") || (name.startsWith(".") && name.endsWith(".crc")));
+        return !entry.folder() && MARKER.matcher(entry.name()).matches();
+    }
+
+    /** Someone's file, such as {@code _notes.txt}, that no reader takes for data. */
+    private static boolean isAside(Store.Entry entry) {
+        return !entry.folder() && entry.name().startsWith("_") && !FileKind.isPacked(entry.name());
     }
 }

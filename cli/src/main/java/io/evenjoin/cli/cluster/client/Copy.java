@@ -99,7 +99,9 @@ public final class Copy {
             hdfs.rename(
                     staged, target, Rename.NONE); // The plain rename would move it into a folder that came meanwhile.
         } else {
-            Files.move(Paths.get(staged.toUri()), Paths.get(target.toUri()));
+            Files.move(
+                    Paths.get(staged.toUri().getPath()),
+                    Paths.get(target.toUri().getPath()));
         }
     }
 
