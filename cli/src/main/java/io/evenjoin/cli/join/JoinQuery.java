@@ -95,6 +95,9 @@ final class JoinQuery {
                     right,
                     spec.where().map(where -> on.and(expr(where))).orElse(on),
                     spec.how().toString());
+        } catch (StackOverflowError tooDeep) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION, "--where is nested too deeply.", "Simplify it.", tooDeep);
         } catch (Exception failure) {
             if (failure instanceof AnalysisException rejection) {
                 throw spec.where().map(where -> badCondition(where, rejection)).orElseGet(() -> badKeys(rejection));

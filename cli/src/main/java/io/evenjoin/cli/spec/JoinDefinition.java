@@ -45,7 +45,7 @@ public record JoinDefinition(
         return new JoinDefinition(
                 left,
                 right,
-                How.parse(options.get("how")),
+                How.parse(options.getOrDefault("how", "")),
                 Names.split(options.getOrDefault("left-on", "")),
                 Names.split(options.getOrDefault("right-on", "")),
                 Optional.ofNullable(options.get("where")),

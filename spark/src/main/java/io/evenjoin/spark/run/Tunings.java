@@ -14,6 +14,9 @@ final class Tunings {
 
     private static final double DEFAULT_MEMORY_FRACTION = 0.6;
 
+    /** The limit of those settings that arrays are sized by. */
+    private static final int MAX_ALLOCATED_FOR = 1 << 20;
+
     private Tunings() {}
 
     static Tuning of(SparkContext spark, SQLConf conf, int workers) {
@@ -23,24 +26,24 @@ final class Tunings {
                 (heapBytes - RESERVED_BYTES) * spark.conf().getDouble("spark.memory.fraction", DEFAULT_MEMORY_FRACTION);
         long coreShareBytes = (long) (poolBytes / Math.max(1, cores / Math.max(1, workers)));
         return new Tuning(
-                Setting.CORES.number(conf) == 0 ? cores : atLeast(1, Setting.CORES, conf),
+                Setting.CORES.number(conf) == 0 ? cores : (int) within(1, MAX_ALLOCATED_FOR, Setting.CORES, conf),
                 Setting.TASK_MEMORY_BYTES.number(conf) == 0
                         ? coreShareBytes
-                        : atLeast(1, Setting.TASK_MEMORY_BYTES, conf),
-                atLeast(1, Setting.BATCH_ROWS, conf),
-                atLeast(1, Setting.MIN_TASK_ROWS, conf),
-                atLeast(2, Setting.MAX_FAN_OUT, conf),
-                atLeast(1, Setting.SAMPLE_STRIDE, conf));
+                        : within(1024, Long.MAX_VALUE, Setting.TASK_MEMORY_BYTES, conf),
+                (int) within(1, MAX_ALLOCATED_FOR, Setting.BATCH_ROWS, conf),
+                (int) within(1, Integer.MAX_VALUE, Setting.MIN_TASK_ROWS, conf),
+                (int) within(2, MAX_ALLOCATED_FOR, Setting.MAX_FAN_OUT, conf),
+                (int) within(1, Integer.MAX_VALUE, Setting.SAMPLE_STRIDE, conf));
     }
 
-    private static int atLeast(int least, Setting setting, SQLConf conf) {
+    private static long within(long least, long most, Setting setting, SQLConf conf) {
         long value = setting.number(conf);
-        if (value < least || value > Integer.MAX_VALUE) {
+        if (value < least || value > most) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     setting.key() + " is " + value + ".",
-                    "Give it a value from " + least + " to " + Integer.MAX_VALUE + ".");
+                    "Give it a value from " + least + " to " + most + ".");
         }
-        return (int) value;
+        return value;
     }
 }

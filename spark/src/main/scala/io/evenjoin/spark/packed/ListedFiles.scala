@@ -1,9 +1,12 @@
 package io.evenjoin.spark.packed
 
+import java.util.Optional
+
 import scala.jdk.CollectionConverters._
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.storage.parquet.DataFile
+import io.evenjoin.storage.scan.{Footer, InputFile, ParquetFile}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.sql.SparkSession
@@ -14,10 +17,11 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.types.StructType
 
 /** Exactly these Parquet files, as a table. Spark's own listing would pass over their names. */
-private final case class ListedFiles(files: Seq[FileStatus]) extends FileIndex {
-  def relation(spark: SparkSession): HadoopFsRelation = {
+private final case class ListedFiles(files: Seq[FileStatus], rows: Seq[Long]) extends FileIndex {
+  def relation(spark: SparkSession, hadoop: Configuration): HadoopFsRelation = {
     val format = new ParquetFileFormat
     val schema = format.inferSchema(spark, Map.empty, files.take(1)).get
+    files.zip(rows).asJava.parallelStream.forEach(file => ListedFiles.requireAsListed(hadoop, file._1, file._2, schema))
     // A file that cannot be read must fail the query, whatever the session says: without it, the rows are not the join.
     val strict = Map(
       "ignoreMissingFiles" -> "false",
@@ -39,13 +43,26 @@ private final case class ListedFiles(files: Seq[FileStatus]) extends FileIndex {
 private object ListedFiles {
   def apply(hadoop: Configuration, folder: Path, listed: java.util.List[DataFile]): ListedFiles = {
     val present = folder.getFileSystem(hadoop).listStatus(folder).map(file => file.getPath.getName -> file).toMap
-    ListedFiles(listed.asScala.toSeq.map { file =>
+    val files = listed.asScala.toSeq.map { file =>
       present.get(file.name).filter(_.getLen == file.bytes).getOrElse {
         throw new EvenJoinException(
           ErrorCode.MISSING_INPUT,
           s"$folder lacks the file ${file.name} of ${file.bytes} bytes that its manifest lists.",
           "Restore the file. If the result was just overwritten, load it again.")
       }
-    })
+    }
+    ListedFiles(files, listed.asScala.toSeq.map(_.rows))
+  }
+
+  /** No checksum covers a footer, and Spark would read a column whose name is damaged as nulls. */
+  private def requireAsListed(hadoop: Configuration, file: FileStatus, rows: Long, schema: StructType): Unit = {
+    def agrees(footer: Footer) = footer.rowGroupRows.sum == rows && footer.hasFields(schema.names.toSet.asJava)
+    val input = new InputFile(file.getPath.toUri, file.getLen)
+    if (ParquetFile.inspect[Footer](input, hadoop, footer => Optional.of(footer).filter(agrees(_))).isEmpty) {
+      throw new EvenJoinException(
+        ErrorCode.CORRUPT_INPUT,
+        s"${file.getPath} does not have the $rows rows that the manifest lists, or the columns of the other files.",
+        "Restore the file, or run the join again.")
+    }
   }
 }

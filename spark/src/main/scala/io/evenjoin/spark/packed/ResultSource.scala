@@ -17,7 +17,7 @@ class ResultSource extends RelationProvider with DataSourceRegister {
     val hadoop = spark.sessionState.newHadoopConfWithOptions(options)
     val folder = new Path(options.getOrElse("path", throw noPath))
     val manifest = Manifest.read(hadoop, folder)
-    def table(kind: FileKind) = ListedFiles(hadoop, folder, manifest.files(kind)).relation(spark)
+    def table(kind: FileKind) = ListedFiles(hadoop, folder, manifest.files(kind)).relation(spark, hadoop)
     if (manifest.packed) {
       PackedRelation(table(FileKind.FLAT), Both.of(side => table(PackedLayout.chunksOf(side))))(manifest.rows)
     } else {

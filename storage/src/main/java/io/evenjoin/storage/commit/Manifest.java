@@ -108,7 +108,12 @@ public record Manifest(
     /** Whether it has all its parts, and they agree. A file that is listed twice, or not at all, would change the rows. */
     boolean isSound() {
         return isComplete()
-                && files.stream().map(DataFile::name).distinct().count() == files.size()
+                && Stream.of(FileKind.values())
+                                .flatMap(kind -> files(kind).stream())
+                                .map(DataFile::name)
+                                .distinct()
+                                .count()
+                        == files.size()
                 && files(FileKind.LEFT_CHUNKS).isEmpty() != packed()
                 && files(FileKind.RIGHT_CHUNKS).isEmpty() != packed()
                 && files.stream().mapToLong(DataFile::rows).sum() == storedRows()

@@ -30,6 +30,10 @@ final class Decompressor implements AutoCloseable {
     }
 
     void decompress(CompressionCodec codec, Cursor source, byte[] target, int length) {
+        // Hadoop's framing starts with two lengths, and its code allocates whatever the second says.
+        Malformed.unless(
+                codec != CompressionCodec.LZ4 || length == 0 || firstBlockFits(source.fork()),
+                "a page is not framed as its codec requires");
         try {
             int actual = length == 0
                     ? 0
@@ -61,6 +65,11 @@ final class Decompressor implements AutoCloseable {
                         .toInputStream()
                         .readNBytes(target, 0, length);
         };
+    }
+
+    private static boolean firstBlockFits(Cursor frame) {
+        frame.advance(Integer.BYTES);
+        return Integer.toUnsignedLong(Integer.reverseBytes(frame.readInt())) <= frame.remaining();
     }
 
     private ZstdDecompressCtx zstd() {

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.scan;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
@@ -52,6 +55,15 @@ public final class Footer {
 
     public long[] rowGroupRows() {
         return rowGroups().stream().mapToLong(RowGroup::getNum_rows).toArray();
+    }
+
+    /** Whether its top-level fields have exactly these names. */
+    public boolean hasFields(Set<String> names) {
+        return fieldsByFoldedName.values().stream()
+                .flatMap(List::stream)
+                .map(field -> field.element().getName())
+                .collect(toSet())
+                .equals(names);
     }
 
     /** The writer's value for a key. */

@@ -2,6 +2,7 @@ package io.evenjoin.storage.scan;
 
 import java.io.InputStream;
 import shaded.parquet.org.apache.thrift.TBase;
+import shaded.parquet.org.apache.thrift.TConfiguration;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
@@ -12,8 +13,10 @@ final class Thrift {
 
     /** No string or list in the structure can be longer than the bytes that are there to hold it. */
     static <T extends TBase<?, ?>> T read(T structure, InputStream input, long availableBytes, String what) {
+        TConfiguration limits = new TConfiguration();
+        limits.setMaxMessageSize((int) Math.min(availableBytes, TConfiguration.DEFAULT_MAX_MESSAGE_SIZE));
         try {
-            structure.read(new TCompactProtocol(new TIOStreamTransport(input), availableBytes, availableBytes));
+            structure.read(new TCompactProtocol(new TIOStreamTransport(limits, input), availableBytes, availableBytes));
             return structure;
         } catch (TException unparsable) {
             throw new Malformed(what + " cannot be parsed", unparsable);

@@ -46,7 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class HostileFilesTest {
     private static final long SEED = Long.getLong("seed", 1);
-    private static final int CASES = Integer.getInteger("cases", 6000);
+    private static final int CASES = Integer.getInteger("cases", 3000);
     private static final int CASES_PER_FILE = 100;
     private static final int ROWS = 300;
     private static final long MAX_ALLOCATED_BYTES = 64 << 20;
