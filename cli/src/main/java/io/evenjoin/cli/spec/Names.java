@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
  * need no quoting, and a name with a comma goes in backticks.
  */
 public final class Names {
-    private static final Pattern ITEM = Pattern.compile("(?:`[^`]*`|[^,])+");
-    private static final Pattern QUOTED = Pattern.compile("`((?:[^`]|``)*)`");
+    private static final Pattern ITEM = Pattern.compile("(?:`[^`]*`|[^,])++");
+    private static final Pattern QUOTED = Pattern.compile("`((?:[^`]|``)*+)`");
     private static final Pattern PLAIN = Pattern.compile("[^\\s,`]([^,`]*[^\\s,`])?");
 
     private Names() {}

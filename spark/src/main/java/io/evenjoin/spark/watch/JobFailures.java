@@ -18,7 +18,7 @@ import org.apache.spark.SparkThrowable;
 
 /** Turns whatever Spark or Hadoop threw into an error with a code, a problem and a remedy. */
 public final class JobFailures {
-    private static final String SQL_DATA_EXCEPTION = "22";
+    private static final String DATA_OR_RAISED_EXCEPTION = "22...|P0001";
 
     private JobFailures() {}
 
@@ -90,7 +90,7 @@ public final class JobFailures {
         if (error.getCondition().startsWith("FAILED_READ_FILE")) {
             return Optional.of(ofReading(error.getMessageParameters().get("path"), failure));
         }
-        if (error.getSqlState() != null && error.getSqlState().startsWith(SQL_DATA_EXCEPTION)) {
+        if (error.getSqlState() != null && error.getSqlState().matches(DATA_OR_RAISED_EXCEPTION)) {
             return Optional.of(new EvenJoinException(
                     ErrorCode.BAD_CONDITION,
                     "The condition failed on some row: " + gist(failure),
