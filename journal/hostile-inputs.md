@@ -17,7 +17,8 @@ other files. A command takes 0.1 to 1 s even in a warm JVM, and our reader 2 ms,
 
 That is 10,078 through the commands, over seeds 1 to 5 and while the fixes went in. They are drawn from short lists, so
 some repeat, and most are refused before a row is read. The build runs 3,000 files and 76 other inputs; `-Dseed`, `-Dcases`
-and `-Dscale` run more. Every long run that had shown a flaw was repeated with its seed after the fix, and was clean.
+and `-Dscale` run more. Every run that showed a flaw was repeated with its seed after the fix, and was clean. The exception is
+the commands' first, with seed 1: the cases were then extended, and larger runs with seed 2 took its place.
 
 ## What broke
 
