@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,8 +128,11 @@ public final class CatchUp {
         }
         Path staged = part.in(folder).resolveSibling("staged");
         FileUtils.deleteDirectory(staged.toFile());
-        for (Map.Entry<String, String> source : sources.entrySet()) {
-            fetch(part, source.getKey(), source.getValue(), staged.resolve(source.getKey()));
+        // Open files first: the journal renames its open segment sooner than a long history of sealed ones is copied.
+        for (String file : sources.keySet().stream()
+                .sorted(Comparator.comparing(part::isSealed))
+                .toList()) {
+            fetch(part, file, sources.get(file), staged.resolve(file));
         }
         if (part.promiseFile().isPresent()) {
             SafeFiles.write(staged.resolve(part.promiseFile().get()), promise + "\n");
