@@ -37,3 +37,16 @@ along, that falls to 0.8-1.0. But such a task is a product, and has no stand-ins
 
 **Not measured.** Executors connect to each other while they route, because a first fetch opens its connections one after
 another. That is reasoning about 400 workers, and has run only on small clusters.
+
+## When most workers are replaced
+
+A fault run paused every machine. Four of five executors were replaced, the fifth took 4.08 times the average, and the job
+reported 1.00. Three mistakes of ours lined up:
+
+| | the mistake | now |
+| --- | --- | --- |
+| 1 | Tasks were placed on whoever was left, however few. | Below a majority, no task is placed until the patience has run out. |
+| 2 | Only a loss placed them anew, so the replacements sat idle. We had reasoned that a newcomer must not cost the others their running tasks. | Growth by a quarter places them anew too. A worker that keeps crashing does so once a stage. |
+| 3 | The average was over executors that were up throughout: the survivor alone. With none, the ratio was 1 by decree. | A replacement on the same host is the same worker, and without a steady majority the average is over all. |
+
+The third met the promise's definition to the letter, and so taught us the most: a measure must not be kindest when things are worst.

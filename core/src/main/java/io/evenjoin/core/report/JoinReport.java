@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What a join did, from measured counts in the attempts that won.
  *
- * @param workers every worker that did counted work or was up for the whole job
+ * @param workers every worker that the job had at some time
  * @param hotKeys heaviest first
  */
 public record JoinReport(
@@ -17,13 +17,15 @@ public record JoinReport(
         long spilledBytes,
         long shuffledBytes) {
 
-    /** The busiest worker's load over the average. The average is over the workers that were up for the whole job. */
+    /**
+     * The busiest worker's load over the average of the workers that were up for the whole job. If those are no majority,
+     * the average is of all: a lone survivor would else be its own average.
+     */
     public double loadRatio() {
-        double average = workers.stream()
-                .filter(WorkerLoad::upThroughout)
-                .mapToLong(WorkerLoad::load)
-                .average()
-                .orElse(0);
+        List<WorkerLoad> steady =
+                workers.stream().filter(WorkerLoad::upThroughout).toList();
+        double average = (2 * steady.size() > workers.size() ? steady : workers)
+                .stream().mapToLong(WorkerLoad::load).average().orElse(0);
         long most = workers.stream().mapToLong(WorkerLoad::load).max().orElse(0);
         return average == 0 ? 1 : most / average;
     }

@@ -9,6 +9,7 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.shuffle.Tally;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -17,12 +18,16 @@ public final class Loads {
     private final List<ShuffleCounts> routings = new ArrayList<>();
     private final Map<String, Load> ofTiles = new HashMap<>();
 
-    private record Load(long rowsIn, long rowsOut, long bytesIn, double bytesOut) {
+    record Load(long rowsIn, long rowsOut, long bytesIn, double bytesOut) {
         static final Load NONE = new Load(0, 0, 0, 0);
 
         Load plus(Load other) {
             return new Load(
                     rowsIn + other.rowsIn, rowsOut + other.rowsOut, bytesIn + other.bytesIn, bytesOut + other.bytesOut);
+        }
+
+        WorkerLoad of(Worker worker, boolean upThroughout) {
+            return new WorkerLoad(worker.id(), worker.host(), upThroughout, rowsIn, rowsOut, bytesIn, (long) bytesOut);
         }
     }
 
@@ -30,7 +35,7 @@ public final class Loads {
         routings.add(counts);
     }
 
-    synchronized void addTile(String worker, TilePlan tile, TileOutcome outcome) {
+    void addTile(String worker, TilePlan tile, TileOutcome outcome) {
         double bytesOut = 0;
         for (Side side : Side.values()) {
             Tally read = tile.fetch().expected().on(side);
@@ -39,8 +44,13 @@ public final class Loads {
                     + outcome.rows().on(side).alone());
             bytesOut += rows * read.bytes() / Math.max(1, read.rows());
         }
-        Load load = new Load(
-                tile.fetch().rows(), outcome.rowsEmitted(), tile.fetch().bytes(), bytesOut);
+        add(
+                worker,
+                new Load(
+                        tile.fetch().rows(), outcome.rowsEmitted(), tile.fetch().bytes(), bytesOut));
+    }
+
+    synchronized void add(String worker, Load load) {
         ofTiles.merge(worker, load, Load::plus);
     }
 
@@ -51,29 +61,14 @@ public final class Loads {
         return loads;
     }
 
-    /**
-     * @param seen every worker that was up at some time during the job
-     * @param throughout those that were up for all of it
-     */
-    public List<WorkerLoad> report(List<Worker> seen, List<Worker> throughout) {
-        Map<String, Load> loads = all();
-        List<Worker> listed = new ArrayList<>(throughout);
-        for (String id : loads.keySet()) {
-            Worker worker =
-                    seen.stream().filter(each -> each.id().equals(id)).findAny().orElse(new Worker(id, ""));
-            if (!listed.contains(worker)) {
-                listed.add(worker);
-            }
-        }
-        return listed.stream()
-                .map(worker -> {
-                    Load load = loads.getOrDefault(worker.id(), Load.NONE);
-                    boolean up = throughout.contains(worker);
-                    return new WorkerLoad(
-                            worker.id(), worker.host(), up, load.rowsIn, load.rowsOut, load.bytesIn, (long)
-                                    load.bytesOut);
-                })
-                .toList();
+    /** Every worker that the job has had, idle ones included. */
+    public List<WorkerLoad> report(Attendance attendance) {
+        Map<Worker, Load> loads = new LinkedHashMap<>();
+        attendance.workers().forEach(worker -> loads.put(worker, Load.NONE));
+        all().forEach((executor, load) -> loads.merge(attendance.workerOf(executor), load, Load::plus));
+        List<WorkerLoad> report = new ArrayList<>();
+        loads.forEach((worker, load) -> report.add(load.of(worker, attendance.wasUpThroughout(worker))));
+        return report;
     }
 
     private synchronized Map<String, Load> all() {

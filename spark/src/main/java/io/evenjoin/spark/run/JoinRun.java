@@ -27,6 +27,7 @@ import io.evenjoin.spark.rows.PieceRows;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;
+import io.evenjoin.spark.watch.Quorum;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class JoinRun implements AutoCloseable {
         this.spark = spark;
         this.operands = operands;
         this.tables = tables;
-        roster = new Roster(spark);
+        roster = new Roster(spark, Quorum.of(spark, conf));
         spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()), packing);
         ledger = new Ledger(spec);
         timeline = new Timeline(spark, progress);
@@ -198,10 +199,9 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private JoinReport report(SparkStages<?> stages) {
-        roster.refresh();
         return new JoinReport(
                 ledger.counts(),
-                ledger.loads().report(roster.seen(), roster.throughout()),
+                ledger.loads().report(roster.attendance()),
                 ledger.hotKeys(),
                 timeline.spans(),
                 ledger.rounds(),

@@ -1,31 +1,42 @@
 package io.evenjoin.spark.run;
 
 import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.round.Attendance;
 import io.evenjoin.spark.lookout.Reachability;
 import io.evenjoin.spark.rows.Expressions;
-import java.util.ArrayList;
+import io.evenjoin.spark.watch.Quorum;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.spark.SparkContext;
 import org.apache.spark.storage.BlockManagerId;
 
-/** Which workers a job can use, and which it has had. */
+/** Which workers a job can use, and when its tasks must be placed anew. */
 final class Roster {
     private static final Worker EMBEDDED = new Worker("driver", "localhost");
 
+    /** Fewer newcomers than this wait for the next stage, since placing anew costs the tasks that are running. */
+    private static final double WORTHWHILE_GROWTH = 1.25;
+
     private final SparkContext spark;
-    private final Set<Worker> seen = new LinkedHashSet<>();
-    private final List<Worker> throughout;
+    private final Quorum quorum;
+    private final Attendance attendance;
     private volatile List<Worker> usable;
 
-    Roster(SparkContext spark) {
+    /** What has happened to the workers since tasks were last placed. */
+    enum Change {
+        NONE,
+        LOSS,
+        GROWTH
+    }
+
+    Roster(SparkContext spark, Quorum quorum) {
         this.spark = spark;
+        this.quorum = quorum;
         usable = ask();
-        seen.addAll(usable);
-        throughout = new ArrayList<>(usable);
+        attendance = new Attendance(usable);
+        quorum.isMetBy(usable.size());
     }
 
     /** As of the last {@link #refresh}. Safe to call from Spark's scheduler thread. */
@@ -33,32 +44,41 @@ final class Roster {
         return usable;
     }
 
-    List<Worker> seen() {
-        return List.copyOf(seen);
-    }
-
-    List<Worker> throughout() {
-        return List.copyOf(throughout);
+    Attendance attendance() {
+        look();
+        return attendance;
     }
 
     boolean isEmbedded() {
         return spark.isLocal();
     }
 
+    /** Waits for a patience if the workers are too few: they would take everyone's load while the others restart. */
     void refresh() {
-        usable = ask();
-        seen.addAll(usable);
-        throughout.retainAll(new HashSet<>(usable));
+        if (!Quorum.isElastic(spark)) {
+            quorum.await(() -> look().size());
+        }
+        usable = look();
     }
 
     /**
-     * Whether tasks must be placed anew: a worker has been lost since the last {@link #refresh}, or there was none. One
-     * that came and went since then had no tasks, and must not cost the others theirs, however often it crashes.
+     * A worker that came and went since the last {@link #refresh} had no tasks, and is no loss.
+     *
+     * @param welcomed growth counts only beyond this many workers, so that one that keeps crashing counts once
      */
-    boolean isOutOfDate() {
-        Set<Worker> now = new HashSet<>(ask());
-        throughout.retainAll(now);
-        return usable.isEmpty() ? !now.isEmpty() : !now.containsAll(usable);
+    Change change(int welcomed) {
+        Set<Worker> now = new HashSet<>(look());
+        if (!now.containsAll(usable)) {
+            return Change.LOSS;
+        }
+        boolean grown = now.size() > welcomed && now.size() >= WORTHWHILE_GROWTH * usable.size();
+        return (usable.isEmpty() ? !now.isEmpty() : grown && !Quorum.isElastic(spark)) ? Change.GROWTH : Change.NONE;
+    }
+
+    private List<Worker> look() {
+        List<Worker> now = ask();
+        attendance.note(now);
+        return now;
     }
 
     /** The scheduler knows which executors take tasks, and the block manager knows their hosts. */

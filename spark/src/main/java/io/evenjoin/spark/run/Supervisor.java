@@ -7,6 +7,7 @@ import io.evenjoin.core.round.Loads;
 import io.evenjoin.spark.lookout.Reachability;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Frozen;
+import io.evenjoin.spark.run.Roster.Change;
 import java.io.Serializable;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -24,7 +25,7 @@ import scala.runtime.AbstractFunction1;
 import scala.runtime.BoxedUnit;
 
 /**
- * Runs stages under our placement. Spark would hold a lost worker's tasks for it, so when one is lost the job is
+ * Runs stages under our placement. Spark would hold a lost worker's tasks for it, so when one is lost, or many join, the job is
  * cancelled, and its unfinished tasks are placed and submitted again. Finished tasks stay finished, and of two results
  * for one task the first wins. A worker that is cut off counts as lost, and its shuffle output with it.
  */
@@ -90,15 +91,20 @@ final class Supervisor {
             Supplier<SimpleFutureAction<?>> submit) {
         tasks.placeBy(new Placer(demands, unfinished, roster, loads));
         timeline.begin(stage, demands.size());
-        boolean finished = demands.isEmpty();
         Setbacks setbacks = new Setbacks(stage, roster.usable().size());
-        while (!finished) {
+        int welcomed = 0;
+        for (Change change = Change.NONE; !demands.isEmpty(); ) {
             roster.refresh();
+            welcomed = change == Change.GROWTH ? roster.usable().size() : welcomed;
             Reachability.cutOff().forEach(tracker::removeOutputsOnExecutor);
-            finished = await(
+            change = await(
                     submitInterruptibly(submit),
+                    welcomed,
                     () -> timeline.advance(unfinished.get().size()));
-            if (!finished) {
+            if (change == Change.NONE) {
+                break;
+            }
+            if (change == Change.LOSS) {
                 setbacks.note(unfinished.get().size());
             }
         }
@@ -116,8 +122,8 @@ final class Supervisor {
         }
     }
 
-    /** Returns false if the job was cancelled to be placed anew. Its failure is thrown as Spark would throw it. */
-    private boolean await(SimpleFutureAction<?> job, Runnable onPoll) {
+    /** Returns the change for which the job was cancelled, if any. Its failure is thrown as Spark would throw it. */
+    private Change await(SimpleFutureAction<?> job, int welcomed, Runnable onPoll) {
         CountDownLatch ended = new CountDownLatch(1);
         job.onComplete(
                 outcome -> {
@@ -128,10 +134,11 @@ final class Supervisor {
         try {
             while (!ended.await(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
                 onPoll.run();
-                if (roster.isOutOfDate()) {
+                Change change = roster.change(welcomed);
+                if (change != Change.NONE) {
                     job.cancel();
                     ended.await();
-                    return false;
+                    return change;
                 }
             }
         } catch (InterruptedException e) {
@@ -143,7 +150,7 @@ final class Supervisor {
             }
         }
         job.value().get().get();
-        return true;
+        return Change.NONE;
     }
 
     private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, Frozen<T>> implements Serializable {

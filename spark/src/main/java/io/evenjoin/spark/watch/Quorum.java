@@ -5,10 +5,15 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.Setting;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.IntSupplier;
+import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.internal.SQLConf;
 
 /** A job needs a majority of the most workers that it has had, unless the user has named a number. */
 public final class Quorum {
+    private static final Duration POLL = Duration.ofMillis(200);
+
     private final long minWorkers;
     private final Outage outage;
     private int mostWorkers;
@@ -20,9 +25,25 @@ public final class Quorum {
     }
 
     public static Quorum of(SparkSession session) {
+        return of(session.sparkContext(), session.sessionState().conf());
+    }
+
+    public static Quorum of(SparkContext spark, SQLConf conf) {
         return new Quorum(
-                Setting.MIN_WORKERS.number(session.sessionState().conf()),
-                session.sparkContext().isLocal() ? Duration.ZERO : Watchdog.patience(session));
+                Setting.MIN_WORKERS.number(conf),
+                Duration.ofSeconds(spark.isLocal() ? 0 : Setting.PATIENCE_SECONDS.number(conf)));
+    }
+
+    /** Under dynamic allocation, Spark starts no executor until it has tasks, and releases idle ones. */
+    public static boolean isElastic(SparkContext spark) {
+        return spark.executorAllocationManager().isDefined();
+    }
+
+    /** Returns once the workers are enough, or have been too few for long. */
+    public void await(IntSupplier workers) {
+        for (int now = workers.getAsInt(); check(now).isEmpty() && !isMetBy(now); now = workers.getAsInt()) {
+            Retries.pause(POLL);
+        }
     }
 
     /** To be called about every second or more often. Gives the error once the workers have been too few for long. */
@@ -34,7 +55,7 @@ public final class Quorum {
         return outage.hasOutlastedPatience() ? Optional.of(tooFew(workers)) : Optional.empty();
     }
 
-    synchronized boolean isMetBy(int workers) {
+    public synchronized boolean isMetBy(int workers) {
         mostWorkers = Math.max(mostWorkers, workers);
         return workers >= needed();
     }

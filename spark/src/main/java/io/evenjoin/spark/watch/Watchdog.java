@@ -67,7 +67,7 @@ public final class Watchdog implements AutoCloseable {
 
     /** On the job's thread: waits until there are enough workers, and those that have registered can take tasks. */
     public void awaitWorkers() {
-        while (!isElastic() && !quorum.isMetBy(workers())) {
+        while (!Quorum.isElastic(spark) && !quorum.isMetBy(workers())) {
             Retries.pause(POLL);
         }
         Outage starting = new Outage(GRACE);
@@ -109,12 +109,7 @@ public final class Watchdog implements AutoCloseable {
     }
 
     private Optional<EvenJoinException> checkQuorum() {
-        return isElastic() ? Optional.empty() : quorum.check(workers());
-    }
-
-    /** Under dynamic allocation, Spark starts no executor until it has tasks, and releases idle ones. */
-    private boolean isElastic() {
-        return spark.executorAllocationManager().isDefined();
+        return Quorum.isElastic(spark) ? Optional.empty() : quorum.check(workers());
     }
 
     private int workers() {

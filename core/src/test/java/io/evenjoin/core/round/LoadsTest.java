@@ -1,0 +1,57 @@
+package io.evenjoin.core.round;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.WorkerLoad;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LoadsTest {
+    private final Loads loads = new Loads();
+    private final Attendance attendance = new Attendance(executors("0@a", "1@b", "2@c"));
+
+    @Test
+    void aReplacedExecutorAddsToItsPredecessorsLoad() {
+        attendance.note(executors("0@a", "1@b"));
+        attendance.note(executors("0@a", "1@b", "3@c"));
+        read("0", 100);
+        read("1", 100);
+        read("2", 150);
+        read("3", 150);
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(100L, 100L, 300L);
+        assertThat(report().loadRatio()).isEqualTo(3.0);
+    }
+
+    @Test
+    void aSecondExecutorOnOneHostIsAnotherWorker() {
+        attendance.note(executors("0@a", "1@b", "2@c", "3@c"));
+
+        assertThat(report().workers()).extracting(WorkerLoad::upThroughout).containsExactly(true, true, true, false);
+    }
+
+    @Test
+    void aLoneSurvivorIsNotItsOwnAverage() {
+        attendance.note(executors("0@a", "3@b", "4@c"));
+        read("0", 900);
+
+        assertThat(report().loadRatio()).isEqualTo(3.0);
+    }
+
+    private void read(String executor, long rows) {
+        loads.add(executor, new Loads.Load(rows, 0, 0, 0));
+    }
+
+    private JoinReport report() {
+        return new JoinReport(null, loads.report(attendance), List.of(), List.of(), 1, 0, 0);
+    }
+
+    private static List<Worker> executors(String... names) {
+        return Arrays.stream(names)
+                .map(name -> new Worker(name.substring(0, 1), name.substring(2)))
+                .toList();
+    }
+}
