@@ -1,7 +1,5 @@
 package io.evenjoin.cli.cluster.store;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import io.evenjoin.cli.cluster.layout.Http;
 import io.evenjoin.cli.cluster.layout.Node;
 import io.evenjoin.cli.cluster.layout.NodeFolder;
@@ -9,16 +7,11 @@ import io.evenjoin.cli.cluster.layout.Port;
 import io.evenjoin.cli.cluster.layout.SafeFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.apache.commons.io.FileUtils;
 
 /**
  * Brings a coordinator's store up to date before any of its daemons may vote. A change is saved once two of three have
@@ -33,11 +26,11 @@ import org.apache.commons.io.FileUtils;
  *
  * A cannot know that its disk is old, nor which of the others has x. So every start waits for both others, and takes
  * from them each part's copy that is furthest on, all sealed files, and the highest promise. That is at least what A
- * ever confirmed.
+ * ever confirmed. The others go on meanwhile, which does no harm: what they send is only ever further on than what
+ * they listed.
  */
 public final class CatchUp {
     private static final long RETRY_MILLIS = 500;
-    private static final String REPLACED = "replaced";
 
     private final Node node;
     private final NodeFolder folder;
@@ -66,7 +59,7 @@ public final class CatchUp {
     Optional<String> attempt() {
         try {
             for (Part part : Part.values()) {
-                undoUnfinishedReplacement(part.in(folder));
+                Merge.undoIfUnfinished(part.in(folder));
             }
             Map<String, Inventory> inventories = inventories();
             Optional<String> obstacle = obstacle(inventories);
@@ -75,7 +68,7 @@ public final class CatchUp {
                     Map<String, Listing> listings = new LinkedHashMap<>();
                     inventories.forEach((host, inventory) ->
                             listings.put(host, inventory.parts().get(part)));
-                    catchUp(part, listings);
+                    new Merge(node, folder, part, listings).apply();
                 }
             }
             return obstacle;
@@ -89,7 +82,8 @@ public final class CatchUp {
         Map<String, Inventory> inventories = new LinkedHashMap<>();
         inventories.put(node.host(), Inventory.of(folder));
         for (String peer : peers) {
-            try (InputStream json = Http.open(address(peer), StoreServer.INVENTORY_PATH)) {
+            try (InputStream json =
+                    Http.open(node.cluster().address(peer, Port.CATCH_UP), StoreServer.INVENTORY_PATH)) {
                 inventories.put(peer, SafeFiles.JSON.readValue(json, Inventory.class));
             } catch (IOException silence) {
                 throw new IOException(
@@ -115,75 +109,5 @@ public final class CatchUp {
                     + " copy its store folder to one of them.");
         }
         return Optional.empty();
-    }
-
-    private void catchUp(Part part, Map<String, Listing> listings) throws IOException {
-        Listing own = listings.get(node.host());
-        Map<String, String> sources = sources(part, listings);
-        long promise =
-                listings.values().stream().mapToLong(Listing::promise).max().orElseThrow();
-        if (promise == own.promise()
-                && sources.equals(own.files().stream().collect(Collectors.toMap(file -> file, file -> node.host())))) {
-            return;
-        }
-        Path staged = part.in(folder).resolveSibling("staged");
-        FileUtils.deleteDirectory(staged.toFile());
-        // Open files first: the journal renames its open segment sooner than a long history of sealed ones is copied.
-        for (String file : sources.keySet().stream()
-                .sorted(Comparator.comparing(part::isSealed))
-                .toList()) {
-            fetch(part, file, sources.get(file), staged.resolve(file));
-        }
-        if (part.promiseFile().isPresent()) {
-            SafeFiles.write(staged.resolve(part.promiseFile().get()), promise + "\n");
-        }
-        replace(part.in(folder), staged);
-    }
-
-    /** Which host each file comes from. */
-    private Map<String, String> sources(Part part, Map<String, Listing> listings) {
-        Map<String, String> sources = new LinkedHashMap<>();
-        listings.forEach((host, listing) ->
-                listing.files().stream().filter(part::isSealed).forEach(file -> sources.putIfAbsent(file, host)));
-        String furthest = listings.keySet().stream()
-                .reduce((best, host) -> listings.get(host).isAheadOf(listings.get(best)) ? host : best)
-                .orElseThrow();
-        listings.get(furthest).files().forEach(file -> sources.putIfAbsent(file, furthest));
-        sources.keySet().removeIf(part.supersededAmong(sources.keySet()));
-        return sources;
-    }
-
-    private void fetch(Part part, String file, String host, Path target) throws IOException {
-        if (!part.isCopied(file)) {
-            throw new IOException(host + " offers " + file + ", which is no file of a store.");
-        }
-        Files.createDirectories(target.getParent());
-        if (host.equals(node.host())) {
-            Files.createLink(target, part.in(folder).resolve(file));
-            return;
-        }
-        try (InputStream bytes = Http.open(address(host), StoreServer.path(part, file))) {
-            Files.copy(bytes, target);
-        }
-    }
-
-    private static void replace(Path current, Path staged) throws IOException {
-        Path replaced = current.resolveSibling(REPLACED);
-        FileUtils.deleteDirectory(replaced.toFile());
-        if (Files.exists(current)) {
-            Files.move(current, replaced, ATOMIC_MOVE);
-        }
-        SafeFiles.publish(staged, current);
-        FileUtils.deleteDirectory(replaced.toFile());
-    }
-
-    private static void undoUnfinishedReplacement(Path current) throws IOException {
-        if (!Files.exists(current) && Files.exists(current.resolveSibling(REPLACED))) {
-            Files.move(current.resolveSibling(REPLACED), current, ATOMIC_MOVE);
-        }
-    }
-
-    private String address(String host) {
-        return node.cluster().address(host, Port.CATCH_UP);
     }
 }

@@ -2,7 +2,6 @@ package io.evenjoin.cli.cluster.store;
 
 import io.evenjoin.cli.cluster.layout.NodeFolder;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -11,15 +10,11 @@ import java.util.Map;
 /** What one coordinator holds. {@code identity} tells one cluster's store from another's, and is "" on an empty disk. */
 record Inventory(String identity, Map<Part, Listing> parts) {
     static Inventory of(NodeFolder folder) throws IOException {
-        try {
-            Map<Part, Listing> parts = new EnumMap<>(Part.class);
-            for (Part part : Part.values()) {
-                parts.put(part, part.list(folder));
-            }
-            return new Inventory(identity(Part.JOURNAL.in(folder).resolve(Part.IDENTITY_FILE)), parts);
-        } catch (UncheckedIOException fileWentMeanwhile) {
-            throw fileWentMeanwhile.getCause();
+        Map<Part, Listing> parts = new EnumMap<>(Part.class);
+        for (Part part : Part.values()) {
+            parts.put(part, part.list(folder));
         }
+        return new Inventory(identity(Part.JOURNAL.in(folder).resolve(Part.IDENTITY_FILE)), parts);
     }
 
     boolean holdsStore() {

@@ -6,9 +6,11 @@ import io.evenjoin.cli.cluster.layout.Cluster;
 import io.evenjoin.cli.cluster.layout.DaemonKind;
 import io.evenjoin.cli.cluster.layout.NodeFolder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -49,8 +51,8 @@ enum Part {
             if (open <= finished) {
                 return new long[] {finished, 1};
             }
-            long epoch =
-                    Math.max(number(copy.resolve("last-writer-epoch")), recoveryEpoch(copy.resolve("paxos/" + open)));
+            long epoch = Math.max(
+                    number(copy.resolve("last-writer-epoch")), recoveryEpoch(copy.resolve(RECOVERIES + "/" + open)));
             return new long[] {open, 0, epoch, writtenBytes(copy.resolve(openSegment(open)))};
         }
 
@@ -83,6 +85,7 @@ enum Part {
 
     private static final String OPEN_SEGMENT = "edits_inprogress_(\\d+)";
     private static final String FINISHED_SEGMENT = "edits_(\\d+)-\\d+";
+    private static final String RECOVERIES = "paxos";
     private static final byte SEGMENT_FILLER = -1;
     private static final Pattern RECOVERY_EPOCH = Pattern.compile("acceptedInEpoch: (\\d+)");
 
@@ -105,7 +108,7 @@ enum Part {
     }
 
     boolean isCopied(String file) {
-        return copied.matcher(file).matches();
+        return copied.matcher(file).matches() || file.equals(promiseFile);
     }
 
     /** A sealed file never changes, and is the same wherever it is. Even the copy that is furthest on may lack some. */
@@ -118,17 +121,43 @@ enum Part {
         return Optional.ofNullable(promiseFile);
     }
 
+    long promise(Path copy) throws IOException {
+        return promiseFile == null ? 0 : number(copy.resolve(promiseFile));
+    }
+
+    /** Looks again if a file came or went meanwhile: one that is being renamed may show under neither name. */
     Listing list(NodeFolder folder) throws IOException {
         Path copy = in(folder);
-        if (!Files.exists(copy)) {
-            return Listing.EMPTY;
+        while (Files.exists(copy)) {
+            List<String> files = files(copy);
+            try {
+                Listing listing = new Listing(files, progress(copy, files), promise(copy));
+                if (files.equals(files(copy))) {
+                    return listing;
+                }
+            } catch (IOException failure) {
+                if (files.equals(files(copy))) {
+                    throw failure;
+                }
+            }
         }
-        try (Stream<Path> paths = Files.walk(copy)) {
-            List<String> files = paths.map(path -> copy.relativize(path).toString())
+        return Listing.EMPTY;
+    }
+
+    /** The promise comes last, so that one read in this order is no older than what was done under it. */
+    List<String> files(Path copy) throws IOException {
+        try (Stream<Path> top = Files.list(copy);
+                Stream<Path> below = Files.isDirectory(copy.resolve(RECOVERIES))
+                        ? Files.list(copy.resolve(RECOVERIES))
+                        : Stream.empty()) {
+            return Stream.concat(top, below)
+                    .map(path -> copy.relativize(path).toString())
                     .filter(this::isCopied)
+                    .sorted(Comparator.comparing((String file) -> file.equals(promiseFile))
+                            .thenComparing(Comparator.naturalOrder()))
                     .toList();
-            long promise = promiseFile == null ? 0 : number(copy.resolve(promiseFile));
-            return new Listing(files, progress(copy, files), promise);
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
         }
     }
 

@@ -6,13 +6,12 @@ import io.evenjoin.cli.cluster.layout.Node;
 import io.evenjoin.cli.cluster.layout.NodeFolder;
 import io.evenjoin.cli.cluster.layout.Port;
 import io.evenjoin.cli.cluster.layout.SafeFiles;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.util.concurrent.Executors;
+import org.apache.commons.io.function.IOConsumer;
 
 /** Lets the other coordinators read this one's store, also while its own daemons still wait to start. */
 public final class StoreServer {
@@ -23,39 +22,31 @@ public final class StoreServer {
     public static HttpServer start(Node node, NodeFolder folder) throws IOException {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(node.host(), node.cluster().port(Port.CATCH_UP)), 0);
-        server.createContext(
-                INVENTORY_PATH,
-                exchange -> send(
-                        exchange, new ByteArrayInputStream(SafeFiles.JSON.writeValueAsBytes(Inventory.of(folder)))));
+        server.createContext(INVENTORY_PATH, exchange -> {
+            byte[] json = SafeFiles.JSON.writeValueAsBytes(Inventory.of(folder));
+            send(exchange, body -> body.write(json));
+        });
         for (Part part : Part.values()) {
-            server.createContext(path(part, ""), exchange -> sendFile(exchange, part, folder));
+            server.createContext(path(part), exchange -> {
+                try (Snapshot snapshot = Snapshot.of(part, part.in(folder))) {
+                    send(exchange, snapshot::zipTo);
+                }
+            });
         }
         server.setExecutor(Executors.newCachedThreadPool());
         server.start();
         return server;
     }
 
-    static String path(Part part, String file) {
-        return "/" + part + "/" + file;
-    }
-
-    private static void sendFile(HttpExchange exchange, Part part, NodeFolder folder) throws IOException {
-        String file =
-                exchange.getRequestURI().getPath().substring(path(part, "").length());
-        if (part.isCopied(file)) {
-            send(exchange, Files.newInputStream(part.in(folder).resolve(file)));
-        } else {
-            exchange.sendResponseHeaders(HttpURLConnection.HTTP_NOT_FOUND, -1);
-            exchange.close();
-        }
+    /** Answers with a {@link Snapshot}, as a zip file. */
+    static String path(Part part) {
+        return "/" + part;
     }
 
     /** In chunks, and with the last one only after success, so that a body that was cut short is never taken as whole. */
-    private static void send(HttpExchange exchange, InputStream body) throws IOException {
-        try (body) {
-            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, 0);
-            body.transferTo(exchange.getResponseBody());
-            exchange.close();
-        }
+    private static void send(HttpExchange exchange, IOConsumer<OutputStream> body) throws IOException {
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, 0);
+        body.accept(exchange.getResponseBody());
+        exchange.close();
     }
 }

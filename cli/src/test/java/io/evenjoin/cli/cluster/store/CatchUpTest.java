@@ -9,12 +9,16 @@ import io.evenjoin.cli.cluster.layout.LocalCluster;
 import io.evenjoin.cli.cluster.layout.Node;
 import io.evenjoin.cli.cluster.layout.NodeFolder;
 import io.evenjoin.cli.cluster.layout.Role;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Coordinator A catches up from B and C, whose stores are made by hand. */
 class CatchUpTest {
     private static final String FILLER = "\u00ff".repeat(100);
+    private static final long ROLL_MILLIS = 20;
 
     private final List<HttpServer> servers = new ArrayList<>();
     private Coordinator a;
@@ -127,6 +132,52 @@ class CatchUpTest {
                 .doesNotContain(open(1));
     }
 
+    /** A real journal starts a segment every 5 s, and keeps some hundreds. */
+    @Test
+    void oneAttemptIsEnoughWhileTheJournalRollsAndIsPurged() throws Exception {
+        int kept = 100;
+        b.promised(1).checkpointed(0).writing(1, 1, "1");
+        AtomicLong segment = new AtomicLong(1);
+        while (segment.get() <= kept) {
+            b.rolled(segment.getAndIncrement());
+        }
+        AtomicBoolean done = new AtomicBoolean();
+        FutureTask<Void> journal = new FutureTask<>(() -> {
+            while (!done.get()) {
+                long finished = segment.getAndIncrement();
+                b.rolled(finished);
+                Files.delete(Part.JOURNAL.in(b.folder()).resolve(finished(finished - kept, finished - kept)));
+                Thread.sleep(ROLL_MILLIS);
+            }
+            return null;
+        });
+        new Thread(journal).start();
+        try {
+            assertThat(catchUpFrom(b)).isEmpty();
+        } finally {
+            done.set(true);
+            journal.get();
+        }
+
+        long last = Part.JOURNAL.list(a.folder()).progress()[0];
+        assertThat(last).isGreaterThan(kept);
+        for (long first = segment.get() - kept; first < last; first++) {
+            assertThat(a.journal(finished(first, first))).startsWith(first + "\u00ff");
+        }
+    }
+
+    @Test
+    void aSnapshotOutlastsTheRenamingOfItsFiles() throws IOException {
+        b.promised(1).writing(1, 1, "w");
+        ByteArrayOutputStream zip = new ByteArrayOutputStream();
+        try (Snapshot snapshot = Snapshot.of(Part.JOURNAL, Part.JOURNAL.in(b.folder()))) {
+            b.rolled(1);
+            snapshot.zipTo(zip);
+        }
+
+        assertThat(zip.toString(ISO_8859_1)).contains(open(1)).doesNotContain(open(2));
+    }
+
     @Test
     void aReplacementThatWasCutShortIsUndone() throws IOException {
         a.promised(1).writing(1, 1, "wx");
@@ -207,6 +258,14 @@ class CatchUpTest {
         Coordinator writing(long first, long epoch, String changes) throws IOException {
             String filled = changes + FILLER.substring(changes.length() - 1);
             return holding(open(first), filled).holding("last-writer-epoch", Long.toString(epoch));
+        }
+
+        /** Finishes a segment of one change, and opens the next. */
+        void rolled(long first) throws IOException {
+            Path journal = Part.JOURNAL.in(folder);
+            Files.move(journal.resolve(open(first)), journal.resolve(finished(first, first)));
+            Path next = Files.writeString(journal.resolve("next"), first + 1 + FILLER, ISO_8859_1);
+            Files.move(next, journal.resolve(open(first + 1)));
         }
 
         Coordinator holding(String file, String content) throws IOException {
