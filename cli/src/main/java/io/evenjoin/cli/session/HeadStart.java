@@ -1,5 +1,6 @@
 package io.evenjoin.cli.session;
 
+import io.evenjoin.cli.cluster.layout.Installation;
 import io.evenjoin.spark.warmup.WarmUp;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -8,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -58,7 +61,19 @@ public final class HeadStart {
     }
 
     static void warmUpEngine() {
+        startThread(new FutureTask<>(HeadStart::directCompiler));
         rehearse(() -> WarmUp.run(WARM_UP_JOINS));
+    }
+
+    /** As an option of the JVM, this would print a line that only hiding the JVM's errors can hide. */
+    private static Object directCompiler() throws JMException {
+        String file = Installation.current().conf("compiler-directives.json").toString();
+        return ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                        "compilerDirectivesAdd",
+                        new Object[] {new String[] {'"' + file + '"'}},
+                        new String[] {String[].class.getName()});
     }
 
     static SparkSession start(Supplier<SparkConf> conf) {

@@ -63,6 +63,7 @@ public final class WorkerDaemons {
         options.add("-XX:ActiveProcessorCount=" + size.cores());
         options.add("-Djava.io.tmpdir=" + jvms.plain(WORKER).temporaryFolder());
         options.add("-Dlog4j2.configurationFile=" + installation.conf("executor-log4j2.properties"));
+        options.add("-XX:CompilerDirectivesFile=" + installation.conf("compiler-directives.json"));
         options.add("--class-path=" + installation.jars());
         return Files.readString(installation.conf("executor-jvm.options"))
                 + options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());
