@@ -2,7 +2,7 @@ package io.evenjoin.peers;
 
 import org.apache.spark.sql.SparkSession;
 
-/** Runs each argument as a Spark SQL statement. Settings arrive as {@code -Dspark.*} system properties. */
+/** Runs each argument as a Spark SQL statement, and times it. Settings arrive as {@code -Dspark.*} system properties. */
 public final class SparkStatements {
     private SparkStatements() {}
 
@@ -11,7 +11,9 @@ public final class SparkStatements {
         spark.sparkContext().setLogLevel("WARN");
         try {
             for (String statement : statements) {
+                long startNanos = System.nanoTime();
                 spark.sql(statement).collectAsList().forEach(System.out::println);
+                System.out.println("statement seconds: " + (System.nanoTime() - startNanos) / 1e9);
             }
         } finally {
             spark.stop();

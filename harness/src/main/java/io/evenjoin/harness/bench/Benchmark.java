@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalDouble;
 
 /** One comparison: new data, then the engines in turn as whole processes, with every answer checked. */
 final class Benchmark {
     private static final int FAILURE_LINES_SHOWN = 25;
+    private static final String STATEMENT_SECONDS = "statement seconds: ";
 
     private final BenchOptions options;
     private final Scratch scratch;
@@ -108,7 +110,11 @@ final class Benchmark {
     private Run floor(Path result) throws IOException, InterruptedException {
         List<Path> input = new ArrayList<>(Scratch.dataFiles(scratch.left()));
         input.addAll(Scratch.dataFiles(scratch.right()));
-        return new Run.Finished(Floor.seconds(input, latestResultBytes, result), latestResultBytes, Optional.empty());
+        return new Run.Finished(
+                Floor.seconds(input, latestResultBytes, result),
+                OptionalDouble.empty(),
+                latestResultBytes,
+                Optional.empty());
     }
 
     private Run join(Engine engine, Answer answer, Path result) throws IOException, InterruptedException, SQLException {
@@ -122,12 +128,20 @@ final class Benchmark {
             showFailure();
             return new Run.Failed(exit.seconds(), exit.code().getAsInt());
         }
+        OptionalDouble statementSeconds = statementSeconds();
         store.collect(result);
         if (!answer.matches(result, duckDb)) {
             return new Run.Wrong();
         }
         latestResultBytes = Scratch.dataBytes(result);
-        return new Run.Finished(exit.seconds(), latestResultBytes, readBack(result));
+        return new Run.Finished(exit.seconds(), statementSeconds, latestResultBytes, readBack(result));
+    }
+
+    private OptionalDouble statementSeconds() throws IOException {
+        return shell.output().stream()
+                .filter(line -> line.startsWith(STATEMENT_SECONDS))
+                .mapToDouble(line -> Double.parseDouble(line.substring(STATEMENT_SECONDS.length())))
+                .findFirst();
     }
 
     private Optional<Run.ReadBack> readBack(Path result) throws IOException, InterruptedException {

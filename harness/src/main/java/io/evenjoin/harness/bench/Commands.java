@@ -11,13 +11,15 @@ import java.util.Map;
 
 /** Each engine's command line. */
 record Commands(BenchOptions options, Site site, Scratch scratch, Store store, Peers peers) {
+    private static final String STATEMENTS = "io.evenjoin.peers.SparkStatements";
+
     List<String> join(Engine engine, Job job, Path result) throws IOException, InterruptedException {
         String left = sparkScan(scratch.left());
         String right = sparkScan(scratch.right());
         return switch (engine) {
             case EVENJOIN -> evenJoin(Shell.HOME, job, result);
             case BASELINE -> evenJoin(options.baseline, job, result);
-            case SPARK -> sparkJoin(engine, job.query(left, right), result);
+            case SPARK, EVENJOIN_SQL -> sparkJoin(engine, job.query(left, right), result);
             case SPARK_TUNED, COMET -> sparkJoin(engine, hashJoin(job.query(left, right)), result);
             case SPARK_SALTED ->
                 sparkJoin(engine, hashJoin(Salts.query(job, left, right, sparkScan(scratch.heavyKeys()))), result);
@@ -57,7 +59,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
     private List<String> spark(Engine engine, List<String> where, String sql) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(Shell.JAVA, "@" + Shell.HOME + "/config/spark-jvm.options"));
         command.add(options.heap.map(heap -> "-Xmx" + heap).orElse("-XX:MaxRAMPercentage=50"));
-        if (engine != Engine.SPARK) {
+        if (!engine.isDefaultSpark()) {
             command.add("-XX:+UseParallelGC");
         }
         Map<String, String> settings = SparkSettings.of(engine, options.cores, memoryBytes() / 2);
@@ -66,8 +68,16 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
         settings.put("spark.sql.warehouse.dir", scratch.spill().toString());
         settings.putAll(options.settings);
         settings.forEach((key, value) -> command.add("-D" + key + "=" + value));
-        command.addAll(List.of("-cp", peers.classPath(engine), "io.evenjoin.peers.SparkStatements", sql));
+        command.addAll(List.of("-cp", peers.classPath(engine)));
+        command.addAll(engine == Engine.EVENJOIN_SQL ? submitted() : List.of(STATEMENTS));
+        command.add(sql);
         return command;
+    }
+
+    /** What the script spark-submit starts. */
+    private static List<String> submitted() {
+        String jar = Shell.HOME + "/spark/target/evenjoin-spark*.jar";
+        return List.of("org.apache.spark.deploy.SparkSubmit", "--jars", jar, "--class", STATEMENTS, "spark-internal");
     }
 
     private List<String> duckDb(String sql) {

@@ -5,6 +5,8 @@ import java.util.Locale;
 /** Who takes part. Every engine reads the same files and writes zstd Parquet. */
 enum Engine {
     EVENJOIN,
+    /** The same join as a statement of SQL, submitted to a default Spark with our jar and our one setting. */
+    EVENJOIN_SQL,
     /** evenjoin as it is in another checkout. */
     BASELINE,
     /** Spark with its default settings. */
@@ -19,7 +21,11 @@ enum Engine {
 
     /** Whether its time includes forcing the result to disk. The others may leave it in the page cache. */
     boolean forcesResult() {
-        return this == EVENJOIN || this == BASELINE || this == FLOOR;
+        return this == EVENJOIN || this == EVENJOIN_SQL || this == BASELINE || this == FLOOR;
+    }
+
+    boolean isDefaultSpark() {
+        return this == SPARK || this == EVENJOIN_SQL;
     }
 
     static Engine named(String label) {

@@ -41,6 +41,7 @@ final class Results {
     /** A peer may fail; evenjoin may not, and nobody may answer wrongly. */
     boolean isSound() {
         return mishap(Engine.EVENJOIN).isEmpty()
+                && mishap(Engine.EVENJOIN_SQL).isEmpty()
                 && runs.values().stream().flatMap(List::stream).noneMatch(Run.Wrong.class::isInstance);
     }
 
@@ -69,7 +70,17 @@ final class Results {
                         : "",
                 engine.forcesResult() ? "yes" : "no",
                 Math.round(median(finished, Finished::resultBytes) / 1e6),
-                (readBack(finished) + " " + mishap).strip());
+                (statement(finished) + readBack(finished) + " " + mishap).strip());
+    }
+
+    private static String statement(List<Finished> finished) {
+        if (finished.get(0).statementSeconds().isEmpty()) {
+            return "";
+        }
+        ToDoubleFunction<Finished> figure = run -> run.statementSeconds().orElseThrow();
+        double[] seconds = sorted(finished, figure);
+        return "the statement alone: %s s (%s-%s) "
+                .formatted(tenths(median(finished, figure)), tenths(seconds[0]), tenths(seconds[seconds.length - 1]));
     }
 
     private static String readBack(List<Finished> finished) {

@@ -14,8 +14,11 @@ final class SparkSettings {
         settings.put("spark.driver.blockManager.port", "7420");
         settings.put("spark.blockManager.port", "7440");
         settings.put("spark.sql.parquet.compression.codec", "zstd");
-        if (engine != Engine.SPARK) {
+        if (!engine.isDefaultSpark()) {
             tune(settings, cores);
+        }
+        if (engine == Engine.EVENJOIN_SQL) {
+            settings.put("spark.sql.extensions", "io.evenjoin.spark.EvenJoinExtensions");
         }
         if (engine == Engine.SPARK_SALTED) {
             // Salted partitions are small in bytes and large in pairs, so they must not be merged by size.

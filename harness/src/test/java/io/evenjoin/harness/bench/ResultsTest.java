@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
 
 class ResultsTest {
@@ -34,6 +35,6 @@ class ResultsTest {
     }
 
     private static Run finished(double seconds) {
-        return new Run.Finished(seconds, 7_000_000, Optional.empty());
+        return new Run.Finished(seconds, OptionalDouble.empty(), 7_000_000, Optional.empty());
     }
 }
