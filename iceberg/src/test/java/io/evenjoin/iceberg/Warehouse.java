@@ -4,6 +4,7 @@ import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.iceberg.read.PinnedTable;
 import io.evenjoin.iceberg.write.TableOutput;
 import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.PlannedJoin;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;
@@ -70,6 +71,7 @@ record Warehouse(Tables tables) {
     }
 
     Committed commit(Dataset<Row> joined, WriteRequest request, JoinProgress progress) {
-        return CommittedJoin.run(joined, new TableOutput(tables, RESULT, joined.schema()), request, progress);
+        return CommittedJoin.of(joined, new TableOutput(tables, RESULT, joined.schema()), request)
+                .run(() -> PlannedJoin.of(joined), progress);
     }
 }

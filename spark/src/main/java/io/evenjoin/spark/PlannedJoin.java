@@ -1,11 +1,13 @@
 package io.evenjoin.spark;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.size.Prediction;
 import io.evenjoin.core.size.Scale;
 import io.evenjoin.core.spec.Packing;
+import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.JoinRun;
 import io.evenjoin.spark.sql.ForcedJoin;
 import io.evenjoin.spark.write.ParquetLayouts;
@@ -59,6 +61,11 @@ public final class PlannedJoin {
     /** Where each field of the schema comes from. */
     public List<ResultColumn> columns() {
         return join.columns();
+    }
+
+    /** Of the batches that its pieces point into. */
+    public Both<SideLayout> layouts() {
+        return join.operator().operands().layouts();
     }
 
     /** For each left column that shows a right one where the left side is padding, that right column. */

@@ -8,6 +8,7 @@ import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.write.Partitioning;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.IOException;
 import java.util.Map;
@@ -65,7 +66,8 @@ public final class JobOptions {
                 inputs.left().location(),
                 inputs.right().location(),
                 manifestOptions(spark),
-                size.limit());
+                size.limit(),
+                Partitioning.NONE);
         return new JoinJob(inputs, inputs.query(spark), declared, request);
     }
 

@@ -6,6 +6,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.spark.PlannedJoin;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Output;
@@ -49,7 +50,7 @@ public final class JoinJob {
 
     /** {@link #run} does this too. */
     public void checkOutput() {
-        CommittedJoin.checkOutput(joined, output(), request);
+        CommittedJoin.of(joined, output(), request).checkOutput();
     }
 
     public JoinSummary run(JoinProgress progress) {
@@ -57,7 +58,8 @@ public final class JoinJob {
             progress.update("validate", 0);
             cardinality.requireUnique(side, query.matchableKeys(side));
         }
-        return new JoinSummary(CommittedJoin.run(joined, output(), request, progress), request.out());
+        return new JoinSummary(
+                CommittedJoin.of(joined, output(), request).run(() -> PlannedJoin.of(joined), progress), request.out());
     }
 
     private Output output() {

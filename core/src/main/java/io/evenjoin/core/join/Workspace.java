@@ -56,7 +56,7 @@ public final class Workspace implements AutoCloseable {
     }
 
     /** Returns where the bytes went. */
-    long spill(byte[] bytes) {
+    public long spill(byte[] bytes) {
         try {
             if (spill == null) {
                 file = newFile.get();
@@ -71,7 +71,7 @@ public final class Workspace implements AutoCloseable {
         }
     }
 
-    byte[] read(long offset, int length) {
+    public byte[] read(long offset, int length) {
         try {
             byte[] bytes = new byte[length];
             spill.seek(offset);

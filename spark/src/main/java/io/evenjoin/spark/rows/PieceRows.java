@@ -27,9 +27,7 @@ public final class PieceRows implements Iterator<InternalRow> {
     public PieceRows(Pieces pieces, Both<SideLayout> layouts, List<Attribute> output) {
         this.pieces = pieces;
         views = layouts.map(layout -> layout.viewFor(output));
-        List<Attribute> input = SideLayout.sideBySide(layouts);
-        projection = Expressions.projection(
-                output.stream().map(column -> Expressions.bind(column, input)).toList());
+        projection = SideLayout.projection(layouts, output);
     }
 
     @Override

@@ -63,6 +63,13 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
                 .orElse(-1);
     }
 
+    /** Takes these columns from a left row joined to a right row. For use in one task. */
+    public static UnsafeProjection projection(Both<SideLayout> layouts, List<Attribute> columns) {
+        List<Attribute> input = sideBySide(layouts);
+        return Expressions.projection(
+                columns.stream().map(column -> Expressions.bind(column, input)).toList());
+    }
+
     /** The columns of a pair of rows. */
     static List<Attribute> sideBySide(Both<SideLayout> layouts) {
         List<Attribute> columns = new ArrayList<>(layouts.left().scanned);

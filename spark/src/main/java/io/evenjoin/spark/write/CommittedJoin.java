@@ -27,25 +27,18 @@ public final class CommittedJoin {
 
     private final SparkSession spark;
     private final Output output;
-    private final IfExists ifExists;
+    private final WriteRequest request;
     private final Job job;
-    private final SizeLimit limit;
-    private final Supplier<PlannedJoin> planner;
-    private final JoinProgress progress;
 
-    private CommittedJoin(
-            SparkSession spark,
-            Supplier<PlannedJoin> planner,
-            InputFiles inputs,
-            Output output,
-            WriteRequest request,
-            JoinProgress progress) {
+    /**
+     * Refuses an output that overlaps an input.
+     *
+     * @param output a folder or a table, which the request only names
+     */
+    public CommittedJoin(SparkSession spark, InputFiles inputs, Output output, WriteRequest request) {
         this.spark = spark;
         this.output = output;
-        this.ifExists = request.overwrite() ? IfExists.OVERWRITE : IfExists.KEEP;
-        this.limit = request.limit();
-        this.planner = planner;
-        this.progress = progress;
+        this.request = request;
         output.requireApartFrom(inputs.roots());
         if (request.overwrite()) {
             // An input's folder may hold links to the files that are about to be replaced.
@@ -54,69 +47,54 @@ public final class CommittedJoin {
         this.job = inputs.describe(request);
     }
 
-    /**
-     * Stops early if the thread is interrupted or Spark is stopped, unless the commit is under way.
-     *
-     * @param joined as {@link PlannedJoin#of} takes it
-     * @throws io.evenjoin.core.error.EvenJoinException for every failure; only COMMIT_UNKNOWN may leave a result
-     */
+    /** @param joined as {@link PlannedJoin#of} takes it */
+    public static CommittedJoin of(Dataset<Row> joined, Output output, WriteRequest request) {
+        return new CommittedJoin(joined.sparkSession(), InputFiles.of(joined), output, request);
+    }
+
+    /** Commits a DataFrame's join to the folder that the request names. */
     public static Committed run(Dataset<Row> joined, WriteRequest request, JoinProgress progress) {
-        return run(joined, folder(joined.sparkSession(), request), request, progress);
-    }
-
-    /** The same for any output, which the request then only names. */
-    public static Committed run(Dataset<Row> joined, Output output, WriteRequest request, JoinProgress progress) {
-        return new CommittedJoin(
-                        joined.sparkSession(),
-                        () -> PlannedJoin.of(joined),
-                        InputFiles.of(joined),
-                        output,
-                        request,
-                        progress)
-                .run();
-    }
-
-    /** The same for a join that Spark has planned. */
-    public static Committed run(
-            SparkSession spark, PlannedJoin join, InputFiles inputs, WriteRequest request, JoinProgress progress) {
-        return new CommittedJoin(spark, () -> join, inputs, folder(spark, request), request, progress).run();
-    }
-
-    /** Throws what {@link #run} would throw for an output that it may not write. */
-    public static void checkOutput(Dataset<Row> joined, Output output, WriteRequest request) {
-        checkOutput(joined.sparkSession(), InputFiles.of(joined), output, request);
-    }
-
-    public static void checkOutput(SparkSession spark, InputFiles inputs, WriteRequest request) {
-        checkOutput(spark, inputs, folder(spark, request), request);
+        return of(joined, folder(joined.sparkSession(), request), request).run(() -> PlannedJoin.of(joined), progress);
     }
 
     /** The Parquet folder that the request names. */
-    public static Output folder(SparkSession spark, WriteRequest request) {
+    public static Destination folder(SparkSession spark, WriteRequest request) {
         return Destination.of(spark.sessionState().newHadoopConf(), request.out());
     }
 
-    private static void checkOutput(SparkSession spark, InputFiles inputs, Output output, WriteRequest request) {
-        CommittedJoin join = new CommittedJoin(spark, null, inputs, output, request, JoinProgress.NONE);
-        join.output.requireAdmissible(join.job, join.ifExists);
+    /** Throws what {@link #run} would throw for an output that it may not write. */
+    public void checkOutput() {
+        output.requireAdmissible(job, ifExists());
     }
 
-    private Committed run() {
+    /**
+     * Stops early if the thread is interrupted or Spark is stopped, unless the commit is under way.
+     *
+     * @param planner is asked only if there is work to do
+     * @throws io.evenjoin.core.error.EvenJoinException for every failure; only COMMIT_UNKNOWN may leave a result
+     */
+    public Committed run(Supplier<PlannedJoin> planner, JoinProgress progress) {
         try (Watchdog watchdog = Watchdog.forWriting(spark, output)) {
-            return watchdog.watch(progress, gate -> attempt(watchdog, gate));
+            return watchdog.watch(progress, gate -> attempt(planner, watchdog, gate, progress));
         }
     }
 
-    private Committed attempt(Watchdog watchdog, Gate<Committed> gate) {
-        Admission admission = output.admit(job, ifExists);
+    private IfExists ifExists() {
+        return request.overwrite() ? IfExists.OVERWRITE : IfExists.KEEP;
+    }
+
+    private Committed attempt(
+            Supplier<PlannedJoin> planner, Watchdog watchdog, Gate<Committed> gate, JoinProgress progress) {
+        Admission admission = output.admit(job, ifExists());
         if (admission instanceof Committed earlier) {
             return earlier;
         }
         try (PendingCommit commit = (PendingCommit) admission) {
             PlannedJoin flat = planner.get();
             PlannedJoin join = job.options().containsKey(WriteRequest.PACKED) ? flat.packed() : flat;
-            StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join, job.options(), commit::adopt));
+            StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join, request, commit::adopt));
             watchdog.awaitWorkers();
+            SizeLimit limit = request.limit();
             BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(output), limit.refusal());
             JoinOutcome<? extends List<DataFile>> outcome =
                     bounded.run(MergedKeys.before(sinks, join.mergedKeys()), progress);
@@ -124,11 +102,11 @@ public final class CommittedJoin {
             List<DataFile> written =
                     outcome.receipts().stream().flatMap(List::stream).toList();
             List<DataFile> files = sinks.complete(written);
-            return gate.guard(() -> commit.publish(files, outcome.report(), step -> reach(step, gate)));
+            return gate.guard(() -> commit.publish(files, outcome.report(), step -> reach(step, gate, progress)));
         }
     }
 
-    private void reach(CommitStep step, Gate<?> gate) {
+    private static void reach(CommitStep step, Gate<?> gate, JoinProgress progress) {
         progress.update("commit: " + step.label(), step == CommitStep.PUBLISHED ? 1 : DONE_BEFORE_COMMIT);
         if (step == CommitStep.CHECKED) {
             gate.pass();

@@ -25,9 +25,13 @@ import org.apache.spark.sql.types.DataTypes;
 
 /** How a result's pieces become files. */
 @SuppressWarnings("NonApiType") // A receipt must be serialisable.
-sealed interface ResultFormat extends Serializable {
+interface ResultFormat extends Serializable {
     /** @param adopt has the last word on a plain result's layout */
-    static ResultFormat of(PlannedJoin join, Map<String, String> options, UnaryOperator<ResultLayout> adopt) {
+    static ResultFormat of(PlannedJoin join, WriteRequest request, UnaryOperator<ResultLayout> adopt) {
+        Map<String, String> options = request.options();
+        if (request.partitioning().exists()) {
+            return PartitionedFormat.of(join, request.partitioning());
+        }
         if (options.containsKey(WriteRequest.INDICATOR)) {
             return Indicated.of(join, options.get(WriteRequest.INDICATOR), adopt);
         }

@@ -12,7 +12,13 @@ import java.util.Map;
  * @param options all that decides the result besides the inputs: a repeat with equal options does no work
  */
 public record WriteRequest(
-        String out, boolean overwrite, String left, String right, Map<String, String> options, SizeLimit limit) {
+        String out,
+        boolean overwrite,
+        String left,
+        String right,
+        Map<String, String> options,
+        SizeLimit limit,
+        Partitioning partitioning) {
     /** The option that asks for a packed result, with any value. */
     public static final String PACKED = "packed";
 
@@ -24,6 +30,6 @@ public record WriteRequest(
     }
 
     public WriteRequest(String out, boolean overwrite, String left, String right, Map<String, String> options) {
-        this(out, overwrite, left, right, options, SizeLimit.FREE_SPACE);
+        this(out, overwrite, left, right, options, SizeLimit.FREE_SPACE, Partitioning.NONE);
     }
 }

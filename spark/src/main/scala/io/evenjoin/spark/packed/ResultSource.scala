@@ -18,7 +18,9 @@ class ResultSource extends RelationProvider with DataSourceRegister {
     val folder = new Path(options.getOrElse("path", throw noPath))
     val manifest = Manifest.read(hadoop, folder)
     def table(kind: FileKind) = ListedFiles(hadoop, folder, manifest.files(kind)).relation(spark, hadoop)
-    if (manifest.packed) {
+    if (manifest.partitioned) {
+      throw new EvenJoinException(ErrorCode.BAD_OPTION, s"$folder is partitioned.", "Read it as Parquet.")
+    } else if (manifest.packed) {
       PackedRelation(table(FileKind.FLAT), Both.of(side => table(PackedLayout.chunksOf(side))))(manifest.rows)
     } else {
       table(FileKind.PLAIN)

@@ -2,16 +2,17 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.EvenJoinException
-import io.evenjoin.spark.write.{CommittedJoin, InputFiles}
 import java.util.Locale
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.SQLConfHelper
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.expressions.{AliasHelper, Empty2Null, NamedExpression}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, Sort}
 import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, WriteFiles}
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.internal.SQLConf.PartitionOverwriteMode
 
 /** Decides whether a write gets the tile writer and the atomic commit. Anything that ours would do otherwise is Spark's. */
-object WritePolicy extends SQLConfHelper {
+object WritePolicy extends SQLConfHelper with AliasHelper {
 
   /** Settings that shape Spark's files, each with the value that ours are written by. */
   private val OurFormat = Map(
@@ -24,7 +25,7 @@ object WritePolicy extends SQLConfHelper {
   /** The write as ours, or why it stays Spark's. */
   def plan(write: InsertIntoHadoopFsRelationCommand): Either[String, DirectWrite] = for {
     _ <- otherFormat(write).toLeft(())
-    direct <- overJoin(write, write.query)
+    direct <- overJoin(write, write.query.output, write.query)
     _ <- otherColumns(write).orElse(otherFolder(direct)).toLeft(())
   } yield direct
 
@@ -34,19 +35,46 @@ object WritePolicy extends SQLConfHelper {
     }
     val settings = OurFormat.filter { case (key, ours) => conf.getAllConfs.get(key).exists(!_.equalsIgnoreCase(ours)) }
     if (write.fileFormat.getClass != classOf[ParquetFileFormat]) Some("it is not plain Parquet")
-    else if (write.partitionColumns.nonEmpty || write.bucketSpec.nonEmpty) Some("it is partitioned or bucketed")
-    else if (write.catalogTable.nonEmpty) Some("it goes into an existing table")
+    else if (write.bucketSpec.nonEmpty) Some("it is bucketed")
+    else if (write.catalogTable.nonEmpty || write.staticPartitions.nonEmpty) Some("it goes into an existing table")
     else (options.keys ++ settings.keys).headOption.map(key => s"it has its own $key")
   }
 
-  private def overJoin(write: InsertIntoHadoopFsRelationCommand, query: LogicalPlan): Either[String, DirectWrite] =
-    query match {
-      case files: WriteFiles => overJoin(write, files.child)
-      case join: Join => overJoin(write, Project(join.output, join))
-      case Project(columns, join: Join) if JoinPolicy.objection(join).isEmpty =>
-        Selection.of(columns, join).map(DirectWrite(write, join, _)).toRight("it computes columns after the join")
-      case _ => Left("it is not directly over the join")
+  /**
+   * Looks down through what Spark puts under a partitioned write for its own writer's sake: a sort by the partition
+   * columns, and nulls in place of their empty strings.
+   *
+   * @param columns those written, in terms of the query's
+   */
+  private def overJoin(
+      write: InsertIntoHadoopFsRelationCommand,
+      columns: Seq[NamedExpression],
+      query: LogicalPlan): Either[String, DirectWrite] = query match {
+    case files: WriteFiles => overJoin(write, columns, files.child)
+    case sort: Sort if !sort.global && sort.order.map(_.child.canonicalized) == write.partitionColumns.map(_.canonicalized) =>
+      overJoin(write, columns, sort.child)
+    case project: Project =>
+      val below = columns.map(replaceAliasButKeepName(_, getAliasMap(project)).transform { case Empty2Null(text) => text })
+      overJoin(write, below.map(_.asInstanceOf[NamedExpression]), project.child)
+    case join: Join if JoinPolicy.objection(join).isEmpty =>
+      for {
+        selection <- Selection.of(columns, join).toRight("it computes columns after the join")
+        effect <- effectOf(write)
+      } yield DirectWrite(write, join, selection, effect)
+    case _ => Left("it is not directly over the join")
+  }
+
+  private def effectOf(write: InsertIntoHadoopFsRelationCommand): Either[String, DirectWrite.Effect] = {
+    val keepsOtherPartitions = write.partitionColumns.nonEmpty && conf.partitionOverwriteMode == PartitionOverwriteMode.DYNAMIC
+    def exists = write.outputPath.getFileSystem(SparkSession.active.sessionState.newHadoopConf()).exists(write.outputPath)
+    write.mode match {
+      case SaveMode.Overwrite if !keepsOtherPartitions => Right(DirectWrite.Replace)
+      case _ if !exists => Right(DirectWrite.Create)
+      case SaveMode.Append => Right(DirectWrite.Append)
+      case SaveMode.Overwrite => Left("it overwrites only the partitions that it has rows for")
+      case _ => Left("its folder exists, and its mode is neither overwrite nor append")
     }
+  }
 
   /** Spark's writer has the error for a schema that cannot be written. */
   private def otherColumns(write: InsertIntoHadoopFsRelationCommand): Option[String] = {
@@ -58,18 +86,11 @@ object WritePolicy extends SQLConfHelper {
     else Option.when(columns.exists(_.metadata.contains("parquet.field.id")))("its columns have field ids")
   }
 
-  private def otherFolder(direct: DirectWrite): Option[String] = {
-    val spark = SparkSession.active
-    val path = direct.write.outputPath
+  private def otherFolder(direct: DirectWrite): Option[String] =
     try {
-      if (direct.write.mode != SaveMode.Overwrite && path.getFileSystem(spark.sessionState.newHadoopConf()).exists(path))
-        Some("its folder exists, and its mode is not overwrite")
-      else {
-        CommittedJoin.checkOutput(spark, InputFiles.of(direct.join), direct.request)
-        None
-      }
+      direct.check(SparkSession.active)
+      None
     } catch {
       case refusal: EvenJoinException if refusal.code.kind == USER => Some(refusal.problem.stripSuffix("."))
     }
-  }
 }

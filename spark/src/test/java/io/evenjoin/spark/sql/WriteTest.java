@@ -98,6 +98,7 @@ class WriteTest {
 
         spark.sql(JOIN).write().mode("append").parquet(out.toString());
         assertThat(written().count()).isEqualTo(2L * once.size());
+        assertThat(written().inputFiles()).as("none is Spark's").noneMatch(file -> file.contains("snappy"));
 
         spark.sql(JOIN).write().mode("overwrite").parquet(out.toString());
         assertThat(sorted(written())).isEqualTo(once);
@@ -136,14 +137,6 @@ class WriteTest {
         spark.sql(JOIN).write().mode("overwrite").parquet(out.toString());
 
         assertThat(cached.count()).isEqualTo(analyst.sparksRows(JOIN).size());
-    }
-
-    @Test
-    void partitionByMakesAFolderForEachValue() {
-        spark.sql(JOIN).write().partitionBy("day").parquet(out.toString());
-
-        assertThat(out.resolve("day=2")).isDirectory();
-        assertThat(sorted(written().select("k", "a", "day", "text", "b"))).isEqualTo(analyst.sparksRows(JOIN));
     }
 
     @Test

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * own folder and looks whether the result has left. If even that fails, the outcome is unknown and all stays as it is.
  */
 public final class Commit implements PendingCommit {
-    private static final String SUCCESS_MARKER = "_SUCCESS";
+    static final String SUCCESS_MARKER = "_SUCCESS";
 
     private static final int WRITE_ATTEMPTS = 2;
 
@@ -75,7 +75,9 @@ public final class Commit implements PendingCommit {
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         Manifest manifest = Manifest.of(folder.jobId(), job, files, report);
         try {
-            store.gather(folder.attempts(), files.stream().map(DataFile::name).collect(toSet()), folder.result());
+            store.gather(
+                    folder.attempts(), files.stream().map(DataFile::baseName).collect(toSet()), folder.result());
+            PartitionFolders.arrange(store, folder.result(), files);
             steps.accept(CommitStep.STAGED);
             complete(manifest);
             steps.accept(CommitStep.CHECKED);

@@ -66,7 +66,7 @@ final class Copies {
         return required;
     }
 
-    /** Lists the folder once all its blocks have enough copies. */
+    /** Lists the files in and below the folder once all their blocks have enough copies. */
     List<FileStatus> ensure(Path folder) throws IOException {
         List<Counted> files = awaitReports(folder);
         List<Counted> weak = weak(files);
@@ -98,7 +98,7 @@ final class Copies {
 
     private List<Counted> count(Path folder) throws IOException {
         List<LocatedFileStatus> files = new ArrayList<>();
-        for (RemoteIterator<LocatedFileStatus> listing = hdfs.listLocatedStatus(folder); listing.hasNext(); ) {
+        for (RemoteIterator<LocatedFileStatus> listing = hdfs.listFiles(folder, true); listing.hasNext(); ) {
             files.add(listing.next());
         }
         // The manifest has just been written, so the latest heartbeat here tells the time on the name node's clock.

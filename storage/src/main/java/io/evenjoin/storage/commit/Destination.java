@@ -18,11 +18,13 @@ public final class Destination implements Output {
     private final Configuration hadoop;
     private final Location location;
     private final Store store;
+    private final boolean replacesPartitions;
 
-    private Destination(Configuration hadoop, Location location, Store store) {
+    private Destination(Configuration hadoop, Location location, Store store, boolean replacesPartitions) {
         this.hadoop = hadoop;
         this.location = location;
         this.store = store;
+        this.replacesPartitions = replacesPartitions;
     }
 
     /** Refuses a path that no result can be committed to. Writes nothing. */
@@ -31,13 +33,18 @@ public final class Destination implements Output {
             Location location = Location.of(new Path(out), hadoop);
             location.requireAtomicRename();
             requireOrdinary(location);
-            return new Destination(hadoop, location, Staging.store(location.parent(), () -> hadoop));
+            return new Destination(hadoop, location, Staging.store(location.parent(), () -> hadoop), false);
         } catch (IllegalArgumentException e) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION, "'" + out + "' is not a usable path: " + e.getMessage(), CHOOSE_ANOTHER, e);
         } catch (IOException e) {
             throw StorageFailure.opening(out, e);
         }
+    }
+
+    /** The same folder, where overwriting may replace a whole partitioned table, as it does in Spark. */
+    public Destination replacingPartitions() {
+        return new Destination(hadoop, location, store, true);
     }
 
     /** Refuses to write into an input, or over one. */
@@ -126,7 +133,12 @@ public final class Destination implements Output {
 
     /** The same folder, reached through a store that a test has made faulty. */
     Destination through(UnaryOperator<Store> faults) {
-        return new Destination(hadoop, location, faults.apply(store));
+        return new Destination(hadoop, location, faults.apply(store), replacesPartitions);
+    }
+
+    Destination sibling(String name) {
+        return new Destination(
+                hadoop, new Location(new Path(location.path().getParent(), name)), store, replacesPartitions);
     }
 
     Optional<Occupant> occupant() throws IOException {
@@ -173,7 +185,8 @@ public final class Destination implements Output {
     }
 
     private void requireReplaceable(Occupant occupant) {
-        Optional<String> stranger = occupant.stranger();
+        Optional<String> stranger =
+                occupant.partition().filter(found -> !replacesPartitions).or(occupant::stranger);
         if (stranger.isPresent()) {
             throw exists(
                     "holds " + stranger.get() + ", and --overwrite replaces only a folder of Parquet files",

@@ -17,7 +17,7 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
-/** HDFS. A commit makes the same dozen calls to the name node for any number of files, and two more per thousand. */
+/** HDFS. A flat commit makes a dozen calls to the name node, and two more per thousand files; a partitioned one, one a file. */
 final class HdfsStore implements Store {
     private final DistributedFileSystem hdfs;
     private final Path root;
@@ -117,7 +117,10 @@ final class HdfsStore implements Store {
 
     @Override
     public List<Entry> listDurable(String folder) throws IOException {
-        return copies.ensure(resolve(folder)).stream().map(HdfsStore::entry).toList();
+        int prefixChars = new Path(resolve(folder), "_").toUri().getPath().length() - 1;
+        return copies.ensure(resolve(folder)).stream()
+                .map(file -> new Entry(file.getPath().toUri().getPath().substring(prefixChars), false, file.getLen()))
+                .toList();
     }
 
     /** The name node forces its edit log before it answers any call. */

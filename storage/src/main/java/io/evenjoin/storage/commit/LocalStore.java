@@ -129,12 +129,17 @@ final class LocalStore implements Store {
 
     @Override
     public List<Entry> listDurable(String folder) throws IOException {
-        List<Entry> entries = list(folder).orElseThrow(() -> new NoSuchFileException(folder));
-        for (Entry entry : entries) {
-            WriteBehindStream.awaitForced(root.resolve(folder).resolve(entry.name()));
+        List<Entry> files = new ArrayList<>();
+        for (Entry entry : list(folder).orElseThrow(() -> new NoSuchFileException(folder))) {
+            if (entry.folder()) {
+                listDurable(folder + "/" + entry.name()).forEach(inner -> files.add(inner.in(entry.name())));
+            } else {
+                WriteBehindStream.awaitForced(root.resolve(folder).resolve(entry.name()));
+                files.add(entry);
+            }
         }
         force(folder);
-        return entries;
+        return files;
     }
 
     @Override

@@ -93,8 +93,12 @@ public record Manifest(
         return !files(FileKind.FLAT).isEmpty();
     }
 
+    public boolean partitioned() {
+        return files.stream().anyMatch(DataFile::liesInFolder);
+    }
+
     public List<DataFile> files(FileKind kind) {
-        return files.stream().filter(file -> kind.matches(file.name())).toList();
+        return files.stream().filter(file -> kind.matches(file.baseName())).toList();
     }
 
     public Manifest withFiles(List<DataFile> others) {
@@ -108,6 +112,7 @@ public record Manifest(
     /** Whether it has all its parts, and they agree. A file that is listed twice, or not at all, would change the rows. */
     boolean isSound() {
         return isComplete()
+                && files.stream().allMatch(PartitionFolders::leadTo)
                 && Stream.of(FileKind.values())
                                 .flatMap(kind -> files(kind).stream())
                                 .map(DataFile::name)

@@ -18,7 +18,7 @@ record Occupant(Set<Store.Entry> entries) {
             Pattern.compile("_SUCCESS|_manifest\\.json|_(common_)?metadata|_(started|committed)_\\w+|\\..*\\.crc");
 
     static Optional<Occupant> of(Store store, String folder) throws IOException {
-        return store.list(folder).map(Occupant::of);
+        return PartitionFolders.list(store, folder).map(Occupant::of);
     }
 
     static Occupant of(List<Store.Entry> listing) {
@@ -34,7 +34,7 @@ record Occupant(Set<Store.Entry> entries) {
                         .collect(toSet()));
     }
 
-    /** Something that is no part of a result or of a flat Parquet table, and that overwriting must therefore not destroy. */
+    /** Something that is no part of a result or of a Parquet table, and that overwriting must therefore not destroy. */
     Optional<String> stranger() {
         return entries.stream()
                 .filter(entry ->
@@ -44,12 +44,23 @@ record Occupant(Set<Store.Entry> entries) {
                 .findFirst();
     }
 
+    /** The first of its partition folders that holds anything. */
+    Optional<String> partition() {
+        return entries.stream()
+                .map(Store.Entry::name)
+                .filter(path -> path.contains("/"))
+                .map(path -> path.substring(0, path.indexOf('/')))
+                .sorted()
+                .findFirst();
+    }
+
     private static boolean isMarker(Store.Entry entry) {
-        return !entry.folder() && MARKER.matcher(entry.name()).matches();
+        return !entry.folder()
+                && MARKER.matcher(DataFile.baseName(entry.name())).matches();
     }
 
     /** Someone's file, such as {@code _notes.txt}, that no reader takes for data. */
     private static boolean isAside(Store.Entry entry) {
-        return !entry.folder() && entry.name().startsWith("_") && !FileKind.isPacked(entry.name());
+        return !entry.folder() && DataFile.baseName(entry.name()).startsWith("_") && !FileKind.isPacked(entry.name());
     }
 }

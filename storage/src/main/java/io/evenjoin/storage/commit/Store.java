@@ -13,7 +13,11 @@ import java.util.Set;
  * are relative to it.
  */
 interface Store {
-    record Entry(String name, boolean folder, long bytes) {}
+    record Entry(String name, boolean folder, long bytes) {
+        Entry in(String parent) {
+            return new Entry(parent + "/" + name, folder, bytes);
+        }
+    }
 
     URI root();
 
@@ -44,7 +48,7 @@ interface Store {
     /** Makes a new folder of the named files alone, where no task can add to them. */
     void gather(String from, Set<String> names, String to) throws IOException;
 
-    /** Lists a folder of closed files, once all of their bytes would survive a power loss. */
+    /** Lists the closed files in a folder and below it, by paths from there, once all would survive a power loss. */
     List<Entry> listDurable(String folder) throws IOException;
 
     /** Makes the folder's entries survive a power loss. The root is "". */

@@ -2,5 +2,25 @@ package io.evenjoin.storage.parquet;
 
 import java.io.Serializable;
 
-/** One finished Parquet file of a result. */
-public record DataFile(String name, long rows, long bytes) implements Serializable {}
+/**
+ * One finished Parquet file of a result.
+ *
+ * @param name its path within the result, which leads through folders if that is partitioned
+ */
+public record DataFile(String name, long rows, long bytes) implements Serializable {
+    public static String baseName(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
+    }
+
+    public String baseName() {
+        return baseName(name);
+    }
+
+    public boolean liesInFolder() {
+        return name.contains("/");
+    }
+
+    public DataFile in(String folder) {
+        return new DataFile(folder + "/" + name, rows, bytes);
+    }
+}

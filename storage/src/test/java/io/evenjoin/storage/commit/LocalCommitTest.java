@@ -5,6 +5,7 @@ import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.storage.commit.Tripwire.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -23,6 +24,11 @@ class LocalCommitTest extends CommitContract {
     @Override
     Site newSite() {
         return new Site(HADOOP, new Path(scratch + "/" + UUID.randomUUID() + "/a b%20c"));
+    }
+
+    @Override
+    List<Fault> faults() {
+        return List.of(Fault.CRASH, Fault.DISK_FULL, Fault.ANSWER_LOST, Fault.CONTACT_LOST);
     }
 
     @Test

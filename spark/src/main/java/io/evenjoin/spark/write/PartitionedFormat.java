@@ -1,0 +1,70 @@
+package io.evenjoin.spark.write;
+
+import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.FileSource;
+import io.evenjoin.storage.parquet.ResultLayout;
+import io.evenjoin.storage.parquet.ResultWriter;
+import io.evenjoin.storage.partitioned.FolderSpool;
+import io.evenjoin.storage.partitioned.PartitionedWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+
+/**
+ * Plain files in a folder for each value of the partition columns.
+ *
+ * @param layout of the other columns
+ */
+@SuppressWarnings("NonApiType") // A receipt must be serialisable.
+record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implements ResultFormat {
+    static PartitionedFormat of(PlannedJoin join, Partitioning partitioning) {
+        List<Integer> stored = IntStream.range(0, join.columns().size())
+                .filter(field -> !partitioning.takes(field))
+                .boxed()
+                .toList();
+        StructType schema = new StructType(
+                stored.stream().map(field -> join.schema().fields()[field]).toArray(StructField[]::new));
+        return new PartitionedFormat(
+                ParquetLayouts.of(
+                        schema, stored.stream().map(join.columns()::get).toList()),
+                HiveFolders.Recipe.of(join, partitioning));
+    }
+
+    @Override
+    public long writerMemoryBytes() {
+        return layout.writerMemoryBytes();
+    }
+
+    @Override
+    public PieceSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
+        FileSource files = sources.apply(FileKind.PLAIN);
+        FolderSpool spool = new FolderSpool(
+                folders.layouts().map(SideLayout::shapes),
+                memoryBytes,
+                () -> SparkEnv.get()
+                        .blockManager()
+                        .diskBlockManager()
+                        .createTempLocalBlock()
+                        ._2());
+        return new PartitionedWriter(
+                new HiveFolders(folders),
+                spool,
+                () -> new ResultWriter(layout, files, memoryBytes - spool.replayBytes()),
+                TaskContext.get()::killTaskIfInterrupted);
+    }
+
+    /** As in Spark, an empty result has no file: there is no folder that it could lie in. */
+    @Override
+    public List<DataFile> complete(List<DataFile> written, Function<FileKind, FileSource> sources) {
+        return written;
+    }
+}

@@ -1,0 +1,59 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.spark.{JoinProgress, PlannedJoin}
+import io.evenjoin.spark.write.{CommittedJoin, InputFiles, Partitioning, SizeLimit, WriteRequest}
+import io.evenjoin.storage.commit.{Appendix, Committed, Destination, Output}
+import java.util.UUID
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import scala.jdk.CollectionConverters._
+
+/** A Parquet write of a join's own columns. */
+final case class DirectWrite(
+    write: InsertIntoHadoopFsRelationCommand,
+    join: Join,
+    selection: Selection,
+    effect: DirectWrite.Effect) {
+
+  /** Throws if the folder is not one that we may write. */
+  def check(spark: SparkSession): Unit = job(spark).checkOutput()
+
+  def run(spark: SparkSession, operator: EvenJoinExec): Committed = {
+    val schema = DataTypeUtils.fromAttributes(write.outputColumns)
+    job(spark).run(() => PlannedJoin.of(schema, ForcedJoin.of(operator, selection)), JoinProgress.NONE)
+  }
+
+  override def toString: String = {
+    val folders = if (write.partitionColumns.isEmpty) "" else write.partitionColumns.map(_.name).mkString(", by [", ", ", "]")
+    s"${write.outputPath}, $effect$folders"
+  }
+
+  private def job(spark: SparkSession) = new CommittedJoin(spark, InputFiles.of(join), output(spark), request(spark))
+
+  private def output(spark: SparkSession): Output = {
+    val hadoop = spark.sessionState.newHadoopConf()
+    if (effect == DirectWrite.Append) Appendix.to(hadoop, write.outputPath.toString)
+    else Destination.of(hadoop, write.outputPath.toString).replacingPartitions
+  }
+
+  /** The text of a query does not decide its result, so no two writes count as the same job. */
+  private def request(spark: SparkSession): WriteRequest = {
+    val options = java.util.Map.of("sql", s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}", "write", s"${UUID.randomUUID}")
+    val fields = write.partitionColumns.map { column =>
+      new Partitioning.Field(write.outputColumns.indexWhere(_.exprId == column.exprId), column.name)
+    }
+    val partitioning = new Partitioning(fields.asJava, spark.sessionState.conf.sessionLocalTimeZone)
+    new WriteRequest(write.outputPath.toString, effect == DirectWrite.Replace, "", "", options, SizeLimit.FREE_SPACE, partitioning)
+  }
+}
+
+object DirectWrite {
+
+  /** What the write does to its folder, given its save mode and whether the folder exists. */
+  sealed trait Effect
+  case object Create extends Effect
+  case object Replace extends Effect
+  case object Append extends Effect
+}

@@ -1,0 +1,202 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.Analyst.sorted;
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.input_file_name;
+import static org.apache.spark.sql.functions.regexp_extract;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.Setting;
+import io.evenjoin.storage.commit.Manifest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each write is made twice, by us and by Spark alone. The same rows must lie in folders of the same names. */
+class PartitionedWriteTest {
+    private static final String JOIN = "SELECT * FROM l FULL JOIN r USING (k)";
+
+    private static final String AWKWARD = """
+            SELECT *,
+              get(array('', NULL, 'a/b', 'x=y:z', '100%', ' .. ', '#?*[]{}^"\\\\', 'new\\nline'), int(a % 8)) AS `odd name`,
+              get(array(timestamp'2027-01-01 23:30:00.5', timestamp'1500-02-28 00:00:00'), int(a % 3)) AS at,
+              get(array(double('NaN'), -0.0D, 1e21), int(a % 3)) AS ratio,
+              CAST(a % 3 / 2 AS DECIMAL(30, 2)) AS price, a % 3 = 0 AS flag, date'2027-01-01' + int(a % 3) AS date
+            FROM l""";
+
+    private static Analyst analyst;
+    private final SparkSession spark = analyst.newSession();
+    private final SparkSession sparkAlone = analyst.newSession();
+    private Path ours;
+    private Path sparks;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        analyst = new Analyst(folder);
+    }
+
+    @BeforeEach
+    void chooseFolders(@TempDir Path folder) {
+        ours = folder.resolve("ours");
+        sparks = folder.resolve("sparks");
+        sparkAlone.conf().set(Setting.MODE.key(), "never");
+        set("spark.sql.session.timeZone", "Asia/Kolkata");
+        for (SparkSession session : List.of(spark, sparkAlone)) {
+            session.sql(AWKWARD).createOrReplaceTempView("awkward");
+            session.sql("SELECT *, b % 7 AS site FROM r").createOrReplaceTempView("sited");
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        analyst.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DAY                      | SELECT * FROM l FULL JOIN r USING (k)
+            site,day                 | SELECT * FROM l FULL JOIN sited USING (k)
+            site                     | SELECT site, a FROM l LEFT JOIN sited ON l.k = sited.k AND a > b
+            k                        | SELECT * FROM (SELECT * FROM l WHERE k % 100 = 0) FULL JOIN (SELECT * FROM r WHERE k % 100 = 0 OR k IS NULL) USING (k)
+            b                        | SELECT * FROM l JOIN (SELECT * FROM r WHERE b < 100) USING (k)
+            day                      | SELECT * FROM l ANTI JOIN r USING (k)
+            odd name                 | SELECT `odd name`, a, b FROM awkward FULL JOIN r USING (k)
+            at,ratio,price,flag,date | SELECT * FROM awkward FULL JOIN r USING (k)
+            """)
+    void foldersAreSparks(String columns, String query) {
+        spark.conf().set(Setting.MODE.key(), "always");
+
+        both(query, (write, out) -> write.partitionBy(columns.split(",")).parquet(out));
+
+        assertThat(isOurs()).isTrue();
+    }
+
+    /** With few tasks a tile is large, and with little memory the spool cuts it again. */
+    @ParameterizedTest
+    @CsvSource({"0", "100000"})
+    void largeTilesAreCutByBothSides(String memoryBytes) {
+        spark.conf().set(Setting.MIN_TASK_ROWS.key(), 4096);
+        spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), memoryBytes);
+
+        both("""
+                SELECT day, site, a, b, fat FROM (SELECT *, repeat(text, 100) AS fat FROM l)
+                JOIN (SELECT *, IF(b = 0, 2, b % 40 DIV 20) AS site FROM r) USING (k)
+                """, (write, out) -> write.partitionBy("day", "site").parquet(out));
+
+        assertThat(isOurs()).isTrue();
+    }
+
+    @Test
+    void saveModesMeanWhatTheyDoInSpark() {
+        String someDays = "SELECT * FROM l JOIN r USING (k) WHERE day > 0";
+        for (Path out : List.of(ours, sparks)) {
+            sparkAlone.sql(someDays).write().partitionBy("day").parquet(out.toString());
+        }
+
+        both(JOIN, (write, out) -> write.mode("append").partitionBy("day").parquet(out));
+        assertThat(ours.resolve("day=0").toFile().list()).isNotEmpty().noneMatch(name -> name.contains("snappy"));
+
+        both(
+                someDays,
+                (write, out) -> write.mode("overwrite").partitionBy("day").parquet(out));
+        assertThat(isOurs()).isTrue();
+    }
+
+    @Test
+    void aDynamicOverwriteKeepsTheOtherPartitions() {
+        set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        both(JOIN, (write, out) -> write.mode("overwrite").partitionBy("day").parquet(out));
+        assertThat(isOurs()).isTrue();
+
+        both(
+                "SELECT * FROM l JOIN r USING (k) WHERE day = 1",
+                (write, out) -> write.mode("overwrite").partitionBy("day").parquet(out));
+
+        assertThat(ours.resolve("day=2")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void anInsertIntoOnePartitionKeepsTheOthers() {
+        spark.sql(JOIN).write().partitionBy("day").parquet(ours.toString());
+        spark.read().parquet(ours.toString()).createOrReplaceTempView("days");
+
+        spark.sql("INSERT OVERWRITE days PARTITION (day = 1) SELECT k, a, text, b FROM l JOIN r USING (k)");
+
+        assertThat(ours.resolve("day=2")).isNotEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"overwrite", "append"})
+    void aFailedJoinChangesNothing(String mode) {
+        both(JOIN, (write, out) -> write.partitionBy("day").parquet(out));
+        Dataset<Row> failing = spark.sql("SELECT l.k, a, day, text, b FROM l JOIN r ON l.k = r.k AND 1 / (a - b) > 0");
+
+        assertThatThrownBy(() -> failing.write().mode(mode).partitionBy("day").parquet(ours.toString()))
+                .hasMessageContaining("Division by zero");
+
+        assertThat(rowsByFolder(ours)).isEqualTo(rowsByFolder(sparks));
+    }
+
+    @Test
+    void anEmptyResultHasNoFile() {
+        spark.sql("SELECT * FROM l JOIN r USING (k) WHERE a + b < 0")
+                .write()
+                .partitionBy("day")
+                .parquet(ours.toString());
+
+        assertThat(ours.toFile().list()).containsExactlyInAnyOrder("_SUCCESS", Manifest.FILE_NAME);
+    }
+
+    @Test
+    void aNewTableKnowsItsPartitions() {
+        spark.sql("CREATE TABLE by_day USING parquet PARTITIONED BY (day) LOCATION '" + ours + "' AS " + JOIN);
+
+        assertThat(Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(ours.toUri()))
+                        .partitioned())
+                .isTrue();
+        assertThat(spark.sql("SHOW PARTITIONS by_day").count()).isEqualTo(4);
+        assertThat(sorted(spark.table("by_day").select("k", "a", "day", "text", "b")))
+                .isEqualTo(analyst.sparksRows(JOIN));
+    }
+
+    private void set(String key, String value) {
+        spark.conf().set(key, value);
+        sparkAlone.conf().set(key, value);
+    }
+
+    private void both(String query, BiConsumer<DataFrameWriter<Row>, String> write) {
+        sparkAlone.conf().set("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS");
+        write.accept(spark.sql(query).write(), ours.toString());
+        write.accept(sparkAlone.sql(query).write(), sparks.toString());
+
+        assertThat(filesOf(ours).schema()).isEqualTo(filesOf(sparks).schema());
+        assertThat(rowsByFolder(ours)).isNotEmpty().isEqualTo(rowsByFolder(sparks));
+    }
+
+    private List<String> rowsByFolder(Path out) {
+        return sorted(filesOf(out).select(regexp_extract(input_file_name(), "/(?:ours|sparks)/(.*)/", 1), col("*")));
+    }
+
+    /** With no column taken from the folders' names. */
+    private Dataset<Row> filesOf(Path out) {
+        return sparkAlone.read().option("recursiveFileLookup", true).parquet(out.toString());
+    }
+
+    private boolean isOurs() {
+        return Files.exists(ours.resolve(Manifest.FILE_NAME));
+    }
+}

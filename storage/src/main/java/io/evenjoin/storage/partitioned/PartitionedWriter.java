@@ -1,0 +1,152 @@
+package io.evenjoin.storage.partitioned;
+
+import static io.evenjoin.core.result.Pairs.PADDING;
+
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.result.Tile.Chunk;
+import io.evenjoin.storage.parquet.DataFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+
+/**
+ * Writes one attempt's pieces into a folder for each value of the partition columns. Each chunk of a tile is sorted by
+ * its own side's values, which cuts the tile into smaller tiles that each belong in one folder; none is expanded.
+ *
+ * <pre>
+ *                     site=a          site=b
+ *                +---------------+--------------+
+ *         day=1  | day=1/site=a  | day=1/site=b |
+ *                +---------------+--------------+  --> spool --> one folder at a time --> writer
+ *         day=2  | day=2/site=a  | day=2/site=b |
+ *                +---------------+--------------+
+ * </pre>
+ *
+ * A writer takes tens of megabytes, and there may be thousands of folders. So the cut pieces wait in a {@link
+ * FolderSpool}, and are written at the end: one writer is open at a time, and a folder gets one file from an attempt.
+ */
+@SuppressWarnings("NonApiType") // A receipt must be serialisable.
+public final class PartitionedWriter implements PieceSink<ArrayList<DataFile>> {
+    private final Folders folders;
+    private final FolderSpool spool;
+    private final Supplier<PieceSink<ArrayList<DataFile>>> writers;
+    private final Runnable stopIfKilled;
+    private Optional<PieceSink<ArrayList<DataFile>>> open = Optional.empty();
+
+    /** Items {@code [from, to)} of an order by folder. */
+    private record Run(int folder, int from, int to) {}
+
+    /** Items {@code 0 .. count)} in the order of their folders, and otherwise as they were. */
+    private record Sorted(int[] items, List<Run> runs) {}
+
+    /** @param writers name no two files alike, whatever their folders */
+    public PartitionedWriter(
+            Folders folders,
+            FolderSpool spool,
+            Supplier<PieceSink<ArrayList<DataFile>>> writers,
+            Runnable stopIfKilled) {
+        this.folders = folders;
+        this.spool = spool;
+        this.writers = writers;
+        this.stopIfKilled = stopIfKilled;
+    }
+
+    @Override
+    public void accept(Piece piece) {
+        if (piece instanceof Tile tile) {
+            cut(tile.left(), tile.right());
+        } else {
+            cut((Pairs) piece);
+        }
+    }
+
+    @Override
+    public ArrayList<DataFile> finish() {
+        ArrayList<DataFile> files = new ArrayList<>();
+        for (int folder : spool.seal()) {
+            PieceSink<ArrayList<DataFile>> writer = writers.get();
+            open = Optional.of(writer);
+            spool.replay(folder, piece -> {
+                stopIfKilled.run();
+                writer.accept(piece);
+            });
+            String path = folders.path(folder);
+            writer.finish().forEach(file -> files.add(file.in(path)));
+            open = Optional.empty();
+            writer.close();
+        }
+        return files;
+    }
+
+    @Override
+    public void close() {
+        try (spool) {
+            open.ifPresent(PieceSink::close);
+        }
+    }
+
+    private void cut(Pairs pairs) {
+        Sorted sorted = sort(
+                pairs.count(),
+                row -> folders.of(pairs.left(), pairs.leftRows()[row], pairs.right(), pairs.rightRows()[row]));
+        int[] leftRows = pick(pairs.leftRows(), 0, sorted);
+        int[] rightRows = pick(pairs.rightRows(), 0, sorted);
+        for (Run run : sorted.runs()) {
+            spool.addPairs(
+                    run.folder(),
+                    new Chunk(pairs.left(), leftRows, run.from(), run.to()),
+                    new Chunk(pairs.right(), rightRows, run.from(), run.to()));
+        }
+    }
+
+    private void cut(Chunk left, Chunk right) {
+        List<Chunk> rightParts = parts(right, row -> folders.of(left.batch(), PADDING, right.batch(), row));
+        for (Chunk leftPart : parts(left, row -> folders.of(left.batch(), row, right.batch(), PADDING))) {
+            stopIfKilled.run();
+            for (Chunk rightPart : rightParts) {
+                int folder = folders.of(left.batch(), first(leftPart), right.batch(), first(rightPart));
+                spool.addProduct(folder, leftPart, rightPart);
+            }
+        }
+    }
+
+    private static List<Chunk> parts(Chunk chunk, IntUnaryOperator folderOfRow) {
+        Sorted sorted = sort(chunk.rows(), item -> folderOfRow.applyAsInt(chunk.positions()[chunk.from() + item]));
+        int[] positions = pick(chunk.positions(), chunk.from(), sorted);
+        return sorted.runs().stream()
+                .map(run -> new Chunk(chunk.batch(), positions, run.from(), run.to()))
+                .toList();
+    }
+
+    private static Sorted sort(int count, IntUnaryOperator folderOfItem) {
+        long[] folderAndItem = new long[count];
+        Arrays.setAll(folderAndItem, item -> (long) folderOfItem.applyAsInt(item) << Integer.SIZE | item);
+        Arrays.sort(folderAndItem);
+        int[] items = new int[count];
+        List<Run> runs = new ArrayList<>();
+        for (int from = 0, to = 0; from < count; from = to) {
+            long folder = folderAndItem[from] >> Integer.SIZE;
+            for (; to < count && folderAndItem[to] >> Integer.SIZE == folder; to++) {
+                items[to] = (int) folderAndItem[to];
+            }
+            runs.add(new Run((int) folder, from, to));
+        }
+        return new Sorted(items, runs);
+    }
+
+    private static int[] pick(int[] positions, int from, Sorted sorted) {
+        int[] picked = new int[sorted.items().length];
+        Arrays.setAll(picked, i -> positions[from + sorted.items()[i]]);
+        return picked;
+    }
+
+    private static int first(Chunk chunk) {
+        return chunk.positions()[chunk.from()];
+    }
+}

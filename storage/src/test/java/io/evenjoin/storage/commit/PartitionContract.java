@@ -1,0 +1,179 @@
+package io.evenjoin.storage.commit;
+
+import static io.evenjoin.storage.commit.IfExists.KEEP;
+import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.Tripwire.Fault;
+import io.evenjoin.storage.parquet.DataFile;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.junit.jupiter.api.Test;
+
+/** Partitioned results and appends, with a fault at each call that a job makes to its file system. */
+abstract class PartitionContract extends CommitFaultContract {
+    private static final List<String> OLD = List.of("day=1/at=9%3A00 old", "day=2/at=9%3A00 old");
+    private static final List<String> NEW = List.of("day=2/at=9%3A00 new", "day=3/at=8 new", "day=3/at=9 new");
+
+    /** Each takes seconds on HDFS, where the flat commit meets them all. */
+    List<Fault> faults() {
+        return List.of(Fault.CRASH);
+    }
+
+    @Test
+    void aPartitionedOverwriteIsAllOrNothing() throws IOException {
+        for (Fault fault : faults()) {
+            overwriteUnder(fault);
+        }
+    }
+
+    @Test
+    void anAppendAddsNothingOrAllOrSaysWhereTheRestIs() throws IOException {
+        for (Fault fault : faults()) {
+            appendUnder(fault);
+        }
+    }
+
+    private void overwriteUnder(Fault fault) throws IOException {
+        Set<List<String>> seen = new HashSet<>();
+        for (int call = 0; ; call++) {
+            Site site = siteWithOld();
+            Tripwire wire = Tripwire.failing(call, fault);
+            Destination faulty = site.destination().replacingPartitions().through(wire::around);
+            Throwable failure = catchThrowable(() -> commit(faulty, OVERWRITE, NEW));
+            wire.dropLeases();
+
+            assertThat(visible(site, "out")).isIn(OLD, NEW, List.of());
+            new Sweeper(site.destination().store()).settle("out");
+            List<String> settled = visible(site, "out");
+            assertThat(settled)
+                    .as("%s", wire.calls())
+                    .isIn(failure == null ? List.of(NEW) : isUnknown(failure) ? List.of(OLD, NEW) : List.of(OLD));
+            seen.add(settled);
+            if (!wire.tripped()) {
+                break;
+            }
+        }
+        assertThat(seen).hasSize(2);
+    }
+
+    private void appendUnder(Fault fault) throws IOException {
+        List<String> all = Stream.concat(OLD.stream(), NEW.stream()).sorted().toList();
+        Set<List<String>> seen = new HashSet<>();
+        for (int call = 0; ; call++) {
+            Site site = siteWithOld();
+            Tripwire wire = Tripwire.failing(call, fault);
+            Destination inside =
+                    Destination.of(site.hadoop(), site.out() + "/any").through(wire::around);
+            Throwable failure = catchThrowable(() -> commit(new Appendix(site.destination(), inside), KEEP, NEW));
+            wire.dropLeases();
+
+            List<String> visible = visible(site, "out");
+            seen.add(visible);
+            if (failure == null || !isUnknown(failure)) {
+                assertThat(visible).as("%s", wire.calls()).isEqualTo(failure == null ? all : OLD);
+            } else if (!visible.equals(OLD)) {
+                assertThat(Stream.concat(visible.stream(), hidden(site).stream())
+                                .sorted())
+                        .containsExactlyElementsOf(all);
+            }
+            if (!wire.tripped()) {
+                assertThat(site.files()
+                                .listStatus(site.out(), path -> path.getName().startsWith(".")))
+                        .isEmpty();
+                break;
+            }
+        }
+        assertThat(seen)
+                .as("nothing, all, and between the two renames: a new folder comes whole")
+                .hasSize(3);
+    }
+
+    @Test
+    void aPartitionedTableIsReplacedOnlyByThoseWhoMay() throws IOException {
+        Site site = siteWithOld();
+        assertThatThrownBy(() -> site.run("flat", OVERWRITE)).hasMessageContaining("holds day=1");
+
+        site.put("out/day=1/notes.txt", "old");
+        assertThatThrownBy(() -> commit(site.destination().replacingPartitions(), OVERWRITE, NEW))
+                .hasMessageContaining("holds day=1/notes.txt");
+    }
+
+    @Test
+    void aPartitionedResultCountsAsARepeat() {
+        Site site = siteWithOld();
+
+        assertThat(site.destination().admit(Site.job(OLD.toString()), KEEP)).isInstanceOf(Committed.class);
+    }
+
+    private Site siteWithOld() {
+        Site site = newSite();
+        commit(site.destination(), KEEP, OLD);
+        return site;
+    }
+
+    private static boolean isUnknown(Throwable failure) {
+        return failure instanceof Tripwire.Crash
+                || (failure instanceof EvenJoinException e && e.code() == ErrorCode.COMMIT_UNKNOWN);
+    }
+
+    /** @param contents for each file, its folder, a space and its text */
+    private static void commit(Output output, IfExists ifExists, List<String> contents) {
+        try (PendingCommit commit = (PendingCommit) output.admit(Site.job(contents.toString()), ifExists)) {
+            var source = commit.staging().filesOf(FileKind.PLAIN, "task");
+            List<DataFile> files = new ArrayList<>();
+            for (String content : contents) {
+                String[] folderAndText = content.split(" ", -1);
+                var file = source.create();
+                try (OutputStream stream = file.stream()) {
+                    stream.write(folderAndText[1].getBytes(StandardCharsets.UTF_8));
+                }
+                files.add(new DataFile(file.name(), 1, folderAndText[1].length()).in(folderAndText[0]));
+            }
+            commit.publish(files, Site.report(files.size()), step -> {});
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static List<String> hidden(Site site) throws IOException {
+        List<String> contents = new ArrayList<>();
+        for (FileStatus folder :
+                site.files().listStatus(site.out(), path -> path.getName().startsWith(".appending-"))) {
+            contents.addAll(visible(site, "out/" + folder.getPath().getName()));
+        }
+        return contents;
+    }
+
+    /** What a reader of Parquet finds, in the form that {@link #commit} takes. */
+    private static List<String> visible(Site site, String folder) throws IOException {
+        List<String> contents = new ArrayList<>();
+        Path path = new Path(site.root(), folder);
+        for (FileStatus child : site.files().exists(path) ? site.files().listStatus(path) : new FileStatus[0]) {
+            String name = child.getPath().getName();
+            if (name.matches("[._].*")) {
+                continue;
+            }
+            if (child.isDirectory()) {
+                visible(site, folder + "/" + name)
+                        .forEach(inner -> contents.add(name + (inner.startsWith(" ") ? "" : "/") + inner));
+            } else {
+                contents.add(" " + site.text(folder + "/" + name));
+            }
+        }
+        return contents.stream().sorted().toList();
+    }
+}
