@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -21,6 +22,9 @@ import picocli.CommandLine.Option;
 
 /** Plays a schedule's episodes until the time or the episodes run out. */
 final class Campaign {
+    /** What a dead job left is removed by the next one, once HDFS has not heard from it for a minute. */
+    private static final Duration DEAD_JOBS_LEASE = Duration.ofSeconds(65);
+
     @Option(names = "--out", required = true, description = "A new folder for the history and the logs.")
     private Path folder;
 
@@ -28,7 +32,7 @@ final class Campaign {
     private long seed = new Random().nextInt(1_000_000);
 
     @Option(names = "--episodes", description = "Stop after this many episodes.")
-    private int episodes = 22;
+    private int episodes = 25;
 
     @Option(names = "--minutes", description = "Begin no episode after this long.")
     private double minutes = 600;
@@ -45,6 +49,8 @@ final class Campaign {
     @Option(names = "--commit", description = "The commit that it was built from, for the record.")
     private String commit = "unrecorded";
 
+    private List<String> earlierOuts = List.of();
+
     Setup begin(List<String> coordinators, List<String> workers) throws IOException {
         Files.createDirectories(folder().resolve("jobs"));
         Files.createFile(recorder().file());
@@ -57,14 +63,15 @@ final class Campaign {
         Reference reference = new Reference(folder().resolve("tables"), seed, scale);
         cluster.load(folder().resolve("tables"));
         Schedule schedule = new Schedule(cluster.setup(), clientNames(), deck);
-        List<String> earlierOuts = List.of();
+
         boolean whole = recorder().record(cluster.awaitWhole()).found().isEmpty();
+        cluster.machines().backUp();
         for (int i = 0; whole && i < episodes && Span.since(startMillis).seconds() < 60 * minutes; i++) {
-            Episode episode = schedule.next();
-            System.err.println(episode);
-            whole = new EpisodePlayer(cluster, reference, recorder(), folder().resolve("jobs"), episode).play();
-            audit(cluster.store(), earlierOuts, episode.outs());
-            earlierOuts = episode.outs();
+            whole = play(cluster, reference, schedule.next());
+        }
+        if (whole && !cluster.inspectStaging().found().isEmpty()) {
+            Thread.sleep(DEAD_JOBS_LEASE.toMillis());
+            whole = play(cluster, reference, schedule.next(Scenario.CALM));
         }
         if (whole) {
             recorder().record(cluster.awaitWhole());
@@ -84,6 +91,10 @@ final class Campaign {
         return launcher.toAbsolutePath();
     }
 
+    Path catalogFile() {
+        return folder().resolve("catalog.properties");
+    }
+
     Recorder recorder() {
         return new Recorder(folder().resolve("history.jsonl"));
     }
@@ -92,8 +103,17 @@ final class Campaign {
         return IntStream.range(0, count).mapToObj(number -> role + "-" + number).toList();
     }
 
+    private boolean play(Cluster cluster, Reference reference, Episode episode)
+            throws IOException, InterruptedException {
+        System.err.println(episode);
+        boolean whole = new EpisodePlayer(cluster, reference, recorder(), folder().resolve("jobs"), episode).play();
+        audit(cluster.store(), episode.outs());
+        earlierOuts = episode.outs();
+        return whole;
+    }
+
     /** A result is kept through the next episode's faults too, and then makes room. */
-    private void audit(Store store, List<String> earlierOuts, List<String> outs) throws InterruptedException {
+    private void audit(Store store, List<String> outs) throws InterruptedException {
         for (String out :
                 Stream.concat(earlierOuts.stream(), outs.stream()).distinct().toList()) {
             new ResultReader(store, out, recorder()).audit();

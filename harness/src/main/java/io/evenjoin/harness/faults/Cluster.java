@@ -14,14 +14,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
 /** The cluster under test, and every way in which the harness reaches it. */
 record Cluster(Setup setup, Machines machines, List<Client> clients, Store store, String secret) {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
-    private static final Duration STAGING_LIFE = Duration.ofMinutes(10);
 
     Client client(String name) {
         return clients.stream()
@@ -38,6 +36,7 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
         }
         clients.get(0).put(tables.resolve("clicks"), Store.CLICKS);
         clients.get(0).put(tables.resolve("impressions"), Store.IMPRESSIONS);
+        clients.get(0).pack();
         store.setInputCopies(Math.min(majority() + 1, setup.workers().size()));
     }
 
@@ -45,12 +44,11 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
         return awaitWhole(majority());
     }
 
-    /** Staging files are removed by later jobs, so they get some time. */
     Inspection inspectStaging() {
         long startMillis = System.currentTimeMillis();
         List<String> stray;
         try {
-            stray = store.strayFiles(Instant.now().minus(STAGING_LIFE));
+            stray = store.strays();
         } catch (IOException e) {
             stray = List.of("cannot be listed: " + e);
         }

@@ -8,12 +8,9 @@ import io.evenjoin.harness.faults.history.Fault;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Read;
 import io.evenjoin.harness.faults.history.Recorder;
-import io.evenjoin.harness.faults.history.Reply;
-import io.evenjoin.harness.faults.history.Request;
 import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.schedule.Episode;
 import io.evenjoin.harness.faults.schedule.Moment;
-import io.evenjoin.harness.faults.schedule.Query;
 import io.evenjoin.harness.faults.schedule.Strike;
 import io.evenjoin.harness.faults.schedule.Submission;
 import java.io.IOException;
@@ -68,7 +65,8 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
                 .toList();
         first.await(Moment.PROFILE);
         recorder.record(cluster.inspectProcessList());
-        List<Job> ended = jobs.join().stream().map(this::finish).toList();
+        List<Job> ended =
+                jobs.join().stream().flatMap(job -> finish(job).stream()).toList();
         faults.forEach(CompletableFuture::join);
         return ended;
     }
@@ -102,31 +100,39 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
 
     /** Does what the docs tell a user to do after a failure or an unknown outcome, and at times after a success. */
     private void settle(List<Job> jobs) throws IOException, InterruptedException {
-        for (int i = 0; i < jobs.size(); i++) {
-            Job job = jobs.get(i);
-            new ResultReader(cluster.store(), job.out(), recorder).audit();
-            boolean settled = job.reply().committed() || job.reply().exitCode() == Reply.BAD_USAGE;
-            if (!settled || (i == 0 && episode.repeated())) {
-                finish(submit(episode.submissions().get(i), "-again"));
+        for (Submission submission : episode.submissions()) {
+            for (String out : submission.outs()) {
+                new ResultReader(cluster.store(), out, recorder).audit();
+            }
+            boolean settled = jobs.stream()
+                    .filter(job -> job.client().equals(submission.client()))
+                    .allMatch(job -> job.reply().settled());
+            if (!settled
+                    || (episode.repeated()
+                            && submission.equals(episode.submissions().get(0)))) {
+                finish(submit(submission, "-again"));
             }
         }
     }
 
     private RunningJob submit(Submission submission, String suffix) throws IOException {
-        Query query = submission.query();
+
         return new RunningJob(
                 "job-%d-%s%s".formatted(episode.number(), submission.client(), suffix),
                 episode.number(),
                 cluster.client(submission.client()),
-                new Request(submission.out(), submission.overwrite(), query.options(), reference.answer(query)),
+                submission.lines().stream().map(reference::request).toList(),
                 logFolder);
     }
 
-    private Job finish(RunningJob running) {
-        Job job = recorder.record(running.job().join());
-        System.err.printf(
-                "  %s: exit code %d after %.0f s%n",
-                job.name(), job.reply().exitCode(), job.span().seconds());
-        return job;
+    private List<Job> finish(RunningJob running) {
+        List<Job> jobs = running.jobs().join();
+        for (Job job : jobs) {
+            recorder.record(job);
+            System.err.printf(
+                    "  %s: exit code %d after %.0f s%n",
+                    job.name(), job.reply().exitCode(), job.span().seconds());
+        }
+        return jobs;
     }
 }

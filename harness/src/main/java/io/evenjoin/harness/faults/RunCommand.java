@@ -10,7 +10,6 @@ import io.evenjoin.harness.faults.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -44,7 +43,7 @@ final class RunCommand implements Callable<Integer> {
         Setup setup =
                 campaign.begin(Campaign.numbered("coordinator", coordinators), Campaign.numbered("worker", workers));
         try (Testbed testbed = new Testbed(setup, campaign.clientNames(), campaign.launcher(), campaign.folder());
-                Store store = new Store(setup.coordinators())) {
+                Store store = new Store(setup.coordinators(), campaign.catalogFile())) {
             List<Client> clients = campaign.clientNames().stream()
                     .map(name -> client(testbed, name))
                     .toList();
@@ -65,8 +64,12 @@ final class RunCommand implements Callable<Integer> {
     }
 
     private Client client(Testbed testbed, String name) {
-        List<String> launcher = new ArrayList<>(Testbed.enter(name));
-        launcher.add(campaign.launcher().toString());
-        return new Client(name, launcher, testbed.client(name));
+        return new Client(
+                name,
+                Testbed.enter(name),
+                campaign.launcher(),
+                testbed.client(name),
+                testbed.secretFile(),
+                campaign.catalogFile());
     }
 }

@@ -42,9 +42,15 @@ final class WatchCommand implements Callable<Void> {
     public Void call() throws IOException, InterruptedException, SQLException {
         Setup setup = campaign.begin(coordinators, workers);
         List<Client> clients = campaign.clientNames().stream()
-                .map(name -> new Client(name, List.of(campaign.launcher().toString()), clusterFolder))
+                .map(name -> new Client(
+                        name,
+                        List.of(),
+                        campaign.launcher(),
+                        clusterFolder.toAbsolutePath(),
+                        secretFile.toAbsolutePath(),
+                        campaign.catalogFile()))
                 .toList();
-        try (Store store = new Store(coordinators)) {
+        try (Store store = new Store(coordinators, campaign.catalogFile())) {
             Cluster cluster = new Cluster(
                     setup,
                     Machines.OUT_OF_REACH,

@@ -2,7 +2,6 @@ package io.evenjoin.harness.faults.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.harness.faults.history.History;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -15,33 +14,56 @@ final class Loads {
 
     static Stream<String> uneven(History history) {
         return Ordeal.ofEachJob(history)
-                .filter(ordeal -> ordeal.job().reply().committed())
-                .flatMap(ordeal -> flaw(ordeal).map(flaw -> ordeal + " " + flaw).stream());
+                .filter(ordeal -> ordeal.job().stored())
+                .flatMap(ordeal -> miscount(ordeal).or(() -> excess(ordeal)).map(flaw -> ordeal + " " + flaw).stream());
     }
 
     /**
-     * The average is over the workers that were up throughout, idle ones included. Those include every worker that no
-     * fault touched, so the total divided by their number is never below it, and equals it in a calm job.
+     * The higher of the job's figure and ours. The average is over the workers that were up throughout, idle ones
+     * included. Those include every worker that no fault took down, so the total divided by their number is never below
+     * it, and equals it in a calm job.
      */
-    private static Optional<String> flaw(Ordeal ordeal) {
+    static double ratio(Ordeal ordeal) {
+        long busiest = workers(ordeal).mapToLong(Loads::load).max().orElse(0);
+        return Math.max(
+                ordeal.job().reply().summary().path("load_ratio").asDouble(),
+                (double) busiest * ordeal.workersUpThroughout() / Math.max(1, total(ordeal)));
+    }
+
+    private static Optional<String> miscount(Ordeal ordeal) {
         JsonNode summary = ordeal.job().reply().summary();
-        List<JsonNode> workers = summary.path("workers").valueStream().toList();
-        long rowsOut = workers.stream()
+        if (!summary.path("load_ratio").isNumber()) {
+            return Optional.of("reports no load ratio");
+        }
+        if (workers(ordeal).count() > ordeal.setup().workers().size()) {
+            return Optional.of("splits some worker's load in two: " + summary.path("workers"));
+        }
+        long rowsOut = workers(ordeal)
                 .mapToLong(worker -> worker.path("rows_out").asLong())
                 .sum();
         boolean packed = ordeal.job().request().options().contains("--packed");
         long storedRows = summary.path(packed ? "stored_rows" : "rows").asLong();
-        if (rowsOut != storedRows) {
-            return Optional.of("has workers that emitted %d rows, for a result of %d".formatted(rowsOut, storedRows));
-        }
-        long total = workers.stream().mapToLong(Loads::load).sum();
-        long busiest = workers.stream().mapToLong(Loads::load).max().orElse(0);
-        double ratio =
-                Math.max(summary.path("load_ratio").asDouble(), (double) busiest * ordeal.untouchedWorkers() / total);
-        boolean promised = total >= MIN_AVERAGE_ROWS * ordeal.setup().workers().size();
-        return promised && ratio > MAX_RATIO
-                ? Optional.of("has a load ratio of %.2f: %s".formatted(ratio, workers))
+        return ordeal.job().way().detailed() && rowsOut != storedRows
+                ? Optional.of("has workers that emitted %d rows, for a result of %d".formatted(rowsOut, storedRows))
                 : Optional.empty();
+    }
+
+    /** A batch gives no counts, so its jobs are taken to be large enough. */
+    private static Optional<String> excess(Ordeal ordeal) {
+        boolean promised = !ordeal.job().way().detailed()
+                || total(ordeal) >= MIN_AVERAGE_ROWS * ordeal.setup().workers().size();
+        return promised && ratio(ordeal) > MAX_RATIO
+                ? Optional.of("has a load ratio of %.2f: %s"
+                        .formatted(ratio(ordeal), workers(ordeal).toList()))
+                : Optional.empty();
+    }
+
+    private static Stream<JsonNode> workers(Ordeal ordeal) {
+        return ordeal.job().reply().summary().path("workers").valueStream();
+    }
+
+    private static long total(Ordeal ordeal) {
+        return workers(ordeal).mapToLong(Loads::load).sum();
     }
 
     private static long load(JsonNode worker) {

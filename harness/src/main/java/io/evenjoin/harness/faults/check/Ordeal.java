@@ -35,8 +35,22 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
     /** Whether the promise is that the job commits. */
     boolean survivable() {
         return !clientStruck()
-                && 2 * struck(setup.workers()) < setup.workers().size()
+                && 2 * struck(setup.workers(), Set.of(FaultKind.SLOW))
+                        < setup.workers().size()
                 && 2 * struck(setup.coordinators()) < setup.coordinators().size();
+    }
+
+    /** Nothing is promised of the time that slow workers take. */
+    boolean timed() {
+        return survivable() && faults.stream().noneMatch(fault -> fault.kind() == FaultKind.SLOW);
+    }
+
+    /** Whether the want of workers, and nothing else, can be why the job ended. */
+    boolean endedWithTooFewWorkers() {
+        return !clientStruck()
+                && struck(setup.coordinators()) == 0
+                && majorityLosses()
+                        .anyMatch(fault -> fault.span().contains(job.span().endMillis()));
     }
 
     boolean onlyCoordinatorRestarted() {
@@ -57,14 +71,15 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
                 .anyMatch(fault -> fault.machines().contains(job.client()));
     }
 
-    long untouchedWorkers() {
-        return setup.workers().size() - struck(setup.workers());
+    /** A slow worker is up. So is one that stood still only while everything did. */
+    long workersUpThroughout() {
+        return setup.workers().size() - struck(setup.workers(), Set.of(FaultKind.SLOW, FaultKind.PAUSE));
     }
 
     /** The faults that by themselves left the job without a majority of its workers. */
     Stream<Fault> majorityLosses() {
         return faults.stream()
-                .filter(fault -> fault.kind() != FaultKind.FILL_DISK)
+                .filter(fault -> fault.kind() != FaultKind.FILL_DISK && fault.kind() != FaultKind.SLOW)
                 .filter(fault -> 2
                                 * fault.machines().stream()
                                         .filter(setup.workers()::contains)
@@ -73,9 +88,14 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
     }
 
     private long struck(List<String> machines) {
+        return struck(machines, Set.of());
+    }
+
+    private long struck(List<String> machines, Set<FaultKind> apartFrom) {
         return machines.stream()
-                .filter(machine ->
-                        faults.stream().anyMatch(fault -> fault.machines().contains(machine)))
+                .filter(machine -> faults.stream()
+                        .anyMatch(fault -> !apartFrom.contains(fault.kind())
+                                && fault.machines().contains(machine)))
                 .count();
     }
 
@@ -89,9 +109,10 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
                                 job.stageAt(fault.span().startMillis()),
                                 fault.span().seconds()))
                 .toList();
-        return "%s (%s; exit code %d after %.0f s; faults: %s)"
+        return "%s (%s %s; exit code %d after %.0f s; faults: %s)"
                 .formatted(
                         job.name(),
+                        job.way(),
                         String.join(" ", job.request().options()),
                         job.reply().exitCode(),
                         job.span().seconds(),

@@ -20,7 +20,8 @@ final class Outcomes {
     private static final int ALLOWED_DELAY_SECONDS = 60;
     private static final int TOO_FEW_MACHINES_SECONDS = 120;
     private static final Set<Integer> DOCUMENTED_EXITS =
-            Set.of(Reply.COMMITTED, Reply.BAD_USAGE, Reply.FAILED, Reply.UNKNOWN);
+            Set.of(Reply.COMMITTED, Reply.BAD_USAGE, Reply.REFUSED, Reply.FAILED, Reply.UNKNOWN);
+    private static final Pattern PLAIN_ERROR = Pattern.compile("error: |line \\d+: FAILED");
     private static final Pattern STACK_FRAME = Pattern.compile("^\\s+at \\S+\\(", Pattern.MULTILINE);
 
     private Outcomes() {}
@@ -37,13 +38,30 @@ final class Outcomes {
         return Ordeal.ofEachJob(history)
                 .filter(ordeal -> mustCommit.test(ordeal)
                         && !ordeal.job().reply().committed()
+                        && ordeal.job().reply().exitCode() != Reply.REFUSED
                         && !lostRace(history, ordeal.job()))
                 .map(ordeal ->
                         ordeal + " did not commit: " + ordeal.job().reply().message());
     }
 
+    /** The limit is no part of a result, so a job that finds its own already there may succeed whatever its limit. */
+    static Stream<String> misjudgedSize(History history) {
+        return Ordeal.ofEachJob(history)
+                .filter(ordeal -> {
+                    Reply reply = ordeal.job().reply();
+                    return ordeal.job().request().tooLarge()
+                            ? reply.committed()
+                                    && !reply.summary()
+                                            .path("already_committed")
+                                            .asBoolean()
+                            : reply.exitCode() == Reply.REFUSED;
+                })
+                .map(ordeal -> "%s has %d rows"
+                        .formatted(ordeal, ordeal.job().request().expected().rows()));
+    }
+
     static Stream<String> late(History history) {
-        return Ordeal.ofEachJob(history).filter(Ordeal::survivable).flatMap(ordeal -> {
+        return Ordeal.ofEachJob(history).filter(Ordeal::timed).flatMap(ordeal -> {
             double limitSeconds = 2 * calmSeconds(history, ordeal.job().client()) + ALLOWED_DELAY_SECONDS;
             return ordeal.job().span().seconds() > limitSeconds
                     ? Stream.of("%s was allowed %.0f s".formatted(ordeal, limitSeconds))
@@ -88,12 +106,19 @@ final class Outcomes {
                 || (reply.exitCode() == Reply.BAD_USAGE && !lostRace(history, ordeal.job()))) {
             return Optional.of("has the wrong exit code: " + reply.message());
         }
-        if (reply.exitCode() == Reply.UNKNOWN && ordeal.job().startOf("commit").isEmpty()) {
+        if (reply.exitCode() == Reply.UNKNOWN
+                && ordeal.job().way().detailed()
+                && ordeal.job().startOf("commit").isEmpty()) {
             return Optional.of("does not know its outcome, though it never began to commit");
         }
-        if (!reply.message().contains("error: ")
+        String error = reply.summary().path("error").asText();
+        if (error.isEmpty()
+                || !PLAIN_ERROR.matcher(reply.message()).find()
                 || STACK_FRAME.matcher(reply.message()).find()) {
             return Optional.of("gave no plain error: " + reply.message());
+        }
+        if (reply.exitCode() == Reply.FAILED && ordeal.endedWithTooFewWorkers() && !error.equals("TOO_FEW_MACHINES")) {
+            return Optional.of("did not say that machines are too few: " + reply.lastLine());
         }
         return Optional.empty();
     }

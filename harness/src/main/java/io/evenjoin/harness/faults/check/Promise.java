@@ -12,6 +12,7 @@ public enum Promise {
     ONE_WINNER("a result never changes unless it is overwritten", Results::changed),
     DURABLE("a committed result survives", Results::lost),
     SURVIVES_MINORITY("a minority never fails a job, and running it again settles it", Outcomes::failedWithoutCause),
+    REFUSES("a result over its limit is refused, and no other", Outcomes::misjudgedSize),
     PATIENT("jobs wait while the only coordinator restarts", Outcomes::failedByRestart),
     BOUNDED_DELAY("such a job takes at most twice its calm time plus 60 s", Outcomes::late),
     EXPLICIT_FAILURE("too few machines is exit code 4 within two minutes, never a hang", Outcomes::unclear),

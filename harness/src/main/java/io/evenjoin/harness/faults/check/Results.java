@@ -1,5 +1,6 @@
 package io.evenjoin.harness.faults.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
@@ -7,6 +8,7 @@ import io.evenjoin.harness.faults.history.Read;
 import io.evenjoin.harness.faults.history.Read.Purpose;
 import io.evenjoin.harness.faults.history.Read.Sight;
 import io.evenjoin.harness.faults.history.Span;
+import io.evenjoin.harness.faults.history.Way;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -28,25 +30,36 @@ final class Results {
     private Results() {}
 
     static Stream<String> wrongAfterCommit(History history) {
-        return history.jobs().filter(job -> job.reply().committed()).flatMap(job -> {
-            Fingerprint expected = job.request().expected();
-            long reportedRows = job.reply().summary().path("rows").asLong(-1);
-            Stream<String> miscounted = reportedRows == expected.rows()
-                    ? Stream.empty()
-                    : Stream.of("%s reported %d rows, not %d".formatted(job.name(), reportedRows, expected.rows()));
-            return Stream.concat(
-                    miscounted,
-                    readsAfter(history, job)
-                            .filter(read ->
-                                    read.sight() == Sight.ROWS && !read.rows().equals(expected))
-                            .map(read -> "%s committed %s, not %s".formatted(job.name(), read.rows(), expected)));
-        });
+        return Stream.concat(
+                wrongReports(history), history.jobs().filter(Job::stored).flatMap(job -> {
+                    Fingerprint expected = job.request().expected();
+                    long reportedRows = job.reply().summary().path("rows").asLong(-1);
+                    Stream<String> miscounted = reportedRows == expected.rows()
+                            ? Stream.empty()
+                            : Stream.of(
+                                    "%s reported %d rows, not %d".formatted(job.name(), reportedRows, expected.rows()));
+                    return Stream.concat(
+                            miscounted,
+                            readsAfter(history, job)
+                                    .filter(read -> read.sight() == Sight.ROWS
+                                            && !read.rows().equals(expected))
+                                    .map(read ->
+                                            "%s committed %s, not %s".formatted(job.name(), read.rows(), expected)));
+                }));
     }
 
     static Stream<String> partlyVisible(History history) {
         return history.all(Read.class)
-                .filter(read -> read.sight() == Sight.DAMAGED
-                        || (read.sight() == Sight.ROWS && !isSomeJobsResult(history, read)))
+                .filter(read -> switch (read.sight()) {
+                    case NOTHING -> false;
+                    case ROWS -> !isSomeJobsResult(history, read);
+                    case UNREACHABLE ->
+                        !read.files().isEmpty()
+                                && history.readsOf(read.out())
+                                        .noneMatch(whole -> whole.sight() == Sight.ROWS
+                                                && whole.files().equals(read.files()));
+                    case DAMAGED -> true;
+                })
                 .map(read -> "%s showed %s, the result of no job that may have committed"
                         .formatted(read.out(), Objects.requireNonNullElse(read.rows(), read.error())));
     }
@@ -62,8 +75,7 @@ final class Results {
     }
 
     static Stream<String> lost(History history) {
-        List<Job> committed =
-                history.jobs().filter(job -> job.reply().committed()).toList();
+        List<Job> committed = history.jobs().filter(Job::stored).toList();
         Stream<String> gone = Stream.concat(
                         committed.stream().flatMap(job -> readsAfter(history, job)),
                         sightings(history).flatMap(read -> readsAfter(history, read)))
@@ -75,13 +87,32 @@ final class Results {
         return Stream.concat(gone, unaudited);
     }
 
+    private static Stream<String> wrongReports(History history) {
+        return history.jobs()
+                .filter(job -> job.way() == Way.REPORT && job.reply().committed())
+                .flatMap(job -> {
+                    Fingerprint answer = Fingerprint.ofReport(job.reply()
+                            .summary()
+                            .path("report")
+                            .valueStream()
+                            .map(JsonNode::asText)
+                            .toList());
+                    return answer.equals(job.request().expected())
+                            ? Stream.empty()
+                            : Stream.of("%s answered %s, not %s"
+                                    .formatted(job.name(), answer, job.request().expected()));
+                });
+    }
+
     private static boolean showsLoss(Read read) {
         return read.sight() == Sight.NOTHING || (read.purpose() == Purpose.AUDIT && read.sight() != Sight.ROWS);
     }
 
     private static boolean isSomeJobsResult(History history, Read read) {
         return history.jobsFor(read.out())
-                .filter(job -> job.reply().mayHaveCommitted() && !read.span().endsBefore(job.span()))
+                .filter(job -> job.reply().mayHaveCommitted()
+                        && !job.request().tooLarge()
+                        && !read.span().endsBefore(job.span()))
                 .anyMatch(job -> job.request().expected().equals(read.rows()));
     }
 

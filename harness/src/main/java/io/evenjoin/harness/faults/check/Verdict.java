@@ -57,6 +57,8 @@ public final class Verdict {
                 history.jobs().count(), faulted.size(), history.all(Read.class).count());
         out.println("faulted jobs by exit code: "
                 + tally(faulted.stream().map(ordeal -> ordeal.job().reply().exitCode())));
+        out.println(
+                "by way: " + tally(faulted.stream().map(ordeal -> ordeal.job().way())));
         out.println("by fault: "
                 + tally(faulted.stream()
                         .flatMap(ordeal ->
@@ -71,15 +73,11 @@ public final class Verdict {
                         .map(client -> Math.round(Outcomes.calmSeconds(history, client)))
                         .toList(),
                 faulted.stream()
-                        .filter(Ordeal::survivable)
+                        .filter(Ordeal::timed)
                         .mapToDouble(ordeal -> ordeal.job().span().seconds())
                         .max()
                         .orElse(0),
-                history.jobs()
-                        .mapToDouble(
-                                job -> job.reply().summary().path("load_ratio").asDouble())
-                        .max()
-                        .orElse(0));
+                Ordeal.ofEachJob(history).mapToDouble(Loads::ratio).max().orElse(0));
     }
 
     private static Stream<String> stagesStruck(Ordeal ordeal) {

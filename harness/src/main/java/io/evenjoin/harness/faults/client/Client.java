@@ -4,19 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Request;
+import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.schedule.Query;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A machine from which the product's command line is used.
  *
- * @param launcher the words that start {@code evenjoin} on that machine
+ * @param entrance what to put before a command to run it on that machine
  */
-public record Client(String name, List<String> launcher, Path clusterFolder) {
+public record Client(
+        String name, List<String> entrance, Path launcher, Path clusterFolder, Path secretFile, Path catalogFile) {
     private static final int STATUS_PATIENCE_SECONDS = 60;
 
     public ClusterStatus status() throws IOException {
@@ -38,18 +44,66 @@ public record Client(String name, List<String> launcher, Path clusterFolder) {
         }
     }
 
-    ProcessBuilder join(Request request) {
+    /** Makes the packed result that reports read, and keeps the Spark settings that the command line logs meanwhile. */
+    public void pack() throws IOException {
         ProcessBuilder join =
-                command("join", Store.CLICKS, Store.IMPRESSIONS, "--out", Store.RESULTS + "/" + request.out());
-        join.command().addAll(request.options());
-        if (request.overwrite()) {
-            join.command().add("--overwrite");
+                command("join", Store.CLICKS, Store.IMPRESSIONS, "--out", Store.PACKED, "--conf=spark.logConf=true");
+        join.command().addAll(Query.FULL_PACKED.options(0));
+        join.environment().put("EVENJOIN_LOG", "info");
+        join.redirectErrorStream(true).redirectOutput(settingsLog().toFile());
+        if (join.start().onExit().join().exitValue() != 0) {
+            throw new IOException("Cannot make the packed input; see " + settingsLog());
         }
-        return join;
+    }
+
+    ProcessBuilder submit(List<Request> requests, Path batchFile) throws IOException {
+        Request request = requests.get(0);
+        return switch (request.way()) {
+            case FOLDER, TABLE ->
+                command(Stream.concat(Stream.of("join"), arguments(request)).toArray(String[]::new));
+            case BATCH ->
+                command(
+                        "batch",
+                        Files.write(batchFile, requests.stream().map(this::line).toList())
+                                .toString());
+            case REPORT -> report(request);
+        };
+    }
+
+    private String line(Request request) {
+        return arguments(request).collect(Collectors.joining("' '", "'", "'"));
+    }
+
+    private Stream<String> arguments(Request request) {
+        List<String> arguments = new ArrayList<>(List.of(Store.CLICKS, Store.IMPRESSIONS));
+        arguments.addAll(
+                request.way() == Way.TABLE
+                        ? List.of("--out-table=" + Catalog.name(request.out()), "--catalog=" + catalogFile)
+                        : List.of("--out=" + Store.RESULTS + "/" + request.out()));
+        arguments.addAll(request.options());
+        if (request.overwrite()) {
+            arguments.add("--overwrite");
+        }
+        return arguments.stream();
+    }
+
+    private ProcessBuilder report(Request request) {
+        Path home = launcher.getParent().getParent();
+        List<String> command = new ArrayList<>(entrance);
+        command.addAll(List.of("java", "@" + home.resolve("conf/spark-jvm.options"), "-Xmx1g"));
+        command.addAll(List.of("-cp", home.resolve("jars/*") + ":" + System.getProperty("java.class.path")));
+        command.addAll(List.of(SqlReport.class.getName(), settingsLog().toString(), secretFile.toString()));
+        command.addAll(request.options());
+        return new ProcessBuilder(command).directory(clusterFolder.toFile());
+    }
+
+    private Path settingsLog() {
+        return clusterFolder.resolve("pack.log");
     }
 
     private ProcessBuilder command(String... words) {
-        List<String> command = new ArrayList<>(launcher);
+        List<String> command = new ArrayList<>(entrance);
+        command.add(launcher.toString());
         command.addAll(List.of(words));
         command.add("--cluster=" + clusterFolder);
         return new ProcessBuilder(command);

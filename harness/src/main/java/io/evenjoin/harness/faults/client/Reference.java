@@ -3,7 +3,10 @@ package io.evenjoin.harness.faults.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.history.Request;
+import io.evenjoin.harness.faults.history.Way;
 import io.evenjoin.harness.faults.schedule.Query;
+import io.evenjoin.harness.faults.schedule.Submission;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -13,7 +16,9 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -30,6 +35,8 @@ public final class Reference {
 
     private final Map<Query, Fingerprint> answers = new EnumMap<>(Query.class);
 
+    private final Fingerprint report;
+
     /** Writes the tables to {@code folder/clicks} and {@code folder/impressions}. */
     public Reference(Path folder, long seed, int scale) throws IOException, SQLException {
         try (Connection duckDb = connect();
@@ -40,10 +47,21 @@ public final class Reference {
             for (Query query : Query.values()) {
                 answers.put(query, fingerprint(statement, query.referenceSql()));
             }
+            report = report(statement);
         }
     }
 
-    public Fingerprint answer(Query query) {
+    public Request request(Submission submission) {
+        Fingerprint answer = answer(submission.query());
+        return new Request(
+                submission.way(),
+                submission.out(),
+                submission.overwrite(),
+                submission.query().options(answer.rows()),
+                submission.way() == Way.REPORT ? report : answer);
+    }
+
+    Fingerprint answer(Query query) {
         return answers.get(query);
     }
 
@@ -68,6 +86,17 @@ public final class Reference {
             row.next();
             return new Fingerprint(row.getLong(1), row.getString(2), row.getString(3));
         }
+    }
+
+    private static Fingerprint report(Statement statement) throws SQLException {
+        statement.execute("CREATE VIEW joined AS " + Query.FULL.referenceSql());
+        List<String> rows = new ArrayList<>();
+        try (ResultSet row = statement.executeQuery(SqlReport.QUERY)) {
+            while (row.next()) {
+                rows.add(row.getString(1));
+            }
+        }
+        return Fingerprint.ofReport(rows);
     }
 
     private static void export(Statement statement, Path table, int files) throws IOException, SQLException {

@@ -72,13 +72,13 @@ public record ResultReader(Store store, String out, Recorder recorder) {
         try {
             for (String file : files) {
                 try (InputStream bytes = store.open(out, file)) {
-                    Files.copy(bytes, copy.resolve(file));
+                    Files.copy(bytes, copy.resolve(Path.of(file).getFileName()));
                 }
             }
             return Reference.fingerprint(copy);
         } finally {
             for (String file : files) {
-                Files.deleteIfExists(copy.resolve(file));
+                Files.deleteIfExists(copy.resolve(Path.of(file).getFileName()));
             }
             Files.delete(copy);
         }

@@ -16,12 +16,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A submitted join, followed through its progress lines. All that it prints is kept in a log. */
@@ -36,17 +38,28 @@ public final class RunningJob {
     private final List<Job.Stage> stages = new ArrayList<>();
     private final List<String> messages = new ArrayList<>();
     private final Client client;
-    private final CompletableFuture<Job> job;
+    private final CompletableFuture<List<Job>> jobs;
 
-    public RunningJob(String name, int episode, Client client, Request request, Path logFolder) throws IOException {
+    /** Only a batch has several requests. Each becomes a job of its own in the history. */
+    public RunningJob(String name, int episode, Client client, List<Request> requests, Path logFolder)
+            throws IOException {
         this.client = client;
         Stream.of(Moment.values()).forEach(moment -> moments.put(moment, new CompletableFuture<>()));
         Path stdout = logFolder.resolve(name + ".out");
-        Process process = client.join(request).redirectOutput(stdout.toFile()).start();
-        job = Background.start(() -> {
+        Process process = client.submit(requests, logFolder.resolve(name + ".batch"))
+                .redirectOutput(stdout.toFile())
+                .start();
+        if (!requests.get(0).way().detailed()) {
+            guessMoments();
+        }
+        jobs = Background.start(() -> {
             try {
                 Reply reply = follow(process, stdout, logFolder.resolve(name + ".err"));
-                return new Job(name, episode, client.name(), request, Span.since(startMillis), stages, reply);
+                Span span = Span.since(startMillis);
+                return IntStream.range(0, requests.size())
+                        .mapToObj(i -> new Job(
+                                name, episode, client.name(), requests.get(i), span, stages, reply.ofLine(i + 1)))
+                        .toList();
             } finally {
                 moments.values().forEach(moment -> moment.complete(null));
             }
@@ -61,8 +74,16 @@ public final class RunningJob {
         moments.get(moment).join();
     }
 
-    public CompletableFuture<Job> job() {
-        return job;
+    public CompletableFuture<List<Job>> jobs() {
+        return jobs;
+    }
+
+    /** Without progress lines, the moments are spread over the seconds in which such a job does its work. */
+    private void guessMoments() {
+        List<Moment> guessed = List.copyOf(EnumSet.range(Moment.PROFILE, Moment.FOURTH_COMMIT_STEP));
+        moments.get(Moment.START).complete(null);
+        guessed.forEach(
+                moment -> moments.get(moment).completeOnTimeout(null, 10 + guessed.indexOf(moment), TimeUnit.SECONDS));
     }
 
     private Reply follow(Process process, Path stdout, Path log) throws IOException, InterruptedException {

@@ -5,9 +5,6 @@ import static java.util.Map.entry;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -21,7 +18,11 @@ import org.apache.hadoop.fs.Path;
 public final class Store implements AutoCloseable {
     public static final String CLICKS = "/faults/clicks";
     public static final String IMPRESSIONS = "/faults/impressions";
+    static final String PACKED = "/faults/packed";
     static final String RESULTS = "/faults/results";
+
+    /** The name under which a table's metadata refers to three coordinators. */
+    private static final String SERVICE = "evenjoin";
 
     private static final int NAME_NODE_PORT = 7002;
     /** A reader that gives up early looks again sooner. */
@@ -34,18 +35,21 @@ public final class Store implements AutoCloseable {
             entry("dfs.client.retry.window.base", "100"));
 
     private final FileSystem hdfs;
+    private final Catalog catalog;
 
-    public Store(List<String> coordinators) throws IOException {
+    public Store(List<String> coordinators, java.nio.file.Path catalogFile) throws IOException {
         Configuration settings = new Configuration();
         IMPATIENT.forEach(settings::set);
-        settings.set("dfs.nameservices", "store");
-        settings.set("dfs.ha.namenodes.store", String.join(",", coordinators));
+        settings.set("fs.defaultFS", "hdfs://" + SERVICE);
+        settings.set("dfs.nameservices", SERVICE);
+        settings.set("dfs.ha.namenodes." + SERVICE, String.join(",", coordinators));
         settings.set(
-                "dfs.client.failover.proxy.provider.store",
+                "dfs.client.failover.proxy.provider." + SERVICE,
                 "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
         coordinators.forEach(
-                host -> settings.set("dfs.namenode.rpc-address.store." + host, host + ":" + NAME_NODE_PORT));
-        hdfs = FileSystem.newInstance(URI.create("hdfs://store"), settings);
+                host -> settings.set("dfs.namenode.rpc-address." + SERVICE + "." + host, host + ":" + NAME_NODE_PORT));
+        hdfs = FileSystem.newInstance(settings);
+        catalog = new Catalog(catalogFile, settings);
     }
 
     public void setInputCopies(int copies) throws IOException {
@@ -66,30 +70,32 @@ public final class Store implements AutoCloseable {
 
     public void discard(String out) {
         try {
-            hdfs.delete(new Path(RESULTS, out), true);
+            if (Catalog.holds(out)) {
+                catalog.drop(out);
+            } else {
+                hdfs.delete(new Path(RESULTS, out), true);
+            }
         } catch (IOException e) {
             System.err.println(
                     "  " + out + " stays, since HDFS is down: " + e.getClass().getSimpleName());
         }
     }
 
-    /** The files that are part of no result, and were written before {@code cutoff}. */
-    public List<String> strayFiles(Instant cutoff) throws IOException {
-        List<String> stray = new ArrayList<>();
-        for (var files = hdfs.listFiles(new Path(RESULTS), true); files.hasNext(); ) {
-            FileStatus file = files.next();
-            Path folder = file.getPath().getParent();
-            boolean inResult = folder.getName().startsWith("result-")
-                    && folder.getParent().toUri().getPath().equals(RESULTS);
-            if (!inResult && file.getModificationTime() < cutoff.toEpochMilli()) {
-                stray.add(file.getPath().toUri().getPath());
-            }
-        }
-        return stray;
+    /** Whatever lies beside the results, and any folder inside one. */
+    public List<String> strays() throws IOException {
+        return Stream.of(hdfs.globStatus(new Path(RESULTS + "/{*,result-*/*}")))
+                .filter(file -> file.getPath().getParent().getName().startsWith("result-")
+                        ? file.isDirectory()
+                        : !file.getPath().getName().startsWith("result-"))
+                .map(file -> file.getPath().toUri().getPath())
+                .toList();
     }
 
-    /** The names of the data files, plain or packed. */
+    /** The names of a folder's data files, plain or packed, or the paths of a table's. */
     List<String> list(String out) throws IOException {
+        if (Catalog.holds(out)) {
+            return catalog.list(out);
+        }
         try {
             return Stream.of(hdfs.listStatus(new Path(RESULTS, out)))
                     .map(file -> file.getPath().getName())
@@ -102,11 +108,12 @@ public final class Store implements AutoCloseable {
     }
 
     InputStream open(String out, String file) throws IOException {
-        return hdfs.open(new Path(RESULTS, out + "/" + file));
+        return hdfs.open(new Path(new Path(RESULTS, out), file));
     }
 
     @Override
     public void close() throws IOException {
+        catalog.close();
         hdfs.close();
     }
 
@@ -115,6 +122,6 @@ public final class Store implements AutoCloseable {
     }
 
     private List<FileStatus> inputFiles() throws IOException {
-        return List.of(hdfs.listStatus(new Path[] {new Path(CLICKS), new Path(IMPRESSIONS)}));
+        return List.of(hdfs.listStatus(new Path[] {new Path(CLICKS), new Path(IMPRESSIONS), new Path(PACKED)}));
     }
 }

@@ -12,7 +12,13 @@ public enum FaultKind {
     POWER_LOSS,
     /** A kill, and a restart with an empty disk. */
     WIPE,
+    /** A kill, and a restart with the disk as it was before the first episode. */
+    OLD_DISK,
     FILL_DISK,
+    /** The machines run for a quarter of each tenth of a second. They are up, and count as up. */
+    SLOW,
+    /** A freeze of every machine at once, clients too, as when their host stands still. */
+    PAUSE,
     /** No packet passes between these machines and the others. */
     PARTITION,
     /** The machines can send, and hear nothing. */

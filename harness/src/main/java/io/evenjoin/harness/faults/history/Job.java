@@ -13,6 +13,15 @@ public record Job(String name, int episode, String client, Request request, Span
         return request.out();
     }
 
+    public Way way() {
+        return request.way();
+    }
+
+    /** Whether the job said that its result is there to be read. */
+    public boolean stored() {
+        return reply.committed() && way() != Way.REPORT;
+    }
+
     public Optional<Long> startOf(String stageName) {
         return stages.stream()
                 .filter(stage -> stage.name().equals(stageName))

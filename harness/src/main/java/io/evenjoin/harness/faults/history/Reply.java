@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 public record Reply(int exitCode, String lastLine, String message) {
     public static final int COMMITTED = 0;
     public static final int BAD_USAGE = 2;
+    public static final int REFUSED = 3;
     public static final int FAILED = 4;
     public static final int UNKNOWN = 5;
     public static final int KILLED = 128 + 9;
@@ -29,11 +30,35 @@ public record Reply(int exitCode, String lastLine, String message) {
         return exitCode < BAD_USAGE || exitCode > FAILED;
     }
 
+    /** Whether the docs would have the user leave it at that. */
+    public boolean settled() {
+        return committed() || exitCode == BAD_USAGE || exitCode == REFUSED;
+    }
+
+    /** What a batch says of one of its lines, counted from 1. If it says nothing, its own fate is the line's. */
+    public Reply ofLine(int line) {
+        return summary()
+                .path("jobs")
+                .valueStream()
+                .filter(job -> job.path("line").asInt() == line)
+                .map(job -> new Reply(exitCodeOf(job), job.toString(), message))
+                .findFirst()
+                .orElse(this);
+    }
+
     public JsonNode summary() {
         try {
             return History.JSON.readTree(lastLine);
         } catch (JsonProcessingException notJson) {
             return MissingNode.getInstance();
         }
+    }
+
+    private int exitCodeOf(JsonNode job) {
+        return switch (job.path("status").asText()) {
+            case "committed" -> COMMITTED;
+            case "refused" -> REFUSED;
+            default -> exitCode;
+        };
     }
 }

@@ -6,7 +6,10 @@ import java.util.List;
 public record Episode(
         int number, Scenario scenario, List<Submission> submissions, List<Strike> strikes, boolean repeated) {
     public List<String> outs() {
-        return submissions.stream().map(Submission::out).distinct().toList();
+        return submissions.stream()
+                .flatMap(submission -> submission.outs().stream())
+                .distinct()
+                .toList();
     }
 
     @Override

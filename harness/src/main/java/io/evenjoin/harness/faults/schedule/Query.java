@@ -1,5 +1,6 @@
 package io.evenjoin.harness.faults.schedule;
 
+import io.evenjoin.harness.faults.history.Way;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +19,14 @@ public enum Query {
     FULL_RARELY_MATCHING("full", Query.RARELY, ""),
     FULL_PACKED("full", "", "--packed --conf=spark.evenjoin.minPackedPairs=1000"),
     FULL_UNPROFILED("full", "", Query.BLIND),
-    RIGHT_RARELY_MATCHING_UNPROFILED("right", Query.RARELY, Query.BLIND);
+    RIGHT_RARELY_MATCHING_UNPROFILED("right", Query.RARELY, Query.BLIND),
+    FULL_WITHOUT_PLACEHOLDER("full", "", "--never-match " + Query.PLACEHOLDER),
+    FULL_FAR_TOO_LARGE("full", "", "--max-output-rows 1000"),
+    /** Rows that are made twice after a fault must count once, and those that were lost with a worker must count. */
+    RIGHT_IN_WINDOW_AT_LIMIT("right", Query.WINDOW, "--max-output-rows ALL"),
+    INNER_IN_WINDOW_ONE_OVER_LIMIT("inner", Query.WINDOW, "--max-output-rows ALL_BUT_ONE");
+
+    private static final String PLACEHOLDER = "unknown-device";
 
     private static final String WINDOW =
             "left.clicked_at BETWEEN right.shown_at AND right.shown_at + INTERVAL 3 SECOND";
@@ -41,23 +49,37 @@ public enum Query {
         return Stream.of(values()).filter(query -> query.flags.equals(BLIND)).toList();
     }
 
-    public List<String> options() {
+    /** A table is never packed, and the lines of a batch have no settings of their own. */
+    boolean suits(Way way) {
+        return switch (way) {
+            case FOLDER -> true;
+            case TABLE -> this != FULL_PACKED;
+            case BATCH -> !flags.contains("--conf");
+            case REPORT -> this == FULL || this == FULL_PACKED;
+        };
+    }
+
+    public List<String> options(long trueRows) {
         List<String> options = new ArrayList<>(List.of("--on", "device_id", "--how", how));
         if (!where.isEmpty()) {
             options.addAll(List.of("--where", where));
         }
         if (!flags.isEmpty()) {
-            options.addAll(List.of(flags.split(" ")));
+            String limited = flags.replace("ALL_BUT_ONE", "" + (trueRows - 1)).replace("ALL", "" + trueRows);
+            options.addAll(List.of(limited.split(" ")));
         }
         return options;
     }
 
     public String referenceSql() {
         boolean leftOnly = how.equals("semi") || how.equals("anti");
+        String condition = flags.contains(PLACEHOLDER) ? "l.device_id <> '" + PLACEHOLDER + "'" : where;
         return "SELECT l.* %s FROM clicks l %s JOIN impressions r ON l.device_id = r.device_id AND %s"
                 .formatted(
                         leftOnly ? "" : ", r.* RENAME (device_id AS device_id_right)",
                         how,
-                        where.isEmpty() ? "true" : where.replace("left.", "l.").replace("right.", "r."));
+                        condition.isEmpty()
+                                ? "true"
+                                : condition.replace("left.", "l.").replace("right.", "r."));
     }
 }

@@ -1,5 +1,6 @@
 package io.evenjoin.harness.faults.schedule;
 
+import io.evenjoin.harness.faults.history.Way;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,7 +13,12 @@ public enum Scenario {
     /** A minority of the workers, one after another and each in its own way. */
     STAGGERED(3),
     EMPTY_DISK(1),
+    /** A worker, or one of three coordinators. */
+    RESTORED_DISK(1),
     FULL_DISK(1),
+    /** Most of the workers are slow, so that the fast ones could take more than their share. */
+    SLOW_WORKERS(1),
+    STANDSTILL(1),
     DRIVER(4),
     COORDINATOR(3),
     MAJORITY(1),
@@ -25,6 +31,13 @@ public enum Scenario {
 
     Scenario(int cardsInDeck) {
         this.cardsInDeck = cardsInDeck;
+    }
+
+    /** The docs promise what Spark's own operators do after a fault only where it strikes a few workers. */
+    List<Way> ways() {
+        return this == MINORITY || this == STAGGERED
+                ? List.of(Way.FOLDER, Way.FOLDER, Way.FOLDER, Way.TABLE, Way.BATCH, Way.REPORT)
+                : List.of(Way.FOLDER, Way.FOLDER, Way.FOLDER, Way.TABLE, Way.BATCH);
     }
 
     /** Drawing from a shuffled deck, and not at random, lets even a short run meet every scenario. */

@@ -1,24 +1,29 @@
 package io.evenjoin.harness.faults.schedule;
 
 import io.evenjoin.harness.faults.history.Setup;
+import io.evenjoin.harness.faults.history.Way;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 
 /** The episodes of a run: a pure function of its seed, its machines and its scenarios. The first is calm. */
 public final class Schedule {
+    /** Tells a table's name from a folder's. */
+    public static final String TABLE_PREFIX = "table_";
+
     private final Dice dice;
     private final Strikes strikes;
     private final List<String> clients;
     private final List<Scenario> deck;
     private final List<Scenario> undrawn = new ArrayList<>(List.of(Scenario.CALM));
     private int episodes;
-    private String previousOut = "";
+    private Submission previous;
 
     public Schedule(Setup setup, List<String> clients, List<Scenario> deck) {
         this.dice = new Dice(new Random(setup.seed()));
-        this.strikes = new Strikes(dice, setup, clients.get(0));
+        this.strikes = new Strikes(dice, setup, clients);
         this.clients = clients;
         this.deck = deck;
     }
@@ -27,40 +32,57 @@ public final class Schedule {
         if (undrawn.isEmpty()) {
             undrawn.addAll(dice.some(deck.size(), deck));
         }
-        Scenario scenario = undrawn.remove(0);
+        return next(undrawn.remove(0));
+    }
+
+    public Episode next(Scenario scenario) {
         List<Strike> drawn = strikes.draw(scenario);
-        boolean betweenRounds = drawn.stream().anyMatch(strike -> strike.moment() == Moment.NEXT_ROUND);
-        Query firstQuery = betweenRounds ? dice.oneOf(Query.withSecondRound()) : anyQuery();
         List<Submission> submissions = scenario == Scenario.CALM
                 ? clients.stream()
-                        .map(client -> intoNewFolder(client, anyQuery()))
+                        .map(client -> intoNew(client, Way.FOLDER, calmQuery()))
                         .toList()
-                : submissions(firstQuery);
-        previousOut = submissions.get(0).out();
+                : behind(first(scenario, drawn));
+        previous = submissions.get(0);
         return new Episode(episodes++, scenario, submissions, drawn, dice.oneIn(4));
     }
 
-    private List<Submission> submissions(Query firstQuery) {
-        Submission first = dice.oneIn(4)
-                ? new Submission(clients.get(0), firstQuery, previousOut, true)
-                : intoNewFolder(clients.get(0), firstQuery);
+    private Submission first(Scenario scenario, List<Strike> drawn) {
+        boolean overwrite = previous.way().detailed() && dice.oneIn(4);
+        Way way = overwrite ? previous.way() : dice.oneOf(scenario.ways());
+        boolean betweenRounds =
+                way.detailed() && drawn.stream().anyMatch(strike -> strike.moment() == Moment.NEXT_ROUND);
+        Query query = betweenRounds ? dice.oneOf(Query.withSecondRound()) : anyQuery(way);
+        return overwrite
+                ? new Submission(clients.get(0), way, query, previous.out(), true)
+                : intoNew(clients.get(0), way, query);
+    }
+
+    private List<Submission> behind(Submission first) {
         return Stream.concat(Stream.of(first), clients.stream().skip(1).map(client -> beside(first, client)))
                 .toList();
     }
 
-    /** Now and then a client races the first for its folder, with the same command or with another. */
+    /** Now and then a client races the first for its folder or table, with the same command or with another. */
     private Submission beside(Submission first, String client) {
-        if (!first.overwrite() && dice.oneIn(3)) {
-            return new Submission(client, dice.oneIn(3) ? first.query() : anyQuery(), first.out(), false);
+        if (first.way().detailed() && !first.overwrite() && dice.oneIn(3)) {
+            Query query = dice.oneIn(3) ? first.query() : anyQuery(first.way());
+            return new Submission(client, first.way(), query, first.out(), false);
         }
-        return intoNewFolder(client, anyQuery());
+        return intoNew(client, Way.FOLDER, anyQuery(Way.FOLDER));
     }
 
-    private Submission intoNewFolder(String client, Query query) {
-        return new Submission(client, query, "result-%d-%s".formatted(episodes, client), false);
+    private Submission intoNew(String client, Way way, Query query) {
+        String out = (way == Way.TABLE ? TABLE_PREFIX : "result-") + episodes + "-" + client;
+        return new Submission(client, way, query, way == Way.TABLE ? out.replace('-', '_') : out, false);
     }
 
-    private Query anyQuery() {
-        return dice.oneOf(List.of(Query.values()));
+    /** A join that is refused at once would make the calm time too short. */
+    private Query calmQuery() {
+        return dice.oneOf(List.copyOf(EnumSet.range(Query.INNER, Query.FULL_WITHOUT_PLACEHOLDER)));
+    }
+
+    private Query anyQuery(Way way) {
+        return dice.oneOf(
+                Stream.of(Query.values()).filter(query -> query.suits(way)).toList());
     }
 }

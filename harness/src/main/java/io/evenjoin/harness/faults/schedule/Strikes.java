@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Draws the faults of a scenario. */
-record Strikes(Dice dice, Setup setup, String client) {
+record Strikes(Dice dice, Setup setup, List<String> clients) {
     private static final List<FaultKind> OUTAGES =
             List.of(KILL, FREEZE, POWER_LOSS, PARTITION, DEAFEN, MUTE, PARTITION_PEERS);
     private static final List<Moment> WHILE_JOINING = List.copyOf(EnumSet.range(Moment.PROFILE, Moment.COMMIT));
@@ -38,9 +38,24 @@ record Strikes(Dice dice, Setup setup, String client) {
                         .toList();
             case EMPTY_DISK -> List.of(onWorkers(WIPE, workers(1)));
             case FULL_DISK -> List.of(onWorkers(FILL_DISK, workers(dice.between(1, minority))));
+            case RESTORED_DISK ->
+                List.of(
+                        setup.coordinators().size() > 1
+                                ? nearCommit(FaultKind.OLD_DISK, anyCoordinator(), anyHold())
+                                : onWorkers(FaultKind.OLD_DISK, workers(1)));
+            case SLOW_WORKERS ->
+                List.of(new Strike(
+                        FaultKind.SLOW,
+                        workers(dice.between(minority + 1, setup.workers().size() - 1)),
+                        Moment.PROFILE,
+                        Duration.ZERO,
+                        LASTING));
+            case STANDSTILL -> List.of(standstill());
             case DRIVER ->
                 List.of(nearCommit(
-                        dice.oneOf(List.of(KILL, KILL, TERMINATE, FREEZE, PARTITION, DEAFEN)), client, anyHold()));
+                        dice.oneOf(List.of(KILL, KILL, TERMINATE, FREEZE, PARTITION, DEAFEN)),
+                        clients.get(0),
+                        anyHold()));
             case COORDINATOR -> List.of(onCoordinator());
             case MAJORITY ->
                 List.of(new Strike(
@@ -60,14 +75,26 @@ record Strikes(Dice dice, Setup setup, String client) {
 
     /** A lone coordinator has to come back, and with its disk. One of three need not. */
     private Strike onCoordinator() {
-        String coordinator = dice.oneOf(List.of(
+        String coordinator = anyCoordinator();
+        return setup.coordinators().size() == 1
+                ? nearCommit(dice.oneOf(List.of(KILL, POWER_LOSS, FREEZE, PARTITION)), coordinator, briefHold())
+                : nearCommit(dice.oneOf(List.of(KILL, POWER_LOSS, FREEZE, PARTITION, WIPE)), coordinator, anyHold());
+    }
+
+    private String anyCoordinator() {
+        return dice.oneOf(List.of(
                 Strike.ACTIVE + "name-node",
                 Strike.ACTIVE + "name-node",
                 Strike.ACTIVE + "master",
                 dice.oneOf(setup.coordinators())));
-        return setup.coordinators().size() == 1
-                ? nearCommit(dice.oneOf(List.of(KILL, POWER_LOSS, FREEZE, PARTITION)), coordinator, briefHold())
-                : nearCommit(dice.oneOf(List.of(KILL, POWER_LOSS, FREEZE, PARTITION, WIPE)), coordinator, anyHold());
+    }
+
+    private Strike standstill() {
+        List<String> all = Stream.of(setup.coordinators(), setup.workers(), clients)
+                .flatMap(List::stream)
+                .toList();
+        Moment moment = dice.oneOf(WHILE_JOINING);
+        return new Strike(FaultKind.PAUSE, all, moment, delayInto(moment), Duration.ofSeconds(dice.between(20, 70)));
     }
 
     private Strike nearCommit(FaultKind kind, String machine, Duration hold) {

@@ -16,6 +16,17 @@ record Disk(Path image, Path mountPoint) {
         format();
     }
 
+    void backUp(Path copy) {
+        Shell.run(
+                "fsfreeze -f %1$s; cp --sparse=always %2$s %3$s; fsfreeze -u %1$s".formatted(mountPoint, image, copy));
+    }
+
+    void restore(Path copy) {
+        unmount();
+        Shell.run("cp --sparse=always %s %s".formatted(copy, image));
+        mount();
+    }
+
     /** Stops the file system without flushing its journal or its dirty pages. */
     void cutPower() {
         Shell.run("xfs_io -x -c shutdown " + mountPoint);

@@ -10,6 +10,9 @@ public interface Machines {
         throw new IllegalArgumentException("The harness cannot reach " + machines + " to inflict " + kind);
     };
 
+    /** Makes the copies that {@link FaultKind#OLD_DISK} goes back to. */
+    default void backUp() {}
+
     /** Returns what undoes the fault. */
     Runnable inflict(FaultKind kind, List<String> machines);
 }

@@ -1,7 +1,5 @@
 package io.evenjoin.harness.faults.testbed;
 
-import static java.util.stream.Collectors.joining;
-
 import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Setup;
 import java.io.IOException;
@@ -76,29 +74,36 @@ public final class Testbed implements Machines, AutoCloseable {
                 targets.stream().filter(nodes::containsKey).map(nodes::get).toList();
         List<String> others =
                 machines.stream().filter(machine -> !targets.contains(machine)).toList();
+        Processes processes = new Processes(targets);
         return switch (kind) {
             case KILL -> {
-                kill(targets);
+                processes.kill();
                 yield () -> struck.forEach(Node::start);
             }
             case TERMINATE -> {
-                signal("TERM", targets);
+                processes.signal("TERM");
                 yield () -> {};
             }
-            case FREEZE -> {
-                signal("STOP", targets);
-                yield () -> signal("CONT", targets);
+            case SLOW -> processes.slowDown(folder.resolve("slow"));
+            case FREEZE, PAUSE -> {
+                processes.signal("STOP");
+                yield () -> processes.signal("CONT");
             }
             case POWER_LOSS -> {
-                signal("STOP", targets);
+                processes.signal("STOP");
                 struck.forEach(node -> node.disk().cutPower());
-                kill(targets);
+                processes.kill();
                 yield () -> restart(struck, node -> node.disk().restorePower());
             }
             case WIPE -> {
-                kill(targets);
+                processes.kill();
                 struck.forEach(Node::saveLogs);
                 yield () -> restart(struck, node -> node.disk().wipe());
+            }
+            case OLD_DISK -> {
+                processes.kill();
+                struck.forEach(Node::saveLogs);
+                yield () -> restart(struck, node -> node.disk().restore(oldCopy(node)));
             }
             case FILL_DISK -> {
                 struck.forEach(node -> node.disk().fill());
@@ -115,8 +120,13 @@ public final class Testbed implements Machines, AutoCloseable {
     }
 
     @Override
+    public void backUp() {
+        nodes.values().forEach(node -> node.disk().backUp(oldCopy(node)));
+    }
+
+    @Override
     public void close() {
-        kill(machines);
+        new Processes(machines).kill();
         nodes.values().forEach(Node::saveLogs);
     }
 
@@ -140,6 +150,10 @@ public final class Testbed implements Machines, AutoCloseable {
                 "--secret-file=" + secretFile());
     }
 
+    private Path oldCopy(Node node) {
+        return folder.resolve("disks/" + node.name() + ".old");
+    }
+
     private Path nodeFolder(String name) {
         return folder.resolve("disks").resolve(name).resolve("node");
     }
@@ -151,18 +165,5 @@ public final class Testbed implements Machines, AutoCloseable {
 
     private static void restart(List<Node> struck, Consumer<Node> beforeStart) {
         struck.forEach(beforeStart.andThen(Node::start));
-    }
-
-    /** Signals twice, to catch a process that was born between the listing and the signal. */
-    private static void signal(String name, List<String> machines) {
-        Shell.run("for pass in 1 2; do kill -%s $(%s) || true; done".formatted(name, listProcesses(machines)));
-    }
-
-    private static void kill(List<String> machines) {
-        Shell.run("while kill -KILL $(%s); do sleep 0.05; done".formatted(listProcesses(machines)));
-    }
-
-    private static String listProcesses(List<String> machines) {
-        return machines.stream().map(machine -> "ip netns pids " + machine).collect(joining("; "));
     }
 }

@@ -14,6 +14,7 @@ import io.evenjoin.harness.faults.history.Reply;
 import io.evenjoin.harness.faults.history.Request;
 import io.evenjoin.harness.faults.history.Setup;
 import io.evenjoin.harness.faults.history.Span;
+import io.evenjoin.harness.faults.history.Way;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,8 +24,9 @@ final class Story {
     static final Fingerprint INNER = new Fingerprint(1_000_000, "id BIGINT", "11");
     static final Fingerprint FULL = new Fingerprint(1_000_000, "id BIGINT", "22");
     static final Reply COMMITTED = committed(1.0, 200_000, 200_000, 200_000, 200_000, 200_000);
-    static final Reply FAILED = new Reply(Reply.FAILED, "", "error: only 2 of 5 workers are up");
-    static final Reply OCCUPIED = new Reply(Reply.BAD_USAGE, "", "error: out holds another result");
+    static final Reply FAILED = failure(Reply.FAILED, "TOO_FEW_MACHINES");
+    static final Reply OCCUPIED = failure(Reply.BAD_USAGE, "OUTPUT_EXISTS");
+    static final Reply REFUSED = failure(Reply.REFUSED, "RESULT_TOO_LARGE");
     static final Reply KILLED = new Reply(Reply.KILLED, "", "");
 
     private final List<Event> events = new ArrayList<>();
@@ -35,11 +37,15 @@ final class Story {
                 "calm",
                 0,
                 "client",
-                new Request("calm", false, List.of(), INNER),
+                new Request(Way.FOLDER, "calm", false, List.of(), INNER),
                 span(-20, -10),
                 List.of(),
                 COMMITTED));
         add(new Read(Purpose.AUDIT, "calm", span(-9, -9), Sight.ROWS, List.of("a"), INNER, ""));
+    }
+
+    static Reply failure(int exitCode, String error) {
+        return new Reply(exitCode, "{\"error\": \"%s\"}".formatted(error), "error: " + error);
     }
 
     static Reply committed(double reportedRatio, long... rowsOut) {
@@ -51,17 +57,26 @@ final class Story {
     }
 
     Story job(int from, int until, Fingerprint expected, Reply reply) {
-        return job(from, until, new Request("out", false, List.of(expected.hashSum()), expected), reply);
+        return job(from, until, new Request(Way.FOLDER, "out", false, List.of(expected.hashSum()), expected), reply);
     }
 
     Story overwrite(int from, int until, Fingerprint expected, Reply reply) {
-        return job(from, until, new Request("out", true, List.of(expected.hashSum()), expected), reply);
+        return job(from, until, new Request(Way.FOLDER, "out", true, List.of(expected.hashSum()), expected), reply);
+    }
+
+    Story limited(long maxRows, Reply reply) {
+        return job(
+                0, 10, new Request(Way.FOLDER, "out", false, List.of("--max-output-rows", "" + maxRows), INNER), reply);
+    }
+
+    Story submitted(Way way, Fingerprint expected, Reply reply) {
+        return job(0, 10, new Request(way, "out", false, List.of(), expected), reply);
     }
 
     /** An overwriting job whose last stage is not the commit. */
     Story stoppedIn(String stage, int from, int until, Reply reply) {
         List<Job.Stage> stages = List.of(new Job.Stage(stage, 1000L * (until - 1)));
-        Request request = new Request("out", true, List.of(), FULL);
+        Request request = new Request(Way.FOLDER, "out", true, List.of(), FULL);
         return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply));
     }
 
@@ -79,6 +94,10 @@ final class Story {
 
     Story read(int at, Purpose purpose, Sight sight) {
         return add(new Read(purpose, "out", span(at, at), sight, List.of(), null, ""));
+    }
+
+    Story listing(int at, String... files) {
+        return add(new Read(Purpose.POLL, "out", span(at, at), Sight.UNREACHABLE, List.of(files), null, ""));
     }
 
     Story inspection(Inspection.Subject subject, String... found) {

@@ -24,6 +24,7 @@ import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Inspection;
 import io.evenjoin.harness.faults.history.Recorder;
 import io.evenjoin.harness.faults.history.Reply;
+import io.evenjoin.harness.faults.history.Way;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -182,7 +183,7 @@ class VerdictTest {
 
     @Test
     void catchesAnUnknownOutcomeBeforeAnyCommit() {
-        story.stoppedIn("join 1", 0, 10, new Reply(Reply.UNKNOWN, "", "error: contact was lost"))
+        story.stoppedIn("join 1", 0, 10, Story.failure(Reply.UNKNOWN, "COMMIT_UNKNOWN"))
                 .fault(5, 11, FREEZE, "coordinator");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
@@ -209,7 +210,7 @@ class VerdictTest {
 
     @Test
     void catchesAStackTrace() {
-        story.job(0, 10, INNER, new Reply(Reply.FAILED, "", "error: oops\n\tat a.B.c(B.java:1)"))
+        story.job(0, 10, INNER, new Reply(Reply.FAILED, FAILED.lastLine(), "error: oops\n\tat a.B.c(B.java:1)"))
                 .fault(5, 11, FREEZE, "coordinator");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
@@ -250,6 +251,95 @@ class VerdictTest {
     void catchesAnExposedSecret() {
         story.inspection(Inspection.Subject.EXPOSED_SECRETS, "worker.log");
         assertBroken(Promise.DISCREET);
+    }
+
+    @Test
+    void acceptsARefusalOfOneRowTooMany() {
+        story.limited(INNER.rows() - 1, Story.REFUSED).read(11, AUDIT, NOTHING);
+        assertBroken();
+    }
+
+    @Test
+    void catchesARefusalOfAResultThatJustFits() {
+        story.limited(INNER.rows(), Story.REFUSED);
+        assertBroken(Promise.REFUSES);
+    }
+
+    @Test
+    void catchesACommitOverTheLimit() {
+        story.limited(INNER.rows() - 1, COMMITTED).audit(11, INNER, "a");
+        assertBroken(Promise.ALL_OR_NOTHING, Promise.REFUSES);
+    }
+
+    @Test
+    void catchesAResultLeftByARefusal() {
+        story.limited(1, Story.REFUSED).audit(11, INNER, "a");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void catchesAWrongReport() {
+        Reply reply = new Reply(0, "{\"report\": [\"b 2\", \"a 1\"]}", "");
+        story.submitted(Way.REPORT, Fingerprint.ofReport(List.of("a 1", "b 2")), reply);
+        assertBroken();
+        story.submitted(Way.REPORT, Fingerprint.ofReport(List.of("a 1", "b 3")), reply);
+        assertBroken(Promise.EXACT);
+    }
+
+    @Test
+    void catchesWhatABatchSaysOfEachLine() {
+        Reply batch = new Reply(Reply.FAILED, """
+                {"jobs": [{"line": 1, "status": "committed", "rows": 1000000, "load_ratio": 2.1},
+                          {"line": 2, "status": "failed", "error": "JOB_FAILED"}]}""", "line 2: FAILED.");
+        story.submitted(Way.BATCH, INNER, batch.ofLine(1)).audit(11, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+        story.submitted(Way.BATCH, FULL, batch.ofLine(2));
+        assertBroken(Promise.SURVIVES_MINORITY, Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesAListingOfHalfTheFilesThatCouldNotBeRead() {
+        story.job(0, 10, INNER, COMMITTED).listing(9, "a").audit(11, INNER, "a", "b");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void catchesAFailureWithoutItsLineOfJson() {
+        story.job(0, 10, INNER, new Reply(Reply.FAILED, "", "error: oops")).fault(5, 11, FREEZE, "coordinator");
+        assertBroken(Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesTooFewMachinesUnderAnotherName() {
+        story.job(0, 70, INNER, Story.failure(Reply.FAILED, "JOB_FAILED")).fault(5, 71, KILL, "w1", "w2", "w3");
+        assertBroken(Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesAJobFailedBySlowWorkers() {
+        story.job(0, 10, INNER, FAILED).fault(0, 11, FaultKind.SLOW, "w1", "w2", "w3", "w4");
+        assertBroken(Promise.SURVIVES_MINORITY);
+    }
+
+    @Test
+    void catchesAFastWorkerThatDoesTheSlowOnesWork() {
+        story.job(0, 200, INNER, committed(1.0, 600_000, 100_000, 100_000, 100_000, 100_000));
+        story.fault(0, 201, FaultKind.SLOW, "w2", "w3", "w4", "w5").audit(202, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesOneWorkerThatDoesItAllAfterAPause() {
+        story.job(0, 60, INNER, committed(1.0, 1_000_000)).audit(61, INNER, "a");
+        story.fault(5, 45, FaultKind.PAUSE, "coordinator", "w1", "w2", "w3", "w4", "w5", "client");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesALoadThatIsSplitBetweenTwoEntries() {
+        story.job(0, 10, INNER, committed(1.5, 300_000, 300_000, 100_000, 100_000, 100_000, 100_000));
+        story.audit(11, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
     }
 
     private void assertBroken(Promise... promises) {

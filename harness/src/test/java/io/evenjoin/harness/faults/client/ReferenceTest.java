@@ -36,8 +36,11 @@ class ReferenceTest {
     void everyQueryHasAnAnswerOfItsOwn() throws IOException, SQLException {
         Reference reference = new Reference(folder, 1, 1);
 
-        assertThat(EnumSet.complementOf(EnumSet.of(Query.FULL_PACKED, Query.FULL_UNPROFILED)).stream()
-                        .map(reference::answer))
+        assertThat(
+                        EnumSet.complementOf(
+                                        EnumSet.of(Query.FULL_PACKED, Query.FULL_UNPROFILED, Query.FULL_FAR_TOO_LARGE))
+                                .stream()
+                                .map(reference::answer))
                 .doesNotHaveDuplicates()
                 .allMatch(answer -> answer.rows() > 0);
     }
