@@ -33,6 +33,9 @@ public final class RunningJob {
 
     private static final Pattern PROGRESS = Pattern.compile("^\\W*\\d+%\\W+([a-z]+(?: \\d+|:?(?: [a-z]+)+)?)");
 
+    /** The first words of a batch and of a report, which print no progress. */
+    private static final Pattern BEGINNING = Pattern.compile("Checking \\d+ jobs|" + SqlReport.BEGINNING);
+
     private final long startMillis = System.currentTimeMillis();
     private final Map<Moment, CompletableFuture<Void>> moments = new EnumMap<>(Moment.class);
     private final List<Job.Stage> stages = new ArrayList<>();
@@ -49,9 +52,7 @@ public final class RunningJob {
         Process process = client.submit(requests, logFolder.resolve(name + ".batch"))
                 .redirectOutput(stdout.toFile())
                 .start();
-        if (!requests.get(0).way().detailed()) {
-            guessMoments();
-        }
+
         jobs = Background.start(() -> {
             try {
                 Reply reply = follow(process, stdout, logFolder.resolve(name + ".err"));
@@ -78,12 +79,12 @@ public final class RunningJob {
         return jobs;
     }
 
-    /** Without progress lines, the moments are spread over the seconds in which such a job does its work. */
+    /** Spreads the moments over the ten seconds that such a job takes. */
     private void guessMoments() {
         List<Moment> guessed = List.copyOf(EnumSet.range(Moment.PROFILE, Moment.FOURTH_COMMIT_STEP));
         moments.get(Moment.START).complete(null);
         guessed.forEach(
-                moment -> moments.get(moment).completeOnTimeout(null, 10 + guessed.indexOf(moment), TimeUnit.SECONDS));
+                moment -> moments.get(moment).completeOnTimeout(null, 2 + guessed.indexOf(moment), TimeUnit.SECONDS));
     }
 
     private Reply follow(Process process, Path stdout, Path log) throws IOException, InterruptedException {
@@ -113,6 +114,9 @@ public final class RunningJob {
         Matcher progress = PROGRESS.matcher(line);
         if (!progress.find()) {
             messages.add(line);
+            if (BEGINNING.matcher(line).matches()) {
+                guessMoments();
+            }
         } else if (stages.isEmpty() || !stages.get(stages.size() - 1).name().equals(progress.group(1))) {
             stages.add(new Job.Stage(progress.group(1), System.currentTimeMillis()));
             List<String> names = stages.stream().map(Job.Stage::name).toList();

@@ -11,6 +11,8 @@ import org.apache.spark.sql.SparkSession;
 
 /** An analyst's program: it asks Spark SQL, with the extension, for a report, and replies as the command line would. */
 public final class SqlReport {
+    static final String BEGINNING = "Asking Spark SQL";
+
     /** Groups and aggregates that read both sides, in words that Spark and DuckDB share. */
     static final String QUERY = """
             SELECT concat_ws(' ', band, minute, pairs, costs, bids, newest) FROM (
@@ -33,6 +35,7 @@ public final class SqlReport {
                         : "CREATE TEMP VIEW joined AS " + JOIN);
         try {
             spark.sql(QUERY).explain();
+            System.err.println(BEGINNING);
             List<String> rows = spark.sql(QUERY).collectAsList().stream()
                     .map(row -> row.getString(0))
                     .toList();

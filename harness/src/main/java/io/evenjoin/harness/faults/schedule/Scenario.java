@@ -22,6 +22,8 @@ public enum Scenario {
     DRIVER(4),
     COORDINATOR(3),
     MAJORITY(1),
+    /** A majority that is back before the job's patience ends. */
+    BRIEF_MAJORITY(1),
     /** The moment that a job has committed, every machine loses power, and one of them its disk too. */
     BLACKOUT(1),
     /** The faults come by other means, and are merged into the history afterwards. */

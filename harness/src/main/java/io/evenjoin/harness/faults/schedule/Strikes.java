@@ -57,13 +57,8 @@ record Strikes(Dice dice, Setup setup, List<String> clients) {
                         clients.get(0),
                         anyHold()));
             case COORDINATOR -> List.of(onCoordinator());
-            case MAJORITY ->
-                List.of(new Strike(
-                        dice.oneOf(List.of(KILL, FREEZE, PARTITION)),
-                        workers(dice.between(minority + 1, setup.workers().size())),
-                        dice.oneOf(List.of(Moment.PROFILE, Moment.ROUTE, Moment.JOIN)),
-                        Duration.ZERO,
-                        LASTING));
+            case MAJORITY -> List.of(onMajority(minority, LASTING));
+            case BRIEF_MAJORITY -> List.of(onMajority(minority, briefHold()));
             case BLACKOUT -> blackout();
         };
     }
@@ -71,6 +66,15 @@ record Strikes(Dice dice, Setup setup, List<String> clients) {
     private Strike onWorkers(FaultKind kind, List<String> workers) {
         Moment moment = dice.oneIn(8) ? Moment.START : dice.oneOf(WHILE_JOINING);
         return new Strike(kind, workers, moment, delayInto(moment), anyHold());
+    }
+
+    private Strike onMajority(int minority, Duration hold) {
+        return new Strike(
+                dice.oneOf(List.of(KILL, FREEZE, PARTITION)),
+                workers(dice.between(minority + 1, setup.workers().size())),
+                dice.oneOf(List.of(Moment.PROFILE, Moment.ROUTE, Moment.JOIN)),
+                Duration.ZERO,
+                hold);
     }
 
     /** A lone coordinator has to come back, and with its disk. One of three need not. */
