@@ -3,6 +3,7 @@ package io.evenjoin.spark;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -60,11 +61,20 @@ public enum Setting {
     }
 
     public long number(SQLConf conf) {
+        return parse(text(conf));
+    }
+
+    /** For use before Spark has started. */
+    public long number(Map<String, String> settings) {
+        return parse(settings.getOrDefault(key, defaultValue));
+    }
+
+    private long parse(String text) {
         try {
-            return Long.parseLong(text(conf));
+            return Long.parseLong(text);
         } catch (NumberFormatException e) {
             throw new EvenJoinException(
-                    ErrorCode.BAD_OPTION, key + " is '" + text(conf) + "'.", "Give it a whole number.", e);
+                    ErrorCode.BAD_OPTION, key + " is '" + text + "'.", "Give it a whole number.", e);
         }
     }
 }

@@ -8,7 +8,6 @@ import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.LocalTime;
@@ -75,10 +74,9 @@ public final class BatchCommand implements Callable<Integer> {
         }
     }
 
-    private List<BatchJob> run(BatchFile batch, Session session, Console console)
-            throws IOException, InterruptedException {
+    private List<BatchJob> run(BatchFile batch, Session session, Console console) throws Exception {
         console.tell("Checking " + batch.lines().size() + " jobs");
-        List<BatchJob> jobs = Rehearsal.of(batch, session);
+        List<BatchJob> jobs = session.prepare(() -> Rehearsal.of(batch, session));
         session.awaitWorkers(console::tell);
         new Night(jobs, console, Clock.system(ZoneId.systemDefault()), deadline)
                 .run(session.spark().sparkContext(), jobsAtOnce);

@@ -2,6 +2,7 @@ package io.evenjoin.cli.generate;
 
 import io.evenjoin.cli.cluster.client.Copy;
 import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.spark.watch.Watchdog;
 import java.io.IOException;
 import java.io.Serializable;
 import java.math.BigDecimal;
@@ -39,7 +40,7 @@ record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Workload.R
         requireFree(files, tables);
         Path staging = new Path(out, "_generating-" + UUID.randomUUID());
         try {
-            List<String> winners = writeSlices(context, staging.toString());
+            List<String> winners = Watchdog.watchReading(spark, () -> writeSlices(context, staging.toString()));
             for (String table : Workload.TABLES) {
                 gather(files, winners, new Path(staging, table));
             }

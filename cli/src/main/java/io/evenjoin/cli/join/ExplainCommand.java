@@ -11,7 +11,6 @@ import io.evenjoin.spark.PlannedJoin;
 import io.evenjoin.spark.watch.Watchdog;
 import io.evenjoin.spark.write.SizeLimit;
 import io.evenjoin.storage.commit.Destination;
-import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -67,11 +66,12 @@ public final class ExplainCommand implements Callable<Integer> {
         return 0;
     }
 
-    private Explanation explain(Session session, Console console) throws IOException {
+    private Explanation explain(Session session, Console console) throws Exception {
         try (ProgressDisplay progress = console.progress()) {
             progress.update("profile", 0);
-            Inputs inputs = Inputs.open(session.hadoop(), join.spec());
-            PlannedJoin planned = PlannedJoin.of(inputs.query(session.spark()).joined());
+            Inputs inputs = session.prepare(() -> Inputs.open(session.hadoop(), join.spec()));
+            PlannedJoin planned = session.prepare(
+                    () -> PlannedJoin.of(inputs.query(session.spark()).joined()));
             session.awaitWorkers(console::tell);
             PlannedJoin stored = size.isPacked() ? planned.packed() : planned;
             return new Explanation(

@@ -7,7 +7,6 @@ import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.spark.watch.JobFailures;
-import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,10 +60,10 @@ public final class JoinCommand implements Callable<Integer> {
         }
     }
 
-    private JoinSummary join(Session session, Console console) throws IOException {
+    private JoinSummary join(Session session, Console console) throws Exception {
         try (ProgressDisplay progress = console.progress()) {
             progress.update("start", 0);
-            JoinJob prepared = job.prepare(session);
+            JoinJob prepared = session.prepare(() -> job.prepare(session));
             session.awaitWorkers(console::tell);
             return prepared.run(progress);
         }

@@ -2,11 +2,15 @@ package io.evenjoin.cli.session;
 
 import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.cli.cluster.layout.Patience;
+import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.storage.commit.Daemons;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,6 +21,9 @@ import org.apache.spark.sql.SparkSession;
 /** A Spark application that starts in the background, while its command looks at the inputs. */
 public final class Session implements AutoCloseable {
     private static final Duration LONGEST_START = Duration.ofSeconds(30);
+    /** Spark's start takes a minute to give up a master that is gone. */
+    private static final long LONGEST_WAIT_TO_STOP_SECONDS = 5;
+
     private static final long ASK_MASTER_SECONDS = 3;
     private static final Duration LULL = Duration.ofMillis(1500);
 
@@ -43,10 +50,25 @@ public final class Session implements AutoCloseable {
         return spark.join();
     }
 
+    /** Runs what comes before the workers' part, such as reading footers. On our cluster it cannot hang for lack of them. */
+    public <T> T prepare(Callable<T> preparation) throws Exception {
+        if (cluster.isEmpty()) {
+            return preparation.call();
+        }
+        FutureTask<T> task = new FutureTask<>(preparation);
+        Daemons.named("prepare").newThread(task).start();
+        try {
+            return cluster.get().await(task);
+        } catch (ExecutionException failure) {
+            throw JobFailures.of(failure.getCause());
+        }
+    }
+
     /** Call it as late as possible: the executors start meanwhile. */
-    public void awaitWorkers(Consumer<String> tell) {
-        cluster.ifPresentOrElse(
-                client -> client.awaitTurn(spark(), tell), () -> awaitSteadyExecutors(spark().sparkContext()));
+    public void awaitWorkers(Consumer<String> tell) throws Exception {
+        prepare(spark::join);
+        SparkContext context = spark().sparkContext();
+        cluster.ifPresentOrElse(client -> client.awaitTurn(context, tell), () -> awaitSteadyExecutors(context));
     }
 
     /** Another cluster does not say how many executors are coming. They start together, so a lull means that all have. */
@@ -89,7 +111,11 @@ public final class Session implements AutoCloseable {
     /** From any thread: fails the jobs that are running, and all later ones. */
     public void stop() {
         timer.shutdown();
-        spark.thenAccept(SparkSession::stop).exceptionally(neverStarted -> null).join();
+        CompletableFuture<Void> stopped = spark.thenAccept(SparkSession::stop).exceptionally(neverStarted -> null);
+        if (cluster.isPresent()) {
+            stopped.completeOnTimeout(null, LONGEST_WAIT_TO_STOP_SECONDS, TimeUnit.SECONDS);
+        }
+        stopped.join();
     }
 
     @Override

@@ -43,6 +43,9 @@ public final class SparkOptions {
             description = "The properties of an Iceberg catalog. See docs/iceberg.md.")
     private Optional<Path> catalog = Optional.empty();
 
+    /** One for the command, however often that submits its job. */
+    private ClusterClient client;
+
     /** Our defaults, then the cluster's settings, then the user's. */
     public SparkSettings settings() throws IOException {
         return catalog.isPresent() ? withoutCatalog().withCatalog(catalog.get()) : withoutCatalog();
@@ -58,6 +61,9 @@ public final class SparkOptions {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION, "Both --master and --cluster say where to run.", "Give only one of them.");
         }
-        return SparkSettings.defaultsFor(new ClusterClient(cluster)).with(overrides);
+        if (client == null) {
+            client = new ClusterClient(cluster, overrides);
+        }
+        return SparkSettings.defaultsFor(client).with(overrides);
     }
 }

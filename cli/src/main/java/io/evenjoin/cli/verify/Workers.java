@@ -4,6 +4,7 @@ import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.spark.watch.Watchdog;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ public final class Workers {
 
     private static final long ROWS_PER_SLICE = 4_000_000;
 
+    private final SparkSession spark;
     private final JavaSparkContext context;
     private final Broadcast<SerializableConfiguration> hadoop;
 
@@ -62,6 +64,7 @@ public final class Workers {
     private record Part(Side side, byte[] file) implements Serializable {}
 
     public Workers(SparkSession spark) {
+        this.spark = spark;
         context = JavaSparkContext.fromSparkContext(spark.sparkContext());
         hadoop = context.broadcast(new SerializableConfiguration(context.hadoopConfiguration()));
     }
@@ -151,8 +154,8 @@ public final class Workers {
         return new Portions(hadoop, table.root(), context.broadcast(new ArrayList<>(table.files())));
     }
 
-    private static Fingerprint total(JavaRDD<Fingerprint> parts) {
-        return parts.collect().stream().reduce(Fingerprint.EMPTY, Fingerprint::plus);
+    private Fingerprint total(JavaRDD<Fingerprint> parts) {
+        return Watchdog.watchReading(spark, parts::collect).stream().reduce(Fingerprint.EMPTY, Fingerprint::plus);
     }
 
     /** A table as a task can have it. It knows all the files, since their folders decide the partition columns' types. */

@@ -115,6 +115,7 @@ public final class JobFailures {
                 : "Run it again. With EVENJOIN_LOG=warn it shows the stack trace and Spark's log.";
         return StorageFailure.diskFull(failure)
                 .or(() -> unreachableInput(failure))
+                .or(() -> StorageFailure.tooFewDataNodes(failure))
                 .orElseGet(() ->
                         new EvenJoinException(ErrorCode.JOB_FAILED, "The command failed: " + reason, remedy, failure));
     }

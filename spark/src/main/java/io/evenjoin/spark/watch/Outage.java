@@ -4,7 +4,8 @@ import java.time.Duration;
 
 /** Times how long something has been missing. Time during which this process was itself paused does not count. */
 final class Outage {
-    private static final long LONGEST_STEP_NANOS = Duration.ofSeconds(2).toNanos();
+    /** Asking a silent machine may take this long. A longer gap between two looks was a pause. */
+    private static final long LONGEST_STEP_NANOS = Duration.ofSeconds(6).toNanos();
 
     private final Duration patience;
     private long lastLookNanos = System.nanoTime();

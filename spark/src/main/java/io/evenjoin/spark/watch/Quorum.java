@@ -4,28 +4,43 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.Setting;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.function.IntSupplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 
-/** A job needs a majority of the most workers that it has had, unless the user has named a number. */
+/**
+ * A job needs a majority of the most workers that it has had, unless the user has named a number. A command keeps one
+ * quorum from its start to its end, so that no phase forgets how many workers there were, or how long they are gone:
+ *
+ * <pre>
+ *   the command    |-- finds the cluster --|-- waits its turn --|-- attempt --|-- attempt --
+ *   who counts        the master's list of workers                the executors in reach
+ *   the clock                                  X majority gone ---------------------| patience is out
+ * </pre>
+ */
 public final class Quorum {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final Map<SparkContext, Quorum> OF_COMMANDS = Collections.synchronizedMap(new WeakHashMap<>());
 
     private final long minWorkers;
     private final Outage outage;
     private int mostWorkers;
 
     /** @param minWorkers 0 for a majority */
-    Quorum(long minWorkers, Duration patience) {
+    public Quorum(long minWorkers, Duration patience) {
         this.minWorkers = minWorkers;
         this.outage = new Outage(patience);
     }
 
-    public static Quorum of(SparkSession session) {
-        return of(session.sparkContext(), session.sessionState().conf());
+    /** That of the command which started this application, or else a new one, for one job. */
+    static Quorum governing(SparkSession session) {
+        SparkContext spark = session.sparkContext();
+        return OF_COMMANDS.getOrDefault(spark, of(spark, session.sessionState().conf()));
     }
 
     public static Quorum of(SparkContext spark, SQLConf conf) {
@@ -39,6 +54,16 @@ public final class Quorum {
         return spark.executorAllocationManager().isDefined();
     }
 
+    /** From now on, every job of the application goes by this quorum. */
+    public void govern(SparkContext spark) {
+        OF_COMMANDS.put(spark, this);
+    }
+
+    /** Counts workers that are not there now. */
+    public synchronized void expect(int workers) {
+        mostWorkers = Math.max(mostWorkers, workers);
+    }
+
     /** Returns once the workers are enough, or have been too few for long. */
     public void await(IntSupplier workers) {
         for (int now = workers.getAsInt(); check(now).isEmpty() && !isMetBy(now); now = workers.getAsInt()) {
@@ -46,7 +71,7 @@ public final class Quorum {
         }
     }
 
-    /** To be called about every second or more often. Gives the error once the workers have been too few for long. */
+    /** To be called every few seconds or more often. Gives the error once the workers have been too few for long. */
     public synchronized Optional<EvenJoinException> check(int workers) {
         if (isMetBy(workers)) {
             outage.end();
@@ -56,7 +81,7 @@ public final class Quorum {
     }
 
     public synchronized boolean isMetBy(int workers) {
-        mostWorkers = Math.max(mostWorkers, workers);
+        expect(workers);
         return workers >= needed();
     }
 
@@ -67,7 +92,7 @@ public final class Quorum {
     private EvenJoinException tooFew(int workers) {
         return new EvenJoinException(
                 ErrorCode.TOO_FEW_MACHINES,
-                "The job needs %d workers, but has had fewer for %s: now %d, and %d at most."
+                "The job needs %d workers, but has had fewer for %s: now %d of %d."
                         .formatted(needed(), outage, workers, mostWorkers),
                 "Bring workers back, or lower --min-workers, and run the same command again.");
     }

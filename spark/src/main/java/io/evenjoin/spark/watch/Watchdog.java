@@ -40,7 +40,7 @@ public final class Watchdog implements AutoCloseable {
         Duration patience = patience(session);
         this.spark = session.sparkContext();
         this.session = session;
-        this.quorum = Quorum.of(session);
+        this.quorum = Quorum.governing(session);
         this.alarms = new ArrayList<>(List.<Alarm>of(this::checkQuorum, new MissingInput(spark, patience)));
     }
 

@@ -14,7 +14,7 @@ class QuorumTest {
         assertThat(quorum.check(1)).isEmpty();
         assertThat(quorum.check(6)).isEmpty();
         assertThat(quorum.check(4)).isEmpty();
-        assertThat(quorum.check(3).orElseThrow()).hasMessageContainingAll("needs 4", "now 3", "6 at most");
+        assertThat(quorum.check(3).orElseThrow()).hasMessageContainingAll("needs 4", "now 3 of 6");
     }
 
     @Test

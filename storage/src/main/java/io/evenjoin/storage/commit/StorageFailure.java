@@ -12,6 +12,8 @@ public final class StorageFailure {
     private static final int MAX_CAUSES = 32;
     private static final Pattern FULL = Pattern.compile(
             "No space left on device|Disk quota exceeded|File too large|QuotaExceededException|DiskOutOfSpace");
+    private static final Pattern NO_PIPELINE = Pattern.compile(
+            "could only be written to \\d+ of|All datanodes .* are bad|Failed to replace a bad datanode");
     private static final Pattern UNUSABLE = Pattern.compile("Permission denied|Read-only file system|[Nn]ot a directory"
             + "|File name too long|FileAlreadyExistsException|UnknownHostException|"
             + AccessDeniedException.class.getName());
@@ -33,6 +35,15 @@ public final class StorageFailure {
                         failure));
     }
 
+    public static Optional<EvenJoinException> tooFewDataNodes(Throwable failure) {
+        return find(failure, NO_PIPELINE)
+                .map(reason -> new EvenJoinException(
+                        ErrorCode.TOO_FEW_MACHINES,
+                        "Too few data nodes are up, in reach and have room for the copies of a file.",
+                        "Bring data nodes back or free their disks, and run the same command again.",
+                        failure));
+    }
+
     /** For a failure before any work, when the path itself may be to blame. */
     public static EvenJoinException opening(Object out, Exception failure) {
         return find(failure, UNUSABLE)
@@ -46,6 +57,7 @@ public final class StorageFailure {
 
     public static EvenJoinException committing(Object out, Exception failure) {
         return diskFull(failure)
+                .or(() -> tooFewDataNodes(failure))
                 .orElseGet(() -> new EvenJoinException(
                         ErrorCode.JOB_FAILED,
                         "Nothing was committed to " + out + " (" + firstLine(failure) + ").",

@@ -8,83 +8,86 @@ import io.evenjoin.cli.cluster.layout.Patience;
 import io.evenjoin.cli.cluster.layout.Settings;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.Setting;
 import io.evenjoin.spark.watch.Quorum;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
-import org.apache.spark.sql.SparkSession;
 
-/** What a command needs to use the cluster that {@code --cluster} names. */
+/**
+ * What a command needs to use the cluster that {@code --cluster} names. Whatever it waits for, it waits on the clock of
+ * its one {@link Quorum}: while a coordinator is missing, no worker is of any use.
+ */
 public final class ClusterClient {
-    private static final Duration PATIENCE_WITH_COORDINATORS = Duration.ofSeconds(60);
-    /** Longer than the master takes to give up a silent worker. */
-    private static final Duration PATIENCE_WITH_EXECUTORS = Duration.ofSeconds(30);
-
     private final ClusterFolder folder;
+    private final Duration patience;
+    private final Quorum quorum;
 
     public ClusterClient(Path folder) throws IOException {
+        this(folder, Map.of());
+    }
+
+    public ClusterClient(Path folder, Map<String, String> usersSettings) throws IOException {
         this.folder = ClusterFolder.open(folder);
+        this.patience = Duration.ofSeconds(Setting.PATIENCE_SECONDS.number(usersSettings));
+        // A job that asks for only part of the cluster has no use for a majority of it.
+        long fewest = usersSettings.containsKey("spark.cores.max") ? 1 : 0;
+        this.quorum = new Quorum(Math.max(fewest, Setting.MIN_WORKERS.number(usersSettings)), patience);
+        quorum.expect(this.folder.client().cluster().minCopies());
     }
 
     /** Waits for an active name node. Bare paths are in the cluster's HDFS. The workers have our jars already. */
     public Map<String, String> settings() {
-        awaitNameNode();
+        for (Patience pace = Patience.endless(); !takesWrites(); pace.pause()) {
+            if (quorum.check(0).isPresent()) {
+                throw unavailable("no active name node with enough data nodes");
+            }
+        }
         Map<String, String> settings = Settings.ofSparkClient(folder.client());
         settings.put("spark.executor.defaultJavaOptions", WorkerDaemons.EXECUTOR_OPTIONS);
         return settings;
     }
 
-    /** Waits for an active master, and returns the largest heap that all its workers can give an executor. */
+    /** Waits for enough workers, and returns the largest heap that all of them can give an executor. */
     public int awaitExecutorHeapMebibytes() {
-        Patience patience = new Patience(PATIENCE_WITH_COORDINATORS);
-        while (true) {
-            Optional<Master> master = folder.leaders().master();
-            OptionalInt smallest = master.stream()
-                    .flatMap(active -> active.workers().stream())
-                    .mapToInt(Worker::memoryMebibytes)
-                    .min();
-            if (smallest.isPresent()) {
-                return smallest.getAsInt();
-            }
-            if (!patience.waitsLonger()) {
-                throw unavailable(master.isPresent() ? "no worker" : "no active master");
+        for (Patience pace = Patience.endless(); ; pace.pause()) {
+            Optional<Master> master = masterWithQuorum();
+            if (master.isPresent()) {
+                return master.get().workers().stream()
+                        .mapToInt(Worker::memoryMebibytes)
+                        .min()
+                        .orElseThrow();
             }
         }
     }
 
-    /**
-     * Waits, for as long as it takes, while other jobs hold the workers, and then for a short while until every worker
-     * has started an executor: a job spreads its load over those that it starts with.
-     */
-    public void awaitTurn(SparkSession session, Consumer<String> tell) {
-        SparkContext spark = session.sparkContext();
-        Quorum quorum = Quorum.of(session);
-        Patience patience = new Patience(PATIENCE_WITH_EXECUTORS);
-        long toldAhead = 0;
-        while (patience.waitsLonger() && !spark.isStopped()) {
-            Optional<Master> master = folder.leaders().master();
-            if (master.isPresent()
-                    && spark.getExecutorIds().size() >= master.get().workers().size()) {
+    /** Waits for work that may be stuck on machines that are gone, and leaves it behind if too few are left. */
+    public <T> T await(Future<T> work) throws InterruptedException, ExecutionException {
+        while (true) {
+            try {
+                return work.get(1, TimeUnit.SECONDS);
+            } catch (TimeoutException stillWorking) {
+                masterWithQuorum();
+            }
+        }
+    }
+
+    /** Waits for the application's {@link Turn}. From then on its jobs' watchdogs keep the clock. */
+    public void awaitTurn(SparkContext spark, Consumer<String> tell) {
+        quorum.govern(spark);
+        Turn turn = new Turn(folder.client().cluster(), quorum, tell);
+        for (Patience pace = Patience.endless(); !spark.isStopped(); pace.pause()) {
+            if (masterWithQuorum().filter(master -> turn.hasCome(master, spark)).isPresent()) {
                 return;
             }
-            // Or else each job in the queue would find out in turn, and take a whole patience to do so.
-            master.flatMap(active -> quorum.check(active.workers().size())).ifPresent(tooFew -> {
-                throw tooFew;
-            });
-            long ahead = master.map(active -> jobsAhead(active, spark.applicationId()))
-                    .orElse(0L);
-            if (ahead > 0) {
-                patience.renew();
-            }
-            if (ahead > 0 && ahead != toldAhead) {
-                tell.accept("Waiting for the workers: " + ahead + (ahead == 1 ? " job is" : " jobs are") + " ahead.");
-            }
-            toldAhead = ahead;
         }
     }
 
@@ -97,28 +100,26 @@ public final class ClusterClient {
                 .isPresent();
     }
 
-    /** A job's id starts with the time at which it came. Of two that both hold workers, the later one waits. */
-    private static long jobsAhead(Master master, String ownId) {
-        boolean holdsWorkers = master.jobs().stream().anyMatch(job -> job.id().equals(ownId) && job.cores() > 0);
-        return master.jobs().stream()
-                .filter(job -> job.id().compareTo(ownId) < 0 || (job.cores() > 0 && !holdsWorkers))
-                .count();
+    /** The active master, if it has enough workers. Throws once it has not had them for a patience. */
+    private Optional<Master> masterWithQuorum() {
+        Optional<Master> master = folder.leaders().master();
+        // A command that comes just after a loss is owed the same answer as one that came just before.
+        master.ifPresent(active -> quorum.expect(active.workersOfLate(patience)));
+        int workers = master.map(active -> active.workers().size()).orElse(0);
+        quorum.check(workers).ifPresent(tooFew -> {
+            throw master.isPresent() ? tooFew : unavailable("no active master");
+        });
+        return master.filter(active -> quorum.isMetBy(workers));
     }
 
-    private void awaitNameNode() {
-        Patience patience = new Patience(PATIENCE_WITH_COORDINATORS);
-        while (folder.leaders().nameNode().filter(NameNode::takesWrites).isEmpty()) {
-            if (!patience.waitsLonger()) {
-                throw unavailable("no active name node with enough data nodes");
-            }
-        }
+    private boolean takesWrites() {
+        return folder.leaders().nameNode().filter(NameNode::takesWrites).isPresent();
     }
 
     private EvenJoinException unavailable(String lack) {
         return new EvenJoinException(
                 ErrorCode.TOO_FEW_MACHINES,
-                "The cluster of " + folder.path() + " has had " + lack + " for "
-                        + PATIENCE_WITH_COORDINATORS.toSeconds() + " s.",
+                "The cluster of " + folder.path() + " has had " + lack + " for " + patience.toSeconds() + " s.",
                 "See `evenjoin cluster status --cluster " + folder.path() + "`, and start the nodes that are down.");
     }
 }

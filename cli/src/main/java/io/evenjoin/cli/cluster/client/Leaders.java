@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.cluster.layout.Cluster;
 import io.evenjoin.cli.cluster.layout.Http;
 import io.evenjoin.cli.cluster.layout.Port;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +20,25 @@ public record Leaders(Cluster cluster) {
     private static final Executor ASKERS = Executors.newCachedThreadPool(
             BasicThreadFactory.builder().daemon(true).namingPattern("ask-%d").build());
 
-    public record Worker(String host, int memoryMebibytes) {}
+    /** @param heardMillis when the master last heard from it, by the master's clock */
+    public record Worker(String host, int memoryMebibytes, long heardMillis) {}
 
     public record Job(String id, int cores) {}
 
-    public record Master(String host, List<Worker> workers, List<Job> jobs) {
+    /** @param lost the workers that it has given up within the last hour */
+    public record Master(String host, List<Worker> workers, List<Worker> lost, List<Job> jobs) {
+        /** Counts those too that were lost less than {@code recently} ago. */
+        int workersOfLate(Duration recently) {
+            long nowMillis =
+                    workers.stream().mapToLong(Worker::heardMillis).max().orElse(Long.MAX_VALUE);
+            return (int) Stream.concat(
+                            workers.stream(),
+                            lost.stream().filter(worker -> nowMillis - worker.heardMillis() < recently.toMillis()))
+                    .map(Worker::host)
+                    .distinct()
+                    .count();
+        }
+
         public boolean lists(String workerHost) {
             return workers.stream().anyMatch(worker -> worker.host().equals(workerHost));
         }
@@ -34,7 +49,7 @@ public record Leaders(Cluster cluster) {
     public Optional<Master> master() {
         return firstOfCoordinators(host -> Http.json(cluster.address(host, Port.MASTER_WEB), "/json/")
                 .filter(state -> state.path("status").asText().equals("ALIVE"))
-                .map(state -> new Master(host, workers(state), jobs(state))));
+                .map(state -> new Master(host, workers(state, "ALIVE"), workers(state, "DEAD"), jobs(state))));
     }
 
     public Optional<NameNode> nameNode() {
@@ -48,11 +63,13 @@ public record Leaders(Cluster cluster) {
                         state.path("FSState").asText().equals("Operational"))));
     }
 
-    private static List<Worker> workers(JsonNode master) {
+    private static List<Worker> workers(JsonNode master, String state) {
         return elements(master.path("workers"))
-                .filter(worker -> worker.path("state").asText().equals("ALIVE"))
+                .filter(worker -> worker.path("state").asText().equals(state))
                 .map(worker -> new Worker(
-                        worker.path("host").asText(), worker.path("memory").asInt()))
+                        worker.path("host").asText(),
+                        worker.path("memory").asInt(),
+                        worker.path("lastheartbeat").asLong()))
                 .toList();
     }
 

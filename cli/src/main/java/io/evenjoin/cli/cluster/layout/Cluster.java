@@ -39,6 +39,11 @@ public record Cluster(List<String> coordinators, int firstPort, int copies, Stri
         return coordinators.size() > 1;
     }
 
+    /** The copies without which no file can be written. */
+    public int minCopies() {
+        return Math.min(2, copies);
+    }
+
     public int port(Port port) {
         return firstPort + port.ordinal();
     }

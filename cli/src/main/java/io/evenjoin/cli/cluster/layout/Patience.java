@@ -1,5 +1,7 @@
 package io.evenjoin.cli.cluster.layout;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import java.time.Duration;
 
 /** Paces a loop that polls, ever more slowly, and ends it. */
@@ -16,19 +18,32 @@ public final class Patience {
         this.limit = limit;
     }
 
-    /** Pauses for a moment, or returns false once the time is up or the thread is interrupted. */
+    /** For a loop that ends by other means. */
+    public static Patience endless() {
+        return new Patience(Duration.ofNanos(Long.MAX_VALUE));
+    }
+
+    /** Pauses for a moment, or returns false once the time is up. */
     public boolean waitsLonger() {
-        long now = System.nanoTime();
-        if (now - renewedNanos >= limit.toNanos()) {
+        if (isOut()) {
             return false;
         }
-        long waitedMillis = Duration.ofNanos(now - startNanos).toMillis();
+        pause();
+        return true;
+    }
+
+    public boolean isOut() {
+        return System.nanoTime() - renewedNanos >= limit.toNanos();
+    }
+
+    public void pause() {
+        long waitedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         try {
             Thread.sleep(Math.min(MAX_PAUSE_MILLIS, MIN_PAUSE_MILLIS + waitedMillis / PAUSES_IN_TIME_WAITED));
-            return true;
         } catch (InterruptedException interruption) {
             Thread.currentThread().interrupt();
-            return false;
+            throw new EvenJoinException(
+                    ErrorCode.INTERRUPTED, "The wait was interrupted.", "Run it again.", interruption);
         }
     }
 

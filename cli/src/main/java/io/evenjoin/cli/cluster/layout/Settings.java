@@ -20,7 +20,7 @@ public final class Settings {
 
     public static Map<String, String> ofHdfs(Cluster cluster) {
         Map<String, String> settings = load("hdfs.properties");
-        String minCopies = Integer.toString(Math.min(2, cluster.copies()));
+        String minCopies = Integer.toString(cluster.minCopies());
         settings.put("dfs.replication", Integer.toString(cluster.copies()));
         settings.put("dfs.namenode.replication.min", minCopies);
         settings.put("evenjoin.commit.copies", minCopies);
