@@ -1,15 +1,19 @@
 package io.evenjoin.spark.lookout;
 
+import io.evenjoin.spark.lookout.DiskProbe.Health;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.detour.Detours;
 import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.spark.ExceptionFailure;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskFailedReason;
@@ -20,43 +24,67 @@ import org.slf4j.LoggerFactory;
 
 /** An executor's part of {@link LookoutPlugin}. */
 final class Lookout implements ExecutorPlugin {
+    /** A worker that has had less of the processor since the last look is idle. */
+    private static final Duration IDLE = Reachability.TICK.dividedBy(10);
+
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-lookout"));
-    private final AtomicBoolean diskFilled = new AtomicBoolean();
+    private final AtomicBoolean diskFailed = new AtomicBoolean();
+    private DiskProbe disk;
     private Set<String> unreachable = Set.of();
+    private Duration processorTime = Duration.ZERO;
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // Should it die, the driver finds this worker silent.
     public void init(PluginContext context, Map<String, String> fromDriver) {
+        disk = new DiskProbe(Stream.of(SparkEnv.get().blockManager().getLocalDiskDirs())
+                .map(Path::of)
+                .toList());
         timer.scheduleWithFixedDelay(() -> look(context), 0, Reachability.TICK.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override
     public void onTaskFailed(TaskFailedReason reason) {
-        if (reason instanceof ExceptionFailure failure
-                && failure.exception()
-                        .exists(cause -> StorageFailure.diskFull(cause).isPresent())) {
-            diskFilled.set(true);
+        if (reason instanceof ExceptionFailure failure) {
+            if (failure.exception()
+                    .exists(cause -> StorageFailure.diskFull(cause).isPresent())) {
+                diskFailed.set(true);
+            }
+            disk.begin();
         }
     }
 
     @Override
     public void shutdown() {
         timer.shutdownNow();
+        disk.close();
     }
 
+    /** A worker whose disk hangs is as good as frozen, so it falls silent like one. */
     private void look(PluginContext context) {
         try {
-            BlockManagerId shuffle = SparkEnv.get().blockManager().shuffleServerId();
-            String address = InetAddress.getByName(shuffle.host()).getHostAddress();
-            Peer self = new Peer(context.executorID(), address, shuffle.port());
-            Sighting sighting = new Sighting(self, unreachable, diskFilled.getAndSet(false));
-            Orders orders = Wire.unpack(context.ask(Wire.pack(sighting)), Orders.class);
-            Detours.avoid(orders.addressesToAvoid());
-            unreachable = Knocks.unanswered(orders.peersToTry());
+            Health health = disk.look(wasIdle());
+            if (health != Health.HUNG) {
+                report(context, diskFailed.getAndSet(false) || health == Health.BROKEN);
+            }
         } catch (Exception | OutOfMemoryError e) {
             unreachable = Set.of();
             LoggerFactory.getLogger(Lookout.class).warn("Could not report to the driver: " + e);
         }
+    }
+
+    private void report(PluginContext context, boolean badDisk) throws Exception {
+        BlockManagerId shuffle = SparkEnv.get().blockManager().shuffleServerId();
+        String address = InetAddress.getByName(shuffle.host()).getHostAddress();
+        Peer self = new Peer(context.executorID(), address, shuffle.port());
+        Orders orders = Wire.unpack(context.ask(Wire.pack(new Sighting(self, unreachable, badDisk))), Orders.class);
+        Detours.avoid(orders.addressesToAvoid());
+        unreachable = Knocks.unanswered(orders.peersToTry());
+    }
+
+    private boolean wasIdle() {
+        Duration before = processorTime;
+        processorTime = ProcessHandle.current().info().totalCpuDuration().orElse(before);
+        return processorTime.minus(before).compareTo(IDLE) < 0;
     }
 }

@@ -5,12 +5,12 @@ import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.SparkPlugin;
 
 /**
- * Finds workers that are frozen or cut off, within seconds; name it in {@code spark.plugins}. Spark needs a long
+ * Finds workers that are frozen, cut off or without a working disk, within seconds; name it in {@code spark.plugins}. Spark needs a long
  * silence to give an executor up, because it cannot take that back, and never notices one that has lost only its peers.
  *
  * <pre>
  *   each executor's Lookout, every second                 the driver's Reachability
- *     "I am here, and could not reach these"   ------&gt;    Verdicts: who is cut off?
+ *     "I am here, and could not reach these"   ------&gt;    Patrol and Verdicts: who is cut off?
  *     connects to a few peers                  &lt;------    "try these next; keep HDFS away from those"
  * </pre>
  *

@@ -34,7 +34,7 @@ final class Verdicts {
     private static final int FIRST_PATIENCE_TICKS = 3;
     private static final int MOST_PATIENCE_TICKS = 24;
 
-    private static final int FULL_DISK_TICKS = 600;
+    private static final int BAD_DISK_TICKS = 600;
 
     private final Map<String, Standing> workers = new HashMap<>();
 
@@ -42,7 +42,7 @@ final class Verdicts {
         Set<String> unreachable = Set.of();
         int silentTicks = -STARTING_TICKS;
         int doubtedTicks;
-        int fullDiskTicks;
+        int badDiskTicks;
         int patienceTicks = FIRST_PATIENCE_TICKS;
 
         boolean isSilent() {
@@ -67,8 +67,8 @@ final class Verdicts {
         standing.silentTicks = 0;
     }
 
-    void hearOfFullDisk(String worker) {
-        workers.get(worker).fullDiskTicks = FULL_DISK_TICKS;
+    void hearOfBadDisk(String worker) {
+        workers.get(worker).badDiskTicks = BAD_DISK_TICKS;
     }
 
     /** @param registered the workers that Spark still has */
@@ -77,7 +77,7 @@ final class Verdicts {
         registered.forEach(worker -> workers.computeIfAbsent(worker, first -> new Standing()).silentTicks++);
         Set<String> doubted = coverBrokenLinks();
         workers.forEach((worker, standing) -> {
-            standing.fullDiskTicks = Math.max(0, standing.fullDiskTicks - 1);
+            standing.badDiskTicks = Math.max(0, standing.badDiskTicks - 1);
             if (standing.isSilent() || doubted.contains(worker)) {
                 standing.doubtedTicks++;
             } else {
@@ -87,11 +87,11 @@ final class Verdicts {
     }
 
     Set<String> cutOff() {
-        return whereOrFull(Standing::isCutOff);
+        return whereOrBadDisk(Standing::isCutOff);
     }
 
     Set<String> doubted() {
-        return whereOrFull(standing -> standing.doubtedTicks > 0);
+        return whereOrBadDisk(standing -> standing.doubtedTicks > 0);
     }
 
     /** Both ends of every broken link. Everyone tries them next, which shows the end that is at fault. */
@@ -129,10 +129,10 @@ final class Verdicts {
         return links;
     }
 
-    /** Workers with full disks sit out only while they are a minority. Otherwise the user must hear of the disks. */
-    private Set<String> whereOrFull(Predicate<Standing> test) {
-        Predicate<Standing> full = standing -> standing.fullDiskTicks > 0;
-        return where(2 * where(full).size() < workers.size() ? test.or(full) : test);
+    /** Workers with full or broken disks sit out only while they are a minority. Otherwise the user must hear of the disks. */
+    private Set<String> whereOrBadDisk(Predicate<Standing> test) {
+        Predicate<Standing> bad = standing -> standing.badDiskTicks > 0;
+        return where(2 * where(bad).size() < workers.size() ? test.or(bad) : test);
     }
 
     private Set<String> where(Predicate<Standing> test) {

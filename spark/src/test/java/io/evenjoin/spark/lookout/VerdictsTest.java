@@ -60,11 +60,11 @@ class VerdictsTest {
     @Test
     void setsWorkersWithFullDisksAsideWhileTheyAreAMinority() {
         pass(1, Set.of());
-        verdicts.hearOfFullDisk("A");
-        verdicts.hearOfFullDisk("B");
+        verdicts.hearOfBadDisk("A");
+        verdicts.hearOfBadDisk("B");
         assertThat(verdicts.cutOff()).containsOnly("A", "B");
 
-        verdicts.hearOfFullDisk("C");
+        verdicts.hearOfBadDisk("C");
         assertThat(verdicts.cutOff()).isEmpty();
     }
 
