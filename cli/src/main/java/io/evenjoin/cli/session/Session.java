@@ -2,15 +2,12 @@ package io.evenjoin.cli.session;
 
 import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.cli.cluster.layout.Patience;
-import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.storage.commit.Daemons;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -52,16 +49,7 @@ public final class Session implements AutoCloseable {
 
     /** Runs what comes before the workers' part, such as reading footers. On our cluster it cannot hang for lack of them. */
     public <T> T prepare(Callable<T> preparation) throws Exception {
-        if (cluster.isEmpty()) {
-            return preparation.call();
-        }
-        FutureTask<T> task = new FutureTask<>(preparation);
-        Daemons.named("prepare").newThread(task).start();
-        try {
-            return cluster.get().await(task);
-        } catch (ExecutionException failure) {
-            throw JobFailures.of(failure.getCause());
-        }
+        return cluster.isPresent() ? cluster.get().read(preparation) : preparation.call();
     }
 
     /** Call it as late as possible: the executors start meanwhile. */

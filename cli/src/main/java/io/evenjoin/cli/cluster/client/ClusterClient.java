@@ -9,14 +9,17 @@ import io.evenjoin.cli.cluster.layout.Settings;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.spark.watch.Quorum;
+import io.evenjoin.storage.commit.Daemons;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -27,6 +30,9 @@ import org.apache.spark.SparkContext;
  * its one {@link Quorum}: while a coordinator is missing, no worker is of any use.
  */
 public final class ClusterClient {
+    /** A command that comes this soon after a loss is owed the same answer as one that came just before. */
+    private static final Duration JUST_LOST = Duration.ofMinutes(1);
+
     private final ClusterFolder folder;
     private final Duration patience;
     private final Quorum quorum;
@@ -69,21 +75,29 @@ public final class ClusterClient {
         }
     }
 
-    /** Waits for work that may be stuck on machines that are gone, and leaves it behind if too few are left. */
-    public <T> T await(Future<T> work) throws InterruptedException, ExecutionException {
-        while (true) {
-            try {
-                return work.get(1, TimeUnit.SECONDS);
-            } catch (TimeoutException stillWorking) {
-                masterWithQuorum();
+    /** Runs work that reads from the cluster on a thread of its own, and leaves it behind if too few machines are left. */
+    public <T> T read(Callable<T> work) throws InterruptedException {
+        FutureTask<T> task = new FutureTask<>(() -> patiently(work));
+        Daemons.named("read-cluster").newThread(task).start();
+        try {
+            while (true) {
+                try {
+                    return task.get(1, TimeUnit.SECONDS);
+                } catch (TimeoutException stillWorking) {
+                    masterWithQuorum();
+                }
             }
+        } catch (ExecutionException failure) {
+            throw JobFailures.of(failure.getCause());
+        } finally {
+            task.cancel(true);
         }
     }
 
     /** Waits for the application's {@link Turn}. From then on its jobs' watchdogs keep the clock. */
     public void awaitTurn(SparkContext spark, Consumer<String> tell) {
         quorum.govern(spark);
-        Turn turn = new Turn(folder.client().cluster(), quorum, tell);
+        Turn turn = new Turn(folder.client().cluster(), tell);
         for (Patience pace = Patience.endless(); !spark.isStopped(); pace.pause()) {
             if (masterWithQuorum().filter(master -> turn.hasCome(master, spark)).isPresent()) {
                 return;
@@ -100,11 +114,22 @@ public final class ClusterClient {
                 .isPresent();
     }
 
+    private <T> T patiently(Callable<T> work) throws Exception {
+        for (Patience withInput = new Patience(patience); ; withInput.pause()) {
+            try {
+                return work.call();
+            } catch (Exception failure) {
+                if (JobFailures.of(failure).code() != ErrorCode.TOO_FEW_MACHINES || withInput.isOut()) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
     /** The active master, if it has enough workers. Throws once it has not had them for a patience. */
     private Optional<Master> masterWithQuorum() {
         Optional<Master> master = folder.leaders().master();
-        // A command that comes just after a loss is owed the same answer as one that came just before.
-        master.ifPresent(active -> quorum.expect(active.workersOfLate(patience)));
+        master.ifPresent(active -> quorum.expect(active.workersOfLate(JUST_LOST)));
         int workers = master.map(active -> active.workers().size()).orElse(0);
         quorum.check(workers).ifPresent(tooFew -> {
             throw master.isPresent() ? tooFew : unavailable("no active master");

@@ -10,7 +10,6 @@ import io.evenjoin.cli.cluster.layout.Cluster;
 import io.evenjoin.cli.cluster.layout.Http;
 import io.evenjoin.cli.cluster.layout.Patience;
 import io.evenjoin.cli.cluster.layout.Port;
-import io.evenjoin.spark.watch.Quorum;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,20 +22,18 @@ import org.apache.spark.storage.BlockManagerId;
  */
 final class Turn {
     private final Cluster cluster;
-    private final Quorum quorum;
     private final Consumer<String> tell;
 
     /** Longer than the master takes to give up a silent worker. */
     private final Patience withAll = new Patience(Duration.ofSeconds(30));
-    /** Executors start together, so those that come within this of a majority need not be asked what keeps them. */
+    /** Executors start together, so those that come within this of the first need not be asked what keeps them. */
     private final Patience beforeAsking = new Patience(Duration.ofSeconds(3));
 
     private long toldAhead;
     private boolean restAreFailing;
 
-    Turn(Cluster cluster, Quorum quorum, Consumer<String> tell) {
+    Turn(Cluster cluster, Consumer<String> tell) {
         this.cluster = cluster;
-        this.quorum = quorum;
         this.tell = tell;
     }
 
@@ -53,7 +50,7 @@ final class Turn {
         if (ahead > 0) {
             withAll.renew();
         }
-        if (ahead > 0 || !quorum.isMetBy(executors)) {
+        if (ahead > 0 || executors == 0) {
             beforeAsking.renew();
         }
         if (beforeAsking.isOut()) {
