@@ -69,7 +69,7 @@ public final class JoinRun implements AutoCloseable {
         this.spark = spark;
         this.operands = operands;
         this.tables = tables;
-        roster = new Roster(spark, Quorum.of(spark, conf));
+        roster = new Roster(spark, Quorum.forPlacing(spark, conf));
         spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()), packing);
         ledger = new Ledger(spec);
         timeline = new Timeline(spark, progress);

@@ -53,7 +53,7 @@ final class Roster {
         return spark.isLocal();
     }
 
-    /** Waits for a patience if the workers are too few: they would take everyone's load while the others restart. */
+    /** Waits a while if the workers are too few: they would take everyone's load while the others restart. */
     void refresh() {
         if (!Quorum.isElastic(spark)) {
             quorum.await(() -> look().size());

@@ -8,7 +8,8 @@ final class Outage {
     private static final long LONGEST_STEP_NANOS = Duration.ofSeconds(6).toNanos();
 
     private final Duration patience;
-    private long lastLookNanos = System.nanoTime();
+    private boolean begun;
+    private long lastLookNanos;
     private long lastedNanos;
 
     Outage(Duration patience) {
@@ -17,12 +18,14 @@ final class Outage {
 
     synchronized void end() {
         lastedNanos = 0;
-        lastLookNanos = System.nanoTime();
+        begun = false;
     }
 
+    /** The outage begins with the first call after an {@link #end}. */
     synchronized boolean hasOutlastedPatience() {
         long now = System.nanoTime();
-        lastedNanos += Math.min(now - lastLookNanos, LONGEST_STEP_NANOS);
+        lastedNanos += begun ? Math.min(now - lastLookNanos, LONGEST_STEP_NANOS) : 0;
+        begun = true;
         lastLookNanos = now;
         return lastedNanos >= patience.toNanos();
     }

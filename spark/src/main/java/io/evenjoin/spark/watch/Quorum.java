@@ -40,13 +40,14 @@ public final class Quorum {
     /** That of the command which started this application, or else a new one, for one job. */
     static Quorum governing(SparkSession session) {
         SparkContext spark = session.sparkContext();
-        return OF_COMMANDS.getOrDefault(spark, of(spark, session.sessionState().conf()));
+        SQLConf conf = session.sessionState().conf();
+        return OF_COMMANDS.getOrDefault(spark, new Quorum(Setting.MIN_WORKERS.number(conf), patience(spark, conf)));
     }
 
-    public static Quorum of(SparkContext spark, SQLConf conf) {
-        return new Quorum(
-                Setting.MIN_WORKERS.number(conf),
-                Duration.ofSeconds(spark.isLocal() ? 0 : Setting.PATIENCE_SECONDS.number(conf)));
+    /** To {@link #await} before placing tasks. It outlasts a watchdog's, or too few workers could still get to commit. */
+    public static Quorum forPlacing(SparkContext spark, SQLConf conf) {
+        Duration patience = patience(spark, conf);
+        return new Quorum(Setting.MIN_WORKERS.number(conf), patience.plus(patience.dividedBy(2)));
     }
 
     /** Under dynamic allocation, Spark starts no executor until it has tasks, and releases idle ones. */
@@ -83,6 +84,10 @@ public final class Quorum {
     public synchronized boolean isMetBy(int workers) {
         expect(workers);
         return workers >= needed();
+    }
+
+    private static Duration patience(SparkContext spark, SQLConf conf) {
+        return Duration.ofSeconds(spark.isLocal() ? 0 : Setting.PATIENCE_SECONDS.number(conf));
     }
 
     private long needed() {

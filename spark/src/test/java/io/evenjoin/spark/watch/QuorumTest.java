@@ -27,6 +27,17 @@ class QuorumTest {
     }
 
     @Test
+    void timeBeforeALossWasSeenDoesNotCount() throws InterruptedException {
+        Quorum quorum = new Quorum(2, Duration.ofMillis(20));
+        quorum.check(2);
+        Thread.sleep(30);
+
+        assertThat(quorum.check(1)).isEmpty();
+        Thread.sleep(30);
+        assertThat(quorum.check(1)).isPresent();
+    }
+
+    @Test
     void waitsOutItsPatienceFirst() {
         assertThat(new Quorum(2, Duration.ofHours(1)).check(0)).isEmpty();
     }

@@ -3,7 +3,6 @@ package io.evenjoin.cli.cluster.daemon;
 import static io.evenjoin.cli.cluster.layout.DaemonKind.DATA_NODE;
 import static io.evenjoin.cli.cluster.layout.DaemonKind.WORKER;
 
-import io.evenjoin.cli.cluster.client.Leaders;
 import io.evenjoin.cli.cluster.layout.ClassArchive;
 import io.evenjoin.cli.cluster.layout.Cluster;
 import io.evenjoin.cli.cluster.layout.Installation;
@@ -25,7 +24,6 @@ public final class WorkerDaemons {
     /** How a client names the worker's own options for executors, which run in {@code scratch/jobs/JOB/EXECUTOR}. */
     public static final String EXECUTOR_OPTIONS = "@../../../../conf/executor-jvm.options";
 
-    private static final long POLL_MILLIS = 500;
     private static final String WITHOUT_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
 
     private final Installation installation = Installation.current();
@@ -34,6 +32,7 @@ public final class WorkerDaemons {
     private final NodeFolder folder;
     private final NodeJvms jvms;
     private final WorkerSize size;
+    private final Membership membership;
 
     public WorkerDaemons(Node node, NodeFolder folder, WorkerSize size) {
         this.node = node;
@@ -41,6 +40,7 @@ public final class WorkerDaemons {
         this.folder = folder;
         this.jvms = new NodeJvms(node, folder);
         this.size = size;
+        this.membership = new Membership(node, folder.scratch().resolve("jobs"));
     }
 
     public List<Daemon> configure() throws IOException {
@@ -54,8 +54,7 @@ public final class WorkerDaemons {
                 "hadoop.rpc.socket.factory.class.default", OwnAddressSockets.class.getName()));
         jvms.writeConf("executor-jvm.options", executorOptions());
         return List.of(
-                new Daemon(WORKER, this::startWorker, new Membership(node)::watch),
-                new Daemon(DATA_NODE, this::startDataNode));
+                new Daemon(WORKER, this::startWorker, membership::watch), new Daemon(DATA_NODE, this::startDataNode));
     }
 
     private String executorOptions() throws IOException {
@@ -70,17 +69,14 @@ public final class WorkerDaemons {
     }
 
     private Process startWorker() throws IOException, InterruptedException {
-        // A worker that finds no active master tries again only after up to 15 s.
-        while (new Leaders(cluster).master().isEmpty()) {
-            Thread.sleep(POLL_MILLIS);
-        }
+        membership.awaitStart();
         Jvm jvm = jvms.spark(WORKER);
         return jvm.withOptions("-Xmx256m", WITHOUT_OPTIMIZING_COMPILER)
                 .withVariable("JAVA_HOME", System.getProperty("java.home"))
                 .withVariable("SPARK_HOME", installation.home())
                 .withVariable("SPARK_SCALA_VERSION", "2.13")
                 .withVariable("SPARK_LOCAL_DIRS", jvm.temporaryFolder())
-                .withVariable("SPARK_WORKER_DIR", folder.scratch().resolve("jobs"))
+                .withVariable("SPARK_WORKER_DIR", membership.jobs())
                 .withVariable("SPARK_WORKER_PORT", port(Port.WORKER))
                 .withVariable("SPARK_WORKER_WEBUI_PORT", port(Port.WORKER_WEB))
                 .withVariable("SPARK_WORKER_CORES", size.cores())
