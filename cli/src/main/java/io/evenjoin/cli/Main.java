@@ -12,6 +12,7 @@ import io.evenjoin.cli.join.ExplainCommand;
 import io.evenjoin.cli.join.JoinCommand;
 import io.evenjoin.cli.report.ReportCommand;
 import io.evenjoin.cli.session.HeadStart;
+import io.evenjoin.cli.sql.SqlCommand;
 import io.evenjoin.cli.verify.VerifyCommand;
 import io.evenjoin.spark.watch.JobFailures;
 import java.io.PrintWriter;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             JoinCommand.class,
             ExplainCommand.class,
+            SqlCommand.class,
             VerifyCommand.class,
             ReportCommand.class,
             GenerateCommand.class,
@@ -47,7 +49,7 @@ public final class Main {
 
     public static void main(String[] args) {
         PrintWriter err = new PrintWriter(System.err, true, UTF_8);
-        if (args.length > 0 && Set.of("demo", "join", "explain", "batch").contains(args[0])) {
+        if (args.length > 0 && Set.of("demo", "join", "explain", "sql", "batch").contains(args[0])) {
             HeadStart.begin();
             Console.silenceLibraries();
         }

@@ -1,6 +1,7 @@
 package io.evenjoin.harness;
 
 import io.evenjoin.harness.bench.BenchCommand;
+import io.evenjoin.harness.bench.GiantKeysCommand;
 import io.evenjoin.harness.bench.SweepCommand;
 import io.evenjoin.harness.faults.FaultsCommand;
 import picocli.CommandLine;
@@ -15,7 +16,13 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,
-        subcommands = {BenchCommand.class, SweepCommand.class, FaultsCommand.class, HelpCommand.class})
+        subcommands = {
+            BenchCommand.class,
+            SweepCommand.class,
+            GiantKeysCommand.class,
+            FaultsCommand.class,
+            HelpCommand.class
+        })
 public final class Main {
     private Main() {}
 

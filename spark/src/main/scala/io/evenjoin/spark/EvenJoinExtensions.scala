@@ -1,6 +1,6 @@
 package io.evenjoin.spark
 
-import io.evenjoin.spark.aggregate.AggregateBeforeJoin
+import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, FoldStrategy}
 import io.evenjoin.spark.sql.{EvenJoinStrategy, ResolvePreferences}
 import org.apache.spark.sql.SparkSessionExtensions
 
@@ -10,5 +10,6 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectResolutionRule(_ => ResolvePreferences)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
+    extensions.injectPlannerStrategy(_ => FoldStrategy)
   }
 }

@@ -27,6 +27,14 @@ public final class BatchBuilder {
         }
     }
 
+    public void appendNulls(int rows) {
+        for (ColumnBuilder column : columns) {
+            for (int row = 0; row < rows; row++) {
+                column.appendNull();
+            }
+        }
+    }
+
     /** Appends the source's rows at {@code positions[from .. to)}. */
     public void gather(Batch source, int[] positions, int from, int to) {
         for (int i = 0; i < columns.length; i++) {
@@ -54,9 +62,9 @@ public final class BatchBuilder {
         }
     }
 
-    /** Needs a column to count them in, as any batch with a key has. */
+    /** None if there is no column to count them in. */
     public int rows() {
-        return columns[0].rows;
+        return columns.length == 0 ? 0 : columns[0].rows;
     }
 
     public long sizeBytes() {

@@ -15,6 +15,7 @@ public enum ErrorCode {
     INCOMPARABLE_KEYS(USER, "The two sides' keys have types that cannot be compared."),
     DUPLICATE_KEY(USER, "A key that was declared unique is not."),
     BAD_CONDITION(USER, "The extra condition cannot be parsed, resolved or evaluated."),
+    BAD_QUERY(USER, "A query cannot be parsed, resolved or evaluated."),
 
     OUTPUT_EXISTS(USER, "The output folder holds something else."),
     NO_ATOMIC_RENAME(USER, "The output's file system cannot commit atomically."),

@@ -47,6 +47,11 @@ final class GroupTable {
         return result;
     }
 
+    /** For each group, the row that began it, in whichever call to {@link #insert} that was. */
+    int[] firstRows() {
+        return firstRows;
+    }
+
     /** For each of these groups, the inserted row that began it, or {@link #NO_ROW}. */
     int[] firstRowOfEach(int[] ofRows) {
         int[] result = new int[ofRows.length];

@@ -2,11 +2,8 @@ package io.evenjoin.core.key;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
-import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.batch.Words;
 
 /**
  * The rows of two batches, grouped by key. Grouping both sides, rather than probing row by row, gives every key's exact
@@ -59,46 +56,7 @@ public record KeyGroups(int count, Both<Members> members) {
             Column own = batches.on(side).column(keys.on(side).parts().get(part).column());
             Column first =
                     batches.on(build).column(keys.on(build).parts().get(part).column());
-            boolean agree = own instanceof BytesColumn values
-                    ? bytesAgree(values, (BytesColumn) first, firstRows)
-                    : longsAgree((LongColumn) own, (LongColumn) first, firstRows);
-            if (!agree || !nullsAgree(own, first, firstRows)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private static boolean longsAgree(LongColumn own, LongColumn first, int[] firstRows) {
-        long differences = 0;
-        for (int row = 0; row < firstRows.length; row++) {
-            if (firstRows[row] != GroupTable.NO_ROW) {
-                differences |= own.values()[row] ^ first.values()[firstRows[row]];
-            }
-        }
-        return differences == 0;
-    }
-
-    private static boolean bytesAgree(BytesColumn own, BytesColumn first, int[] firstRows) {
-        for (int row = 0; row < firstRows.length; row++) {
-            int other = firstRows[row];
-            int length = own.length(row);
-            if (other != GroupTable.NO_ROW
-                    && (length != first.length(other)
-                            || !Words.equal(
-                                    own.bytes(), own.offsets()[row], first.bytes(), first.offsets()[other], length))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private static boolean nullsAgree(Column own, Column first, int[] firstRows) {
-        if (own.nulls() == null && first.nulls() == null) {
-            return true;
-        }
-        for (int row = 0; row < firstRows.length; row++) {
-            if (firstRows[row] != GroupTable.NO_ROW && own.isNull(row) != first.isNull(firstRows[row])) {
+            if (!Agreement.holds(own, first, firstRows)) {
                 return false;
             }
         }

@@ -52,7 +52,9 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts) {
         }
         Side hot = key.leftRows() >= key.rightRows() ? LEFT : RIGHT;
         KeyPath path = pathOf(key, grid);
-        if (planner.spec().packs(key.leftRows(), key.rightRows()) && counts.isOneKey(key.hash())) {
+        if (planner.spec().packing().storesChunks()
+                && planner.spec().packs(key.leftRows(), key.rightRows())
+                && counts.isOneKey(key.hash())) {
             return new KeyPacker(limits, counts).pack(key, path, parcels);
         }
         if (path == KeyPath.HOT_IN_ONE) {

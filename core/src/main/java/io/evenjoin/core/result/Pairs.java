@@ -5,7 +5,7 @@ import io.evenjoin.core.batch.Side;
 
 /**
  * Result rows listed one by one: row {@code i} is {@code left[leftRows[i]]} beside {@code right[rightRows[i]]}. The rows
- * of a key are adjacent, so a position often repeats. A side that is all padding may have a batch of no rows.
+ * of a key are adjacent, so a position often repeats. A side is all padding, perhaps with a batch of no rows, or has none.
  */
 public record Pairs(Batch left, int[] leftRows, Batch right, int[] rightRows, int count) implements Piece {
     /** The position that stands for a row of nulls. */

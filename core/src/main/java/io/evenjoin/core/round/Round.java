@@ -153,15 +153,17 @@ final class Round {
     }
 
     private List<Task> buckets() {
+        // A fold's tasks may run again long after this round, and what a bucket passes on depends on its memory. A
+        // missed
+        // key costs a fold only its rows.
+        double maxKeyPairs = planner.spec().packing().folded() ? Double.POSITIVE_INFINITY : limits.bucketKeyPairs();
         List<Task> tasks = new ArrayList<>();
         for (int slot = 0; slot < counts.routes().buckets(); slot++) {
             Fetch fetch = counts.bucket(slot);
             ledger.bucketed(fetch.rows());
             if (fetch.rows() > 0) {
-                tasks.add(Task.of(
-                        new TilePlan.Bucket(fetch, limits.bucketKeyPairs(), List.of()),
-                        (double) fetch.rows(),
-                        List.of()));
+                tasks.add(
+                        Task.of(new TilePlan.Bucket(fetch, maxKeyPairs, List.of()), (double) fetch.rows(), List.of()));
             }
         }
         return tasks;

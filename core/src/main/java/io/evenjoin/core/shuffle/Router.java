@@ -107,7 +107,7 @@ final class Router {
     private void see(int hot, Batch batch, int row) {
         if (sightings[hot] == null) {
             String label = labeller.of(batch, row);
-            sightings[hot] = spec.packing().exists()
+            sightings[hot] = spec.packing().storesChunks()
                     ? Sighting.of(label, spec.keys().on(side), batch, row)
                     : Sighting.ofLabel(label);
         } else if (sightings[hot].isOneKey()) {

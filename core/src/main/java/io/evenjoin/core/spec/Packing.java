@@ -2,12 +2,26 @@ package io.evenjoin.core.spec;
 
 import java.io.Serializable;
 
-/** Which products are stored as their two sides' rows, and not as their pairs. */
-public record Packing(long minPairs) implements Serializable {
+/**
+ * Which products leave the join as their two sides' rows, and not as their pairs.
+ *
+ * @param folded whether they are summed up rather than stored
+ */
+public record Packing(long minPairs, boolean folded) implements Serializable {
     public static final Packing NONE = new Packing(-1);
+    public static final Packing FOLDED = new Packing(0, true);
 
     /** Pairs are easier to read than chunks, so packing must at least halve the rows. */
     private static final int MIN_GAIN = 2;
+
+    public Packing(long minPairs) {
+        this(minPairs, false);
+    }
+
+    /** Whether a product's chunks need never meet. */
+    public boolean storesChunks() {
+        return exists() && !folded;
+    }
 
     public boolean exists() {
         return minPairs >= 0;

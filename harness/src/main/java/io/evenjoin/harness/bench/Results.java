@@ -101,7 +101,7 @@ final class Results {
                 .toList();
     }
 
-    private static <T> double median(List<T> samples, ToDoubleFunction<T> figure) {
+    static <T> double median(List<T> samples, ToDoubleFunction<T> figure) {
         double[] sorted = sorted(samples, figure);
         return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
     }

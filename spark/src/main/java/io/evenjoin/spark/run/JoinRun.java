@@ -2,6 +2,7 @@ package io.evenjoin.spark.run;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.fold.Fold;
 import io.evenjoin.core.plan.Forecaster;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeyCensus;
@@ -108,7 +109,7 @@ public final class JoinRun implements AutoCloseable {
 
     /** Runs the join into sinks, one for each attempt of a task. */
     public <R extends Serializable> JoinOutcome<R> join(Profile profile, SinkFactory<R> sinks) {
-        SparkStages<R> stages = stages(sinks);
+        SparkStages<R> stages = stages(new Sinks<>(sinks));
         try {
             Rounds.run(planner(profile), profile, stages, ledger);
             return new JoinOutcome<>(stages.receipts(), report(stages));
@@ -122,12 +123,7 @@ public final class JoinRun implements AutoCloseable {
      * only once the tiles have run; so they run once now, writing nothing, and the RDD runs them again.
      */
     public RDD<InternalRow> rows(List<Attribute> output, Consumer<JoinReport> reader) {
-        SparkStages<Boolean> stages = stages((attempt, memoryBytes) -> new Discard());
-        try (this) {
-            Profile profile = profile();
-            Rounds.run(planner(profile), profile, stages, ledger);
-            reader.accept(report(stages));
-        }
+        SparkStages<Boolean> stages = runAndClose(new Sinks<>((attempt, memoryBytes) -> new Discard()), reader);
         TaskWork work = stages.work();
         return new MappedRdd<>(
                 stages.replay(),
@@ -137,9 +133,27 @@ public final class JoinRun implements AutoCloseable {
                         output));
     }
 
+    /** Runs the join, of {@link Packing#FOLDED}, and closes this run. A group may be in many of the folded rows. */
+    public RDD<InternalRow> folded(Fold fold, List<Attribute> output, Consumer<JoinReport> reader) {
+        Folds folds = new Folds(fold);
+        runAndClose(folds, reader);
+        return folds.rows(spark, output, spec.tuning().cores());
+    }
+
     @Override
     public void close() {
         timeline.close();
+    }
+
+    /** The shuffles stay, for as long as an RDD may need them. */
+    private SparkStages<Boolean> runAndClose(Outlet<Boolean> outlet, Consumer<JoinReport> reader) {
+        try (this) {
+            SparkStages<Boolean> stages = stages(outlet);
+            Profile profile = profile();
+            Rounds.run(planner(profile), profile, stages, ledger);
+            reader.accept(report(stages));
+            return stages;
+        }
     }
 
     private Forecast forecast(Profile profile, List<KeyCensus> byTask) {
@@ -179,12 +193,12 @@ public final class JoinRun implements AutoCloseable {
         return supervisor.collect(stage, tasks, scans.demands(rowsByScanTask));
     }
 
-    private <R extends Serializable> SparkStages<R> stages(SinkFactory<R> sinks) {
+    private <R extends Serializable> SparkStages<R> stages(Outlet<R> outlet) {
         Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning(), Coverage.ALL);
         return new SparkStages<>(
                 spark,
                 supervisor,
-                new SparkStages.Setup<>(spec, operands, scans, scans.demands(rowsByScanTask), sinks));
+                new SparkStages.Setup<>(spec, operands, scans, scans.demands(rowsByScanTask), outlet));
     }
 
     public Planner planner(Profile profile) {

@@ -5,26 +5,20 @@ import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Task;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.PieceSink;
-import io.evenjoin.core.result.Pieces;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.spark.SinkFactory;
 import io.evenjoin.spark.rows.Operands;
+import io.evenjoin.spark.run.Outlet.Attempt;
 import io.evenjoin.spark.run.TaskWork.Rows;
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
-import org.apache.spark.SparkEnv;
-import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import scala.Option;
 import scala.Product2;
@@ -39,9 +33,7 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final List<List<TilePlan>> replay = new ArrayList<>();
     private long shuffledBytes;
 
-    record Setup<R>(JoinSpec spec, Operands operands, Scans scans, List<Demand> scanDemands, SinkFactory<R> sinks) {}
-
-    private record Attempt<R>(Finished finished, R receipt, long fetchedBytes) implements Serializable {}
+    record Setup<R>(JoinSpec spec, Operands operands, Scans scans, List<Demand> scanDemands, Outlet<R> outlet) {}
 
     SparkStages(SparkContext spark, Supervisor supervisor, Setup<R> setup) {
         this.spark = spark;
@@ -77,12 +69,11 @@ final class SparkStages<R extends Serializable> implements Stages {
 
     @Override
     public List<Finished> join(String stage, List<Task> tasks) {
-        TaskWork work = work();
-        SinkFactory<R> sinks = setup.sinks();
-        MappedRdd<TilePlan, Attempt<R>> attempts = new MappedRdd<>(
-                new WorkRdd<>(spark, shuffles, tasks.stream().map(Task::tiles).toList()),
-                (tiles, context) ->
-                        List.of(attempt(work, tiles, sinks, context)).iterator());
+        MappedRdd<?, Attempt<R>> attempts = setup.outlet()
+                .attempts(
+                        new WorkRdd<>(
+                                spark, shuffles, tasks.stream().map(Task::tiles).toList()),
+                        work());
         List<Attempt<R>> winners = supervisor.collect(
                 stage, attempts, tasks.stream().map(Task::demand).toList());
         for (int task = 0; task < tasks.size(); task++) {
@@ -130,23 +121,6 @@ final class SparkStages<R extends Serializable> implements Stages {
         shuffles.add(Shuffles.of(mappers, routes.slots()));
         supervisor.shuffle("route " + routes.round(), mappers, shuffles.get(shuffles.size() - 1), demands);
         return counts;
-    }
-
-    private static <R> Attempt<R> attempt(
-            TaskWork work, Iterator<TilePlan> tiles, SinkFactory<R> sinks, TaskContext context) {
-        List<TileOutcome> outcomes = new ArrayList<>();
-        String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
-        try (PieceSink<R> sink = sinks.open(name, work.sinkMemoryBytes())) {
-            Pieces pieces = work.join(tiles, outcomes::add, context);
-            for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
-                context.killTaskIfInterrupted();
-                sink.accept(piece);
-            }
-            return new Attempt<>(
-                    new Finished(SparkEnv.get().executorId(), outcomes),
-                    sink.finish(),
-                    context.taskMetrics().shuffleReadMetrics().totalBytesRead());
-        }
     }
 
     /** A bucket must pass on the very keys that it passed on the first time. */

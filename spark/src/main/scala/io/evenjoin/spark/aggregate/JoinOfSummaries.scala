@@ -30,9 +30,14 @@ private object JoinOfSummaries extends PredicateHelper {
     // Rows that a test or a measure takes in pairs seldom agree, so summarising them would only cost time.
     if (conjuncts.filterNot(isKey(_, sides)) ++ question.filters ++ question.measures.map(_.argument))
       .forall(expression => sides.exists(_.computes(expression)))
-    summarised = worthSummarising(sides, mayBeLarge(join, question))
-    if summarised.nonEmpty && summarised.forall(_.canBeSummarised)
-  } yield partsOf(question, join, summarised.map(_.summarised))
+    folds = JoinPolicy.objection(join).isEmpty && !sides.exists(_.hidesProduct)
+    parts <- Option.when(folds)(new Folding(question, join, joinType, sides).parts).flatten.orElse(bySummaries(question, join, sides))
+  } yield parts
+
+  private def bySummaries(question: Question, join: Join, sides: Seq[JoinSide]): Option[Parts] =
+    Some(worthSummarising(sides, mayBeLarge(join, question)))
+      .filter(summarised => summarised.nonEmpty && summarised.forall(_.canBeSummarised))
+      .map(summarised => partsOf(question, join, summarised.map(_.summarised)))
 
   private def isKey(conjunct: Expression, sides: Seq[JoinSide]): Boolean = sides.forall(_.keyIn(conjunct).nonEmpty)
 

@@ -8,7 +8,7 @@ import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.types._
 
 /** One side of a join, and what a summary of it must keep so that a question can still be answered. */
-private final class JoinSide(val plan: LogicalPlan, isPadded: Boolean, conjuncts: Seq[Expression], question: Question) {
+private final class JoinSide(val side: Side, val plan: LogicalPlan, isPadded: Boolean, conjuncts: Seq[Expression], question: Question) {
   private val keys = conjuncts.flatMap(keyIn)
   private val (measured, unmeasured) = question.measures.partition(measure => canComputeEarly(measure.argument))
 
@@ -33,6 +33,12 @@ private final class JoinSide(val plan: LogicalPlan, isPadded: Boolean, conjuncts
       }
     case _ => None
   }
+
+  /** Whether it can be computed before the join, and then be padded like any column. */
+  def canBeColumn(expression: Expression): Boolean =
+    canComputeEarly(expression) && (!isPadded || SummarisedSide.ofNulls(expression).eval() == null)
+
+  def isSameForKey(value: Expression): Boolean = keys.exists(_.semanticEquals(value)) && survivesGrouping(value)
 
   def canBeSummarised: Boolean =
     kept.forall(value => RowOrdering.isOrderable(value.dataType)) && ingredients.forall(survivesGrouping)
@@ -67,6 +73,6 @@ private final class JoinSide(val plan: LogicalPlan, isPadded: Boolean, conjuncts
 private object JoinSide {
   def both(join: Join, joinType: JoinType, conjuncts: Seq[Expression], question: Question): Seq[JoinSide] =
     Side.values.toSeq.map { side =>
-      new JoinSide(side.of(join.left, join.right), joinType.keepsUnmatched(side.other), conjuncts, question)
+      new JoinSide(side, side.of(join.left, join.right), joinType.keepsUnmatched(side.other), conjuncts, question)
     }
 }

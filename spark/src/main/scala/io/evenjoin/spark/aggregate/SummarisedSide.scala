@@ -16,6 +16,8 @@ private final class SummarisedSide(
     measured: Seq[Measure],
     isPadded: Boolean) {
 
+  import SummarisedSide.ofNulls
+
   private val count = summary.states(Measure.Rows).head
 
   def plan: LogicalPlan = summary.plan
@@ -41,7 +43,9 @@ private final class SummarisedSide(
 
   private def unlessPadded(column: Attribute, ofPadding: Expression): Expression =
     if (isPadded) If(IsNull(count.withNullability(true)), ofPadding, column) else column
+}
 
-  private def ofNulls(expression: Expression): Expression =
+private object SummarisedSide {
+  def ofNulls(expression: Expression): Expression =
     expression.transformUp { case column: Attribute => Literal(null, column.dataType) }
 }

@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,9 +23,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -160,6 +164,43 @@ class AggregateBeforeJoinTest {
         assertThat(isRewritten(session, query.formatted(hint, rows))).isEqualTo(rewritten);
     }
 
+    /** Folding needs a side whose rows of one key all fall into one group. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            lg, hour(lt), max(ls), sum(lwide), sum(100 div (li + 20)), avg(rn), min(rd), count(rs) | true
+            coalesce(lk, rk), sum(lcost), avg(rshort), sum(ri) FILTER (WHERE rs > 'b')             | true
+            lg, rg, count(*)                                                                       | false
+            lg, sum(coalesce(ri, 4))                                                               | false
+            """)
+    void foldsWhereOnlyOneSideTellsAKeysRowsApart(String columns, boolean folds) {
+        String query = "SELECT " + columns + " FROM l FULL JOIN r ON lk = rk GROUP BY ALL";
+        assertThat(spark.sql(query).queryExecution().optimizedPlan().toString().contains("FoldedJoin"))
+                .isEqualTo(folds);
+        assertThat(assertSameAsSpark(query, true)).noneMatch(row -> row.endsWith("Exception"));
+    }
+
+    @Test
+    void foldsAgainWhatALostWorkerHadCached() {
+        SparkSession session = session(true);
+        session.conf().set("spark.sql.adaptive.enabled", false);
+        Dataset<Row> report = session.sql("SELECT lg, count(*), sum(ri) FROM l FULL JOIN r ON lk = rk GROUP BY lg");
+        SparkPlan fold = report.queryExecution()
+                .executedPlan()
+                .find(FoldExec.class::isInstance)
+                .get();
+        JavaRDD<String> folded =
+                fold.execute().toJavaRDD().map(row -> row.copy().toString());
+        List<String> first = folded.collect();
+
+        Collection<JavaRDD<?>> cached = JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .getPersistentRDDs()
+                .values();
+        assertThat(cached).isNotEmpty();
+        List.copyOf(cached).forEach(rdd -> rdd.unpersist(true));
+
+        assertThat(folded.collect()).isNotEmpty().containsExactlyInAnyOrderElementsOf(first);
+    }
+
     /** A trillion pairs. */
     @Test
     @Timeout(180)
@@ -171,6 +212,8 @@ class AggregateBeforeJoinTest {
             assertThat(rows(spark.sql("SELECT lg, rg, count(*), sum(lv), avg(rv), min(lv), max(rv) FROM " + from
                             + " GROUP BY ALL")))
                     .contains("1 2 10000000000 4999960000000000 499997 1 999992");
+            assertThat(rows(spark.sql("SELECT lg, count(*), sum(lv), sum(rv), max(rv) FROM " + from + " GROUP BY lg")))
+                    .contains("1 100000000000 49999600000000000 49999950000000000 999999");
         }
     }
 

@@ -109,6 +109,28 @@ class JoinPropertyTest {
         }
     }
 
+    @Test
+    void aFoldedReportIsTheTrueOne() {
+        int cases = CASES / 2;
+        AtomicInteger folded = new AtomicInteger();
+
+        Dice.check(cases, THREADS, dice -> {
+            Tables tables =
+                    Tables.of(folder.resolve("case" + dice.seed()), dice).writtenBy(spark);
+            JoinType type = dice.pick(JoinType.INNER, JoinType.LEFT, JoinType.RIGHT, JoinType.FULL);
+            Trial trial = Trial.of(spark, tables, Query.report(type, tables, dice), Trial.tinySizes(dice));
+            trial.spark().conf().set("spark.sql.shuffle.partitions", 2);
+            spark.sparkContext().setLocalProperty(Saboteur.ARMED, dice.oneIn(3) ? "yes" : null);
+            trial.underSql();
+            spark.sparkContext().setLocalProperty(Saboteur.ARMED, null);
+            folded.addAndGet(trial.isFolded() ? 1 : 0);
+        });
+
+        if (!Dice.replaying()) {
+            assertThat(folded).hasValueGreaterThan(cases * 3 / 4);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"FULL", "ANTI"})
     void lostMapOutputIsMadeAgainInEveryRound(JoinType type) {

@@ -38,6 +38,11 @@ enum Payload {
         this.sql = sql;
     }
 
+    /** Whether Spark and DuckDB group and order its values in the same way. */
+    boolean isComparedAlike() {
+        return this != FLOAT && this != DOUBLE && ordinal() < ARRAY.ordinal();
+    }
+
     String sql() {
         return sql;
     }

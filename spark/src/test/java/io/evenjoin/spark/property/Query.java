@@ -1,8 +1,12 @@
 package io.evenjoin.spark.property;
 
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.spec.JoinType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A join of two {@link Tables}, in SQL that Spark and DuckDB both read. */
@@ -30,17 +34,49 @@ record Query(JoinType type, String on, String select) {
     };
 
     static Query of(JoinType type, Tables tables, Dice dice) {
+        List<String> conjuncts = equalities(tables, dice);
+        Stream.generate(() -> dice.pick(CONDITIONS))
+                .limit(dice.pick(0, 0, 1, 1, 2))
+                .forEach(conjuncts::add);
+        String few = type.emitsPairs() ? dice.pick("r_v, l_id, l_k0 AS renamed", "r_id", "l_v") : "l_v";
+        return new Query(type, "(" + String.join(") AND (", conjuncts) + ")", dice.oneIn(5) ? few : "*");
+    }
+
+    /** Counts, sums and extremes of both sides, by groups of one. */
+    static Query report(JoinType type, Tables tables, Dice dice) {
+        List<String> conjuncts = equalities(tables, dice);
+        conjuncts.add(dice.pick("true", "true", "l_v > 30", "r_v < 60 OR r_v IS NULL"));
+        Side grouped = dice.pick(Side.values());
+        List<String> values = new ArrayList<>(List.of("#v", "#time", "#v > 50", "coalesce(#v, 7)"));
+        tables.recipes().on(grouped).payloads().stream()
+                .filter(Payload::isComparedAlike)
+                .forEach(payload -> values.add("#c" + payload.ordinal()));
+        Supplier<String> value = () -> dice.pick(values.toArray(String[]::new)).replace("#", grouped.of("l_", "r_"));
+        List<String> columns = new ArrayList<>(
+                Stream.generate(value).limit(dice.pick(0, 1, 1, 2)).toList());
+        columns.addAll(List.of("count(*)", "min(" + value.get() + ")", "max(" + value.get() + ")"));
+        for (String side : List.of("l_", "r_")) {
+            Stream.of("count(#k0)", "CAST(sum(#v) AS BIGINT)", "min(#x) + 0", "max(#x) + 0", "max(#time)")
+                    .forEach(aggregate -> columns.add(aggregate.replace("#", side)));
+        }
+        String select = IntStream.range(0, columns.size())
+                .mapToObj(column -> columns.get(column) + " AS c" + column)
+                .collect(Collectors.joining(", "));
+        return new Query(type, "(" + String.join(") AND (", conjuncts) + ") GROUP BY ALL", select);
+    }
+
+    private static List<String> equalities(Tables tables, Dice dice) {
         List<String> conjuncts = new ArrayList<>();
         for (int part = 0; part < tables.key().size(); part++) {
             String equals = dice.oneIn(4) ? "IS NOT DISTINCT FROM" : "=";
             conjuncts.add(
                     dice.pick("l_k%1$d %2$s r_k%1$d", "r_k%1$d %2$s l_k%1$d").formatted(part, equals));
         }
-        Stream.generate(() -> dice.pick(CONDITIONS))
-                .limit(dice.pick(0, 0, 1, 1, 2))
-                .forEach(conjuncts::add);
-        String few = type.emitsPairs() ? dice.pick("r_v, l_id, l_k0 AS renamed", "r_id", "l_v") : "l_v";
-        return new Query(type, "(" + String.join(") AND (", conjuncts) + ")", dice.oneIn(5) ? few : "*");
+        return conjuncts;
+    }
+
+    boolean isReport() {
+        return on.endsWith("GROUP BY ALL");
     }
 
     String sql() {

@@ -36,7 +36,7 @@ final class Reference {
                         "CREATE TABLE %s AS FROM '%s/*.parquet'".formatted(side.of("l", "r"), tables.path(side)));
             }
             assertThat(columns(duckDb, found)).isEqualTo(columns(duckDb, query.sql()));
-            String expected = ofTexts(duckDb, query);
+            String expected = query.isReport() ? query.sql() : ofTexts(duckDb, query);
             assertThat(excess(duckDb, expected, found)).as("missing rows").isEmpty();
             assertThat(excess(duckDb, found, expected)).as("extra rows").isEmpty();
         } catch (SQLException e) {

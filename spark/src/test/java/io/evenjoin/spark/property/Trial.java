@@ -35,14 +35,18 @@ import org.apache.spark.sql.SparkSession;
 record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Integer> sizes, Path out) {
     /** With sizes so small that a few hundred rows take every path. */
     static Trial of(SparkSession parent, Tables tables, JoinType type, Dice dice) {
-        Map<Setting, Integer> sizes = Map.of(
+        Map<Setting, Integer> sizes = tinySizes(dice);
+        return of(parent, tables, Query.of(type, tables, dice), sizes);
+    }
+
+    static Map<Setting, Integer> tinySizes(Dice dice) {
+        return Map.of(
                 Setting.CORES, dice.pick(1, 2, 4),
                 Setting.BATCH_ROWS, dice.pick(1, 7, 64, 4096),
                 Setting.MIN_TASK_ROWS, dice.pick(4, 16, 16),
                 Setting.MAX_FAN_OUT, dice.pick(2, 2, 64),
                 Setting.SAMPLE_STRIDE, dice.pick(1, 4, 1000),
                 Setting.TASK_MEMORY_BYTES, dice.pick(12_000, 64 << 20));
-        return of(parent, tables, Query.of(type, tables, dice), sizes);
     }
 
     static Trial of(SparkSession parent, Tables tables, Query query, Map<Setting, Integer> sizes) {
@@ -111,6 +115,10 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
         Dataset<Row> rows = spark.sql(query.sql()).coalesce(4);
         rows.write().parquet(out.toString());
         check(filesIn(out));
+    }
+
+    boolean isFolded() {
+        return spark.sql(query.sql()).queryExecution().executedPlan().toString().contains("Fold ");
     }
 
     boolean isPlannedOnOurOperator() {

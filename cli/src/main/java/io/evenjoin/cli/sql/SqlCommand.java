@@ -1,0 +1,118 @@
+package io.evenjoin.cli.sql;
+
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.struct;
+import static org.apache.spark.sql.functions.to_csv;
+
+import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.console.Interruption;
+import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.session.Session;
+import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.cli.table.Source;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.watch.Watchdog;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.text.StringEscapeUtils;
+import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "sql",
+        description =
+                "Runs a query of Spark SQL and prints its rows as CSV. Counts and sums never make a join's pairs.",
+        footer = """
+                %nExamples:
+                  evenjoin sql --table c=clicks --table i=impressions \\
+                      "SELECT campaign, sum(cost) FROM c JOIN i USING (device_id) GROUP BY ALL"
+                  evenjoin sql --result j=joined "SELECT country, count(*) FROM j GROUP BY ALL"
+                """)
+public final class SqlCommand implements Callable<Integer> {
+    private static final Map<String, String> CSV =
+            Map.of("escape", "\"", "ignoreLeadingWhiteSpace", "false", "ignoreTrailingWhiteSpace", "false");
+
+    @Spec
+    private CommandSpec command;
+
+    @Parameters(paramLabel = "QUERY", description = "Its rows must fit in memory.")
+    private String query;
+
+    @Option(names = "--table", paramLabel = "NAME=PATH", description = "A table, as join takes it. May be repeated.")
+    private Map<String, String> tables = new LinkedHashMap<>();
+
+    @Option(
+            names = "--result",
+            paramLabel = "NAME=DIR",
+            description = "A committed result, packed or not. May be repeated.")
+    private Map<String, String> results = new LinkedHashMap<>();
+
+    @Mixin
+    private SparkOptions sparkOptions;
+
+    @Override
+    public Integer call() throws Exception {
+        Console console = Console.of(command);
+        Map<String, String> extension = Map.of("spark.sql.extensions", EvenJoinExtensions.class.getName());
+        try (Session session = new Session(sparkOptions.settings().with(extension))) {
+            List<String> lines = Interruption.guard(() -> answer(session, console), session::stop);
+            console.out().println(String.join(System.lineSeparator(), lines));
+            console.conclude(Summary.withStatus("answered")
+                    .with("rows", lines.size() - 1)
+                    .withUptime());
+        }
+        return 0;
+    }
+
+    private List<String> answer(Session session, Console console) throws IOException {
+        try {
+            SparkSession spark = withTables(session);
+            session.awaitWorkers(console::tell);
+            return Watchdog.watchReading(spark, () -> csv(spark.sql(query)));
+        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+            EvenJoinException error = JobFailures.of(failure);
+            Throwable cause = failure instanceof AnalysisException ? failure : error.getCause();
+            if (cause instanceof AnalysisException || error.code() == ErrorCode.BAD_CONDITION) {
+                throw new EvenJoinException(
+                        ErrorCode.BAD_QUERY, JobFailures.gist(cause), "Correct the query.", failure);
+            }
+            throw failure;
+        }
+    }
+
+    private SparkSession withTables(Session session) throws IOException {
+        Map<String, Source> sources = new LinkedHashMap<>();
+        for (Map.Entry<String, String> table : tables.entrySet()) {
+            sources.put(table.getKey(), Source.open(session.hadoop(), table.getValue()));
+        }
+        SparkSession spark = session.spark();
+        sources.forEach((name, source) -> source.read(spark).createOrReplaceTempView(name));
+        results.forEach(
+                (name, folder) -> spark.read().format("evenjoin").load(folder).createOrReplaceTempView(name));
+        return spark;
+    }
+
+    private static List<String> csv(Dataset<Row> rows) {
+        String header =
+                Stream.of(rows.columns()).map(StringEscapeUtils::escapeCsv).collect(Collectors.joining(","));
+        Stream<String> lines = rows.select(to_csv(struct(col("*")), CSV)).collectAsList().stream()
+                .map(row -> row.getString(0));
+        return Stream.concat(Stream.of(header), lines).toList();
+    }
+}

@@ -1,0 +1,51 @@
+package io.evenjoin.cli.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.cli.Run;
+import io.evenjoin.cli.Workspace;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SqlCommandTest {
+    private Workspace work;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws Exception {
+        work = new Workspace(folder)
+                .tables(
+                        "SELECT 0 k, if(i % 4 = 0, NULL, ' a,\"b\"') AS name, i AS cost FROM range(2000) t(i)",
+                        "SELECT 0 k FROM range(1000)");
+    }
+
+    @Test
+    void printsAReportOverTablesOrAPackedResultAsCsv() {
+        work.join("--on=k", "--packed").succeeded();
+        String report = "SELECT name, count(*) `n,`, sum(cost) FROM %s GROUP BY ALL ORDER BY 2";
+        for (String from : List.of("l JOIN r USING (k)", "joined")) {
+            Run run = sql(report.formatted(from), "--result=joined=" + work.out());
+            assertThat(run.succeeded().get("rows").asInt()).isEqualTo(2);
+            assertThat(run.out().lines())
+                    .startsWith("name,\"n,\",sum(cost)", ",500000,499000000", "\" a,\"\"b\"\"\",1500000,1500000000");
+        }
+    }
+
+    @Test
+    void aBadQueryIsTheUsersError() {
+        sql("SELECT price FROM l").failed(2, "BAD_QUERY", "`price`");
+        sql("SELECT 1 div k FROM l").failed(2, "BAD_QUERY", "Division by zero");
+    }
+
+    private Run sql(String query, String... options) {
+        return Run.of(
+                "sql",
+                "--master=local[2]",
+                "--table=l=" + work.path("left"),
+                "--table=r=" + work.path("right"),
+                List.of(options),
+                query);
+    }
+}

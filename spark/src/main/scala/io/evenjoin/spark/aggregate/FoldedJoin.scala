@@ -1,0 +1,80 @@
+package io.evenjoin.spark.aggregate
+
+import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.core.fold.{Fold, Total}
+import io.evenjoin.core.result.ResultColumn
+import io.evenjoin.core.spec.{JoinType, Packing}
+import io.evenjoin.spark.JoinProgress
+import io.evenjoin.spark.rows.Expressions
+import io.evenjoin.spark.sql.EvenJoinExec
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.{BinaryNode, LogicalPlan}
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
+import org.apache.spark.sql.types.{DataType, DoubleType, NullType}
+
+/**
+ * A join whose rows leave the operator summed up by group, as a [[Fold]] says.
+ *
+ * @param groups those of the left side first
+ * @param output a column for each of the fold's
+ */
+final case class FoldedJoin(
+    joinType: JoinType,
+    condition: Expression,
+    groups: Seq[Attribute],
+    totals: Seq[TotalOf],
+    narrow: Side,
+    output: Seq[Attribute],
+    left: LogicalPlan,
+    right: LogicalPlan)
+    extends BinaryNode {
+
+  override def producedAttributes: AttributeSet = outputSet
+
+  override protected def withNewChildrenInternal(newLeft: LogicalPlan, newRight: LogicalPlan): FoldedJoin =
+    copy(left = newLeft, right = newRight)
+}
+
+/** A [[Total]] as an expression, so that Spark's rules see its column. */
+final case class TotalOf(kind: Total.Kind, child: Expression) extends UnaryExpression with Unevaluable {
+  override def dataType: DataType = NullType
+  override def toString: String = s"$kind($child)"
+  override protected def withNewChildInternal(newChild: Expression): TotalOf = copy(child = newChild)
+}
+
+object FoldStrategy extends SparkStrategy {
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case FoldedJoin(joinType, condition, groups, totals, narrow, output, left, right) =>
+      Seq(FoldExec(groups, totals, narrow, output, EvenJoinExec(joinType, condition, planLater(left), planLater(right))))
+    case _ => Nil
+  }
+}
+
+/** Runs the [[EvenJoinExec]] under it, and takes its pieces in place of its rows. */
+final case class FoldExec(groups: Seq[Attribute], totals: Seq[TotalOf], narrow: Side, output: Seq[Attribute], child: SparkPlan)
+    extends UnaryExecNode {
+
+  override def producedAttributes: AttributeSet = outputSet
+
+  override protected def stringArgs: Iterator[Any] = Iterator(groups, totals)
+
+  override protected def doExecute(): RDD[InternalRow] = operator.whenReady {
+    operator.newRun(Packing.FOLDED, JoinProgress.NONE).folded(fold, Expressions.list(output), operator.show)
+  }
+
+  private def operator = child.asInstanceOf[EvenJoinExec]
+
+  private def fold: Fold = new Fold(
+    Both.of(side => Expressions.list(groups.map(locate).filter(_.side == side).map(column => Int.box(column.index)))),
+    Expressions.list(totals.map(total => new Total(total.kind, locate(total.child), total.child.dataType == DoubleType))),
+    narrow)
+
+  private def locate(column: Expression): ResultColumn = Side.values
+    .map(side => new ResultColumn(side, side.of(operator.left, operator.right).output.indexWhere(_.semanticEquals(column))))
+    .find(_.index >= 0)
+    .get
+
+  override protected def withNewChildInternal(newChild: SparkPlan): FoldExec = copy(child = newChild)
+}
