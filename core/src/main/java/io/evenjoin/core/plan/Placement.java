@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  *   tasks, in the order they start:   products     | rows, early | rows, late
- *   may run on:                       its home     | its home    | its home and a few stand-ins
+ *   may run on:                       its home     | its home    | its home and one stand-in
  * </pre>
  *
  * Homes even out each class of task by itself, so that both load and time come out even. Stand-ins let a fast worker
@@ -23,12 +23,10 @@ import java.util.stream.IntStream;
  */
 public final class Placement {
     /** The promise is 2; the rest is slack for wrong estimates and for reruns. */
-    private static final double CAP = 1.6;
+    private static final double CAP = 1.25;
 
     /** How uneven homes may get for the sake of reading from a local disk. */
     private static final double LOCALITY_SLACK = 1.05;
-
-    private static final int MAX_STAND_INS = 3;
 
     private final List<Demand> tasks;
     private final List<Worker> workers;
@@ -92,8 +90,9 @@ public final class Placement {
     }
 
     /**
-     * Goes backwards from the last task, handing the workers out in turn so that each stands in for many others. Rows are
-     * capped by themselves too: they are certain, while a condition may leave nothing of the pairs.
+     * Goes backwards from the last task, handing the workers out in turn so that each stands in for many others. A second
+     * stand-in would use up the cap on fewer tasks, and leave a slow worker more of its own. Rows are capped by themselves
+     * too: they are certain, while a condition may leave nothing of the pairs.
      */
     private void addStandIns(int[] ofClass, double[] loads) {
         double cap = CAP * share(ofClass);
@@ -104,7 +103,7 @@ public final class Placement {
         for (int i = ofClass.length - 1; i >= 0; i--) {
             int task = ofClass[i];
             List<Worker> ofTask = allowed.get(task);
-            for (int tried = 0; tried < workers.size() && ofTask.size() <= MAX_STAND_INS; tried++) {
+            for (int tried = 0; tried < workers.size() && ofTask.size() == 1; tried++) {
                 next = (next + 1) % workers.size();
                 boolean fits = loads[next] + load(task) <= cap && rows[next] + rows(task) <= rowCap;
                 if (fits && !ofTask.contains(workers.get(next))) {

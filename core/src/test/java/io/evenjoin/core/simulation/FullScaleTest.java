@@ -74,8 +74,8 @@ class FullScaleTest {
                         key.leftRows() + key.rightRows(),
                         BigInteger.valueOf(key.leftRows()).multiply(BigInteger.valueOf(key.rightRows()))));
         assertThat(cluster.bill().rowsShipped()).isEqualTo(ROWS.left() + ROWS.right());
-        // Without products to dilute it, fast workers that stand in for slow ones show in full, up to placement's cap.
-        assertThat(scheduler.loadRatio()).isLessThanOrEqualTo(1.6);
+        System.out.printf("packed: load ratio %.2f%n", scheduler.loadRatio());
+        assertThat(scheduler.loadRatio()).isLessThanOrEqualTo(1.25);
     }
 
     /** The frequent keys of workloads/nightly.sql at scale 2,000, with the 2,000 heaviest of its bots. */
