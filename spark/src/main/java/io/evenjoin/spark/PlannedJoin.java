@@ -2,7 +2,6 @@ package io.evenjoin.spark;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.profile.Profile;
-import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.size.Prediction;
 import io.evenjoin.core.size.Scale;
@@ -73,14 +72,7 @@ public final class PlannedJoin {
         return join.mergedKeys();
     }
 
-    /** Reads the keys twice, and nothing else. */
-    public Forecast forecast() {
-        try (JoinRun run = newRun(JoinProgress.NONE)) {
-            return run.forecast(run.profile());
-        }
-    }
-
-    /** Also reads a few thousand whole rows of the largest products, to weigh them. */
+    /** Reads the keys twice, and a few thousand whole rows of the largest products, to weigh them. */
     public Prediction predict() {
         try (JoinRun run = newRun(JoinProgress.NONE)) {
             return run.predict(run.profile(), scale());

@@ -83,7 +83,7 @@ public final class ExplainCommand implements Callable<Integer> {
     }
 
     private Ceiling ceiling(Session session) {
-        SizeLimit given = size.limit();
+        SizeLimit given = size.limit(join.spec());
         return out.map(folder -> given.at(Destination.of(session.hadoop(), folder)))
                 .orElseGet(() -> Ceiling.ofRows(given.maxRows().orElse(Long.MAX_VALUE)));
     }

@@ -66,7 +66,7 @@ public final class JobOptions {
                 inputs.left().location(),
                 inputs.right().location(),
                 manifestOptions(spark),
-                size.limit(),
+                size.limit(spec()),
                 Partitioning.NONE);
         return new JoinJob(inputs, inputs.query(spark), declared, request);
     }

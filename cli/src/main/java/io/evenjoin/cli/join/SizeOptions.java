@@ -1,12 +1,18 @@
 package io.evenjoin.cli.join;
 
+import static org.apache.spark.sql.catalyst.util.QuotingUtils.quoteIfNeeded;
+
+import io.evenjoin.cli.spec.JoinDefinition;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.size.Refusal;
 import io.evenjoin.spark.write.SizeLimit;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -32,11 +38,31 @@ final class SizeOptions {
         return packed;
     }
 
-    SizeLimit limit() {
+    SizeLimit limit(JoinDefinition join) {
         List<String> words = command.commandLine().getParseResult().originalArgs();
         // A line of a batch has no name of a command in front.
         List<String> arguments = words.subList(command.commandLine().getParent() == null ? 0 : 1, words.size());
-        return new SizeLimit(maxRows.map(SizeOptions::rows), new Refusal(arguments));
+        return new SizeLimit(maxRows.map(SizeOptions::rows), new Refusal(arguments, reportArguments(join)));
+    }
+
+    private List<String> reportArguments(JoinDefinition join) {
+        List<String> words = new ArrayList<>();
+        for (String name : List.of("--master", "--cluster", "--catalog")) {
+            Optional.ofNullable(command.commandLine().getParseResult().matchedOption(name))
+                    .ifPresent(option ->
+                            words.add(name + "=" + option.stringValues().get(0)));
+        }
+        String on = IntStream.range(0, join.leftKeys().size())
+                .mapToObj(part -> "l.%s %s r.%s"
+                        .formatted(
+                                quoteIfNeeded(join.leftKeys().get(part)),
+                                join.nullsEqual() ? "<=>" : "=",
+                                quoteIfNeeded(join.rightKeys().get(part))))
+                .collect(Collectors.joining(" AND "));
+        words.addAll(List.of("--table", "l=" + join.left(), "--table", "r=" + join.right()));
+        words.add("SELECT COLUMN, count(*) FROM l %s JOIN r ON %s GROUP BY ALL"
+                .formatted(join.how().name(), on));
+        return words;
     }
 
     private static long rows(BigDecimal given) {

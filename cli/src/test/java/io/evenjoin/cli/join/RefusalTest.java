@@ -33,7 +33,9 @@ class RefusalTest {
                         "'no device': 1,000 left rows x 1,000 right rows",
                         "evenjoin join " + work.path("left"),
                         "--max-output-rows=1000999 --packed",
-                        "--never-match 'no device'");
+                        "--never-match 'no device'",
+                        "evenjoin sql '--master=local[3]' --table l=" + work.path("left"),
+                        "FROM l INNER JOIN r ON l.k = r.k GROUP BY ALL'");
         assertThat(work.folder().toFile().list()).containsExactlyInAnyOrder("left", "right");
         work.join("--on=k", "--max-output-rows=1.001e6").succeeded();
     }

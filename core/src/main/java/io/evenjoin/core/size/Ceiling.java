@@ -12,15 +12,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 
-/**
- * The most that a result may store. An estimate only decides whether to look closer; a refusal rests on exact counts.
- *
- * <pre>
- *   profile --> anywhere near? --no--------------------------------> join, counting the rows as they are written
- *                     | yes                                           ^
- *                     +--> count the keys, weigh blocks --> over? --no+
- * </pre>
- */
+/** The most that a result may store. A refusal in advance rests on exact counts, never on the profile's estimates. */
 public record Ceiling(long maxRows, long maxBytes) {
     /** How far the profile's estimates may fall short. */
     private static final double MARGIN = 4;
@@ -37,7 +29,10 @@ public record Ceiling(long maxRows, long maxBytes) {
         return maxRows < Long.MAX_VALUE;
     }
 
-    /** Whether a prediction might show that the result is over it. None tells what a condition lets through, or how many rows packing stores. */
+    /**
+     * Whether a prediction might show that the result is over it. None tells what a condition lets through, or how many
+     * rows packing stores.
+     */
     public boolean isThreatenedBy(Planner planner, Profile profile, int blockRows) {
         JoinSpec spec = planner.spec();
         if (spec.packing().exists()) {

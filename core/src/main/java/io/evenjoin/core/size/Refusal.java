@@ -13,9 +13,15 @@ import java.util.stream.Collectors;
  * Tells the user which keys make a result too large, and what can be done about it.
  *
  * @param arguments those of the refused {@code evenjoin join}
+ * @param reportArguments those of an {@code evenjoin sql} that counts the same join's rows by group
  */
-public record Refusal(List<String> arguments) {
+public record Refusal(List<String> arguments, List<String> reportArguments) {
+    /** For a join that came from no command line. */
+    public static final Refusal UNQUOTED = new Refusal(List.of("..."), List.of("..."));
+
     private static final int MAX_KEYS = 5;
+    private static final String AS_IT_IS =
+            "To write it as it is, make room, or give a high enough --max-output-rows, which replaces any prediction.";
 
     /** @param hotKeys heaviest first */
     public EvenJoinException error(String breach, List<HotKey> hotKeys) {
@@ -27,7 +33,7 @@ public record Refusal(List<String> arguments) {
             return new EvenJoinException(
                     ErrorCode.RESULT_TOO_LARGE,
                     breach + " No single key is to blame.",
-                    "Nothing was committed. Give a higher --max-output-rows, or narrow the join with --where.");
+                    "Nothing was committed. Narrow the join with --where. " + AS_IT_IS);
         }
         return new EvenJoinException(
                 ErrorCode.RESULT_TOO_LARGE,
@@ -50,8 +56,11 @@ public record Refusal(List<String> arguments) {
                         ? "Narrow the condition in --where."
                         : "Pair only rows that are close in time, naming your own columns:"
                                 + command("--where 'left.TIME BETWEEN right.TIME AND right.TIME + INTERVAL 1 SECOND'"));
-        ways.add("For counts and sums, GROUP BY over the join in Spark SQL: evenjoin computes them without the pairs.");
-        ways.add("To write it as it is, give a high enough --max-output-rows. It replaces the check of free space.");
+        if (!has("--where")) {
+            ways.add("Get counts and sums without making the pairs, naming your own column:"
+                    + commandLine("sql", reportArguments));
+        }
+        ways.add(AS_IT_IS);
         return ways;
     }
 
@@ -60,8 +69,12 @@ public record Refusal(List<String> arguments) {
     }
 
     private String command(String addition) {
-        return "\n    evenjoin join " + arguments.stream().map(Refusal::quoted).collect(Collectors.joining(" ")) + " "
-                + addition;
+        return commandLine("join", arguments) + " " + addition;
+    }
+
+    private static String commandLine(String command, List<String> words) {
+        return "\n    evenjoin " + command + " "
+                + words.stream().map(Refusal::quoted).collect(Collectors.joining(" "));
     }
 
     /** As one word for a shell. */

@@ -6,6 +6,7 @@ import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -19,6 +20,15 @@ record JobFiles(FileIO io, String folder) implements StagingArea {
             String name = kind.name(attemptName + "-" + files.getAndIncrement());
             return new NewFile(name, io.newOutputFile(location(name)).create());
         };
+    }
+
+    @Override
+    public long writtenBytes() {
+        return io instanceof SupportsPrefixOperations listing
+                ? StreamSupport.stream(listing.listPrefix(folder + "/").spliterator(), false)
+                        .mapToLong(FileInfo::size)
+                        .sum()
+                : 0;
     }
 
     @Override

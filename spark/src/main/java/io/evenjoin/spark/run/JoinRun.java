@@ -9,6 +9,7 @@ import io.evenjoin.core.profile.KeyCensus;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.Forecast;
+import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.PieceSink;
@@ -19,6 +20,7 @@ import io.evenjoin.core.size.Scale;
 import io.evenjoin.core.size.Specimen;
 import io.evenjoin.core.size.Weigher;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.spark.JoinOutcome;
 import io.evenjoin.spark.JoinProgress;
@@ -97,14 +99,12 @@ public final class JoinRun implements AutoCloseable {
         return Profile.merge(parts);
     }
 
-    public Forecast forecast(Profile profile) {
-        return forecast(profile, census(profile));
-    }
-
     public Prediction predict(Profile profile, Scale scale) {
         List<KeyCensus> byTask = census(profile);
+        Forecast forecast = new Forecaster(planner(profile), profile)
+                .forecast(KeyCensus.merge(byTask), roster.usable().size());
         return new Weigher(planner(profile), scale, byTask)
-                .weigh(forecast(profile, byTask), tables.map(Table::storedBytes), this::specimens);
+                .weigh(forecast, tables.map(Table::storedBytes), this::specimens);
     }
 
     /** Runs the join into sinks, one for each attempt of a task. */
@@ -140,6 +140,15 @@ public final class JoinRun implements AutoCloseable {
         return folds.rows(spark, output, spec.tuning().cores());
     }
 
+    public JoinType type() {
+        return spec.type();
+    }
+
+    /** Those whose tiles have been laid out so far, heaviest first. */
+    public List<HotKey> hotKeys() {
+        return ledger.hotKeys();
+    }
+
     @Override
     public void close() {
         timeline.close();
@@ -154,11 +163,6 @@ public final class JoinRun implements AutoCloseable {
             reader.accept(report(stages));
             return stages;
         }
-    }
-
-    private Forecast forecast(Profile profile, List<KeyCensus> byTask) {
-        return new Forecaster(planner(profile), profile)
-                .forecast(KeyCensus.merge(byTask), roster.usable().size());
     }
 
     private List<KeyCensus> census(Profile profile) {

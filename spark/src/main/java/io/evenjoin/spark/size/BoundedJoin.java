@@ -1,10 +1,7 @@
 package io.evenjoin.spark.size;
 
-import static io.evenjoin.core.report.Units.count;
-
-import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.core.size.Prediction;
 import io.evenjoin.core.size.Refusal;
@@ -15,44 +12,48 @@ import io.evenjoin.spark.PlannedJoin;
 import io.evenjoin.spark.SinkFactory;
 import io.evenjoin.spark.run.JoinRun;
 import java.io.Serializable;
+import java.util.List;
 import java.util.Optional;
 import org.apache.spark.SparkContext;
 
-/** Runs a join under a {@link Ceiling}: refuses it before any row moves if it can, and stops it later if it must. */
-public record BoundedJoin(SparkContext spark, PlannedJoin join, Ceiling ceiling, Refusal refusal) {
+/**
+ * Runs a join, and refuses it as soon as it is certain to be too large. An estimate only decides whether to look closer.
+ *
+ * <pre>
+ *   profile --&gt; near the Ceiling? --no--------------------------&gt; join --+--&gt; more rows than the limit (RowWatch)
+ *                     | yes                                        ^      +--&gt; it has filled the disk (Room)
+ *                     +--&gt; count the keys, weigh blocks --&gt; over? -+ no
+ * </pre>
+ */
+public record BoundedJoin(SparkContext spark, PlannedJoin join, Ceiling ceiling, Room room, Refusal refusal) {
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
         try (RowWatch watch = new RowWatch(spark, ceiling.maxRows());
-                JoinRun run = join.newRun(watch.checking(progress))) {
+                JoinRun run = join.newRun(room.measuring(watch.checking(progress)))) {
             Profile profile = run.profile();
-            Scale scale = join.scale();
-            if (ceiling.isThreatenedBy(run.planner(profile), profile, scale.blockRows())) {
-                refuseIfOver(run.predict(profile, scale));
-            }
-            return ceiling.limitsRows() ? watched(run, profile, watch.counting(sinks)) : run.join(profile, sinks);
-        }
-    }
-
-    private void refuseIfOver(Prediction prediction) {
-        Optional<String> breach = ceiling.breachIn(prediction);
-        if (breach.isPresent()) {
-            throw refusal.error(breach.get(), prediction.forecast().hotKeys());
-        }
-    }
-
-    private <R extends Serializable> JoinOutcome<R> watched(JoinRun run, Profile profile, SinkFactory<R> sinks) {
-        try {
-            JoinOutcome<R> outcome = run.join(profile, sinks);
-            RowWatch.requireWithin(ceiling.maxRows(), outcome.report().counts().stored());
-            return outcome;
-        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
-            if (EvenJoinException.within(failure)
-                    .filter(error -> error.code() == ErrorCode.RESULT_TOO_LARGE)
-                    .isEmpty()) {
+            refuseInAdvance(run, profile);
+            try {
+                JoinOutcome<R> outcome = run.join(profile, ceiling.limitsRows() ? watch.counting(sinks) : sinks);
+                watch.requireWithin(outcome.report().counts().stored());
+                return outcome;
+            } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+                refuseFor(watch.breachBehind(failure).or(() -> room.breachBehind(failure)), run, run.hotKeys());
                 throw failure;
             }
-            throw refusal.error(
-                    "The join was stopped when it passed the limit of %s rows.".formatted(count(ceiling.maxRows())),
-                    join.forecast().hotKeys());
+        }
+    }
+
+    private void refuseInAdvance(JoinRun run, Profile profile) {
+        Scale scale = join.scale();
+        if (ceiling.isThreatenedBy(run.planner(profile), profile, scale.blockRows())) {
+            Prediction prediction = run.predict(profile, scale);
+            refuseFor(ceiling.breachIn(prediction), run, prediction.forecast().hotKeys());
+        }
+    }
+
+    private void refuseFor(Optional<String> breach, JoinRun run, List<HotKey> hotKeys) {
+        if (breach.isPresent()) {
+            // A semi or anti join's size owes nothing to pairs.
+            throw refusal.error(breach.get(), run.type().emitsPairs() ? hotKeys : List.of());
         }
     }
 }

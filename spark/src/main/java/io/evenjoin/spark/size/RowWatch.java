@@ -2,11 +2,13 @@ package io.evenjoin.spark.size;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.Units;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.PieceSink;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.SinkFactory;
 import io.evenjoin.spark.rows.Expressions;
+import java.util.Optional;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.scheduler.AccumulableInfo;
@@ -36,14 +38,28 @@ final class RowWatch extends SparkListener implements AutoCloseable {
 
     JoinProgress checking(JoinProgress progress) {
         return (stage, fraction) -> {
-            requireWithin(maxRows, made.total());
+            requireWithin(made.total());
             progress.update(stage, fraction);
         };
     }
 
-    static void requireWithin(long maxRows, long rows) {
+    void requireWithin(long rows) {
+        requireWithin(maxRows, rows);
+    }
+
+    /** In what way the result was too large, if this watch is why the join failed. */
+    Optional<String> breachBehind(Exception failure) {
+        return EvenJoinException.within(failure)
+                .filter(error -> error.code() == ErrorCode.RESULT_TOO_LARGE)
+                .map(EvenJoinException::problem);
+    }
+
+    private static void requireWithin(long maxRows, long rows) {
         if (rows > maxRows) {
-            throw new EvenJoinException(ErrorCode.RESULT_TOO_LARGE, "The join made " + rows + " rows.", "");
+            throw new EvenJoinException(
+                    ErrorCode.RESULT_TOO_LARGE,
+                    "The join was stopped when it passed the limit of " + Units.count(maxRows) + " rows.",
+                    "");
         }
     }
 

@@ -4,6 +4,7 @@ import io.evenjoin.spark.JoinOutcome;
 import io.evenjoin.spark.JoinProgress;
 import io.evenjoin.spark.PlannedJoin;
 import io.evenjoin.spark.size.BoundedJoin;
+import io.evenjoin.spark.size.Room;
 import io.evenjoin.spark.watch.Gate;
 import io.evenjoin.spark.watch.Watchdog;
 import io.evenjoin.storage.commit.Admission;
@@ -95,7 +96,8 @@ public final class CommittedJoin {
             StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join, request, commit::adopt));
             watchdog.awaitWorkers();
             SizeLimit limit = request.limit();
-            BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(output), limit.refusal());
+            Room room = new Room(output::freeBytes, commit.staging()::writtenBytes);
+            BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(output), room, limit.refusal());
             JoinOutcome<? extends List<DataFile>> outcome =
                     bounded.run(MergedKeys.before(sinks, join.mergedKeys()), progress);
             progress.update("commit", DONE_BEFORE_COMMIT);

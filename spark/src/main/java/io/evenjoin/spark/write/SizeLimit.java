@@ -3,7 +3,6 @@ package io.evenjoin.spark.write;
 import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.core.size.Refusal;
 import io.evenjoin.storage.commit.Output;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -12,7 +11,7 @@ import java.util.Optional;
  * @param maxRows the most rows to store; without it, the free space is the limit
  */
 public record SizeLimit(Optional<Long> maxRows, Refusal refusal) {
-    public static final SizeLimit FREE_SPACE = new SizeLimit(Optional.empty(), new Refusal(List.of("...")));
+    public static final SizeLimit FREE_SPACE = new SizeLimit(Optional.empty(), Refusal.UNQUOTED);
 
     public Ceiling at(Output output) {
         return maxRows.map(Ceiling::ofRows).orElseGet(() -> Ceiling.ofFreeSpace(output.freeBytes()));

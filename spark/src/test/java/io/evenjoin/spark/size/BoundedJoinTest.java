@@ -3,20 +3,27 @@ package io.evenjoin.spark.size;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.core.size.Prediction;
 import io.evenjoin.core.size.Refusal;
 import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.spark.write.ParquetLayouts;
-import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.output.ProxyOutputStream;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +35,8 @@ class BoundedJoinTest {
     private static final String JOIN = """
             SELECT l.k, l.v, r.v w FROM (SELECT if(id %% 2 = 0, -1, id) k, %1$s v FROM range(0, %2$d, 1, 5)) l
             JOIN (SELECT if(id %% 2 = 0, -1, id) k, %1$s v FROM range(0, %2$d, 1, 5)) r ON l.k = r.k""";
+
+    private static final Map<String, AtomicLong> WRITTEN = new ConcurrentHashMap<>();
 
     private static SparkSession spark;
 
@@ -74,18 +83,50 @@ class BoundedJoinTest {
         assertThat(Ceiling.ofFreeSpace(1).breachIn(prediction).orElseThrow()).contains("18,446,744,073,709,551,616");
     }
 
+    /** Under a condition nothing is certain in advance, and a result that just fits is written. */
+    @Test
+    void aResultThatFillsTheDiskIsRefusedWithItsKeys() {
+        String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
+        long bytes = write(sql, Ceiling.ofFreeSpace(1));
+        write(sql, Ceiling.ofFreeSpace(bytes), bytes, bytes);
+        assertThatThrownBy(() -> write(sql, Ceiling.ofFreeSpace(bytes / 2), bytes / 2, bytes / 2))
+                .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");
+    }
+
+    @Test
+    void aDiskThatSomethingElseFillsIsNoRefusal() {
+        String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
+        assertThatThrownBy(() -> write(sql, Ceiling.ofFreeSpace(1 << 30), 1 << 30, 1000))
+                .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.DISK_FULL));
+    }
+
     private long write(String sql, Ceiling ceiling) {
+        return write(sql, ceiling, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    /** Returns the bytes written, on a disk that says what is free and is full after so many bytes. */
+    private long write(String sql, Ceiling ceiling, long freeBytes, long fullAfterBytes) {
         PlannedJoin join = PlannedJoin.of(spark.sql(sql));
         ResultLayout layout = ParquetLayouts.of(join.schema(), join.columns());
-        return new BoundedJoin(spark.sparkContext(), join, ceiling, new Refusal(List.of()))
-                        .run(
-                                (attempt, memoryBytes) -> new ResultWriter(
-                                        layout, () -> new NewFile(attempt, OutputStream.nullOutputStream())),
-                                (stage, fraction) -> stages.add(stage))
-                        .receipts()
-                        .stream()
-                        .flatMap(List::stream)
-                        .mapToLong(DataFile::bytes)
-                        .sum();
+        AtomicLong written = new AtomicLong();
+        String disk = UUID.randomUUID().toString();
+        WRITTEN.put(disk, written);
+        new BoundedJoin(spark.sparkContext(), join, ceiling, new Room(() -> freeBytes, written::get), Refusal.UNQUOTED)
+                .run(
+                        (attempt, memoryBytes) ->
+                                new ResultWriter(layout, () -> new NewFile(attempt, fileOn(disk, fullAfterBytes))),
+                        (stage, fraction) -> stages.add(stage));
+        return written.get();
+    }
+
+    private static OutputStream fileOn(String disk, long fullAfterBytes) {
+        return new ProxyOutputStream(OutputStream.nullOutputStream()) {
+            @Override
+            protected void beforeWrite(int bytes) throws IOException {
+                if (WRITTEN.get(disk).addAndGet(bytes) > fullAfterBytes) {
+                    throw new IOException("No space left on device");
+                }
+            }
+        };
     }
 }

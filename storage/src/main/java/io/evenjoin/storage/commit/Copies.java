@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -31,6 +32,9 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 final class Copies {
     /** The Hadoop setting that lowers the promise, for an HDFS of one data node. */
     static final String SETTING = "evenjoin.commit.copies";
+
+    /** Finds {@link #tooFew} among causes that have come from an executor. */
+    static final Pattern TOO_FEW = Pattern.compile("data nodes that a commit needs");
 
     private static final int PROMISED = 2;
     private static final int MISSED_HEARTBEATS = 4;

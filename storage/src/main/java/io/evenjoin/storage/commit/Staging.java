@@ -3,9 +3,11 @@ package io.evenjoin.storage.commit;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -41,6 +43,17 @@ public record Staging(URI root, String folder, String jobId, Map<String, String>
             String name = kind.name(attemptName + "-" + files.getAndIncrement() + "-" + jobId);
             return new NewFile(name, store(root, this::hadoop).create(folder + "/" + name));
         };
+    }
+
+    @Override
+    public long writtenBytes() {
+        try {
+            return store(root, this::hadoop).list(folder).orElse(List.of()).stream()
+                    .mapToLong(Store.Entry::bytes)
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

@@ -8,6 +8,9 @@ public interface StagingArea extends Serializable {
     /** @param attemptName unique within the job */
     FileSource filesOf(FileKind kind, String attemptName);
 
+    /** What all attempts have written so far, whether or not they ended well. */
+    long writtenBytes();
+
     /** Whether closing a file waits for no other machine. */
     boolean isLocal();
 }

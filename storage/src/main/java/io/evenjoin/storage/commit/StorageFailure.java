@@ -44,6 +44,12 @@ public final class StorageFailure {
                         failure));
     }
 
+    /** HDFS says the same of data nodes that are full as of those that are down. */
+    public static boolean mayBeForLackOfRoom(Throwable failure) {
+        return Stream.of(FULL, NO_PIPELINE, Copies.TOO_FEW)
+                .anyMatch(reason -> find(failure, reason).isPresent());
+    }
+
     /** For a failure before any work, when the path itself may be to blame. */
     public static EvenJoinException opening(Object out, Exception failure) {
         return find(failure, UNUSABLE)
