@@ -154,7 +154,7 @@
           <argLine>@${maven.multiModuleProjectDirectory}/config/spark-jvm.options -Xmx1g -Devenjoin.home=${dist.directory}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- They mostly wait, so a large machine runs several at once. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>0.25C</forkCount>
         </configuration>
         <executions>
           <execution>

@@ -5,31 +5,48 @@ import static io.evenjoin.cli.cluster.TestCluster.signal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.cli.cluster.TestCluster.Started;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Each test does the one cluster some harm, and finds it whole. */
 class LocalClusterIT {
+    private static final String IMPATIENT = "--conf=spark.evenjoin.patienceSeconds=5";
+
     @TempDir
-    private Path scratch;
+    private static Path scratch;
 
     @AutoClose
-    private TestCluster cluster;
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new TestCluster(scratch);
+        cluster.run("cluster", "up", "--workers=3", "--memory=1g").succeeded();
+        cluster.save("/file");
+        Workspace tables = new Workspace(scratch.resolve("tables")).tables("SELECT 1 k", "SELECT 1 k");
+        cluster.run("cluster", "put", tables.folder(), "/tables").succeeded();
+    }
 
     @BeforeEach
-    void start() throws Exception {
-        cluster = new TestCluster(scratch);
-        cluster.run("cluster", "up", "--workers=3").succeeded();
-        cluster.save("/file");
+    void restore() throws Exception {
+        cluster.run("cluster", "up").succeeded();
     }
 
     @Test
     void daemonsAreRestartedAndEndWithTheirNode() throws Exception {
-        long nameNode = daemon("coordinator-0", "name-node");
+        long nameNode = cluster.daemon("coordinator-0", "name-node");
         signal("KILL", nameNode);
         JsonNode orphans = cluster.node("worker-0").get("pids");
         signal("KILL", orphans.get(0).asLong());
@@ -43,11 +60,11 @@ class LocalClusterIT {
                             .isEmpty());
         }
         assertThat(cluster.node("worker-0").get("up").asBoolean()).isFalse();
-        long untouched = daemon("worker-2", "data-node");
+        long untouched = cluster.daemon("worker-2", "data-node");
         cluster.run("cluster", "up").succeeded();
 
-        assertThat(daemon("coordinator-0", "name-node")).isNotEqualTo(nameNode);
-        assertThat(daemon("worker-2", "data-node")).isEqualTo(untouched);
+        assertThat(cluster.daemon("coordinator-0", "name-node")).isNotEqualTo(nameNode);
+        assertThat(cluster.daemon("worker-2", "data-node")).isEqualTo(untouched);
         cluster.assertHolds("/file");
     }
 
@@ -69,24 +86,34 @@ class LocalClusterIT {
     }
 
     @Test
-    void joinsAndVerifiesPartitionedTablesOnHdfs() throws Exception {
-        Workspace tables = new Workspace(scratch.resolve("tables"))
-                .write("left/day=1/1.parquet", "SELECT i % 10 k FROM range(1000) t(i)")
-                .write("left/day=2/1.parquet", "SELECT 99::BIGINT k")
-                .write("right/1.parquet", "SELECT i % 20 k FROM range(1000) t(i)");
-        cluster.run("cluster", "put", tables.folder(), "/tables").succeeded();
+    void aJobDoesNotWaitForAWorkerThatCannotStartAnExecutorButNeedsAMajorityThatCan() throws Exception {
+        spoilExecutors("worker-0");
+        Started join = startJoin("/by-two");
+        eventually("an executor", () -> cluster.node("worker-2").get("pids").size() > 3);
+        Instant launched = Instant.now();
+        eventually("a first stage", () -> join.errSoFar().contains("profile"));
+        assertThat(Duration.between(launched, Instant.now()))
+                .as("of the 30 s that a slow worker gets")
+                .isLessThan(Duration.ofSeconds(25));
+        assertThat(join.finish().succeeded().get("workers")).hasSize(2);
 
-        cluster.run("join", "/tables/left", "/tables/right", "--on=k", "--how=full", "--out=/joined")
-                .succeeded();
-        assertThat(cluster.run("verify", "/joined").succeeded().get("rows").asLong())
-                .isEqualTo(50_501);
+        // Only the master has ever seen three, so the job's watchdog must have kept the count from its wait.
+        spoilExecutors("worker-1");
+        startJoin("/by-one", IMPATIENT).finish().failed(4, "TOO_FEW_MACHINES", "needs 2 workers", "now 1 of 3");
 
-        cluster.run("cluster", "put", tables.path("right/1.parquet"), "/tables/right/2.parquet")
-                .succeeded();
-        assertThat(cluster.run("verify", "/joined").exitCode()).isOne();
+        cluster.kill("worker-0", "worker-1");
+        Run late = startJoin("/just-after-a-loss", IMPATIENT).finish();
+        late.failed(4, "TOO_FEW_MACHINES", "needs 2 workers", "now 1 of 3");
+        assertThat(late.err()).doesNotContain("profile");
     }
 
-    private long daemon(String node, String daemon) {
-        return cluster.node(node).get("daemons").get(daemon).asLong();
+    /** Until the node starts again. */
+    private static void spoilExecutors(String worker) throws IOException {
+        Files.writeString(cluster.folderOf(worker).resolve("conf/executor-jvm.options"), "-Xmx1k");
+    }
+
+    private static Started startJoin(String out, String... options) throws IOException {
+        return cluster.startOnCluster(
+                "join", "/tables/left", "/tables/right", "--on=k", "--out", out, List.of(options));
     }
 }

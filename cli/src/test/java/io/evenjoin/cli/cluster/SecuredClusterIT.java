@@ -3,15 +3,24 @@ package io.evenjoin.cli.cluster;
 import static io.evenjoin.cli.cluster.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.cli.cluster.TestCluster.Started;
 import io.evenjoin.cli.cluster.layout.Http;
 import io.evenjoin.cli.cluster.layout.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -22,6 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Nodes started one by one, as on several machines. The first worker's folder serves as --cluster. */
 class SecuredClusterIT {
     private static final int FIRST_PORT = 9000;
+    private static final int SPARKS_REST_PORT = 6066;
+    private static final List<String> JOIN = List.of("join", "/left", "/right", "--on=device_id");
 
     private final String secret = UUID.randomUUID().toString();
 
@@ -49,16 +60,38 @@ class SecuredClusterIT {
     @Test
     void theSecretKeepsStrangersOutAndShowsNowhere() throws Exception {
         cluster.run("generate", "nightly", "--scale=0.01", "--out=/").succeeded();
-        Started join = cluster.startOnCluster("join", "/left", "/right", "--on=device_id", "--out=/joined");
-        eventually("an executor", () -> cluster.node(host(2)).get("pids").size() > 3);
-        assertThat(shownToOthers()).contains("CoarseGrainedExecutorBackend").doesNotContain(secret);
+        Started stranger = cluster.start(JOIN, "--out=/strangers", "--cluster", scratch.resolve("4"));
+        try (Wiretap tap = new Wiretap(LocalCluster.subnetFor(scratch))) {
+            Started join = cluster.startOnCluster(JOIN, "--out=/joined", tap.options());
+            eventually("an executor", () -> cluster.node(host(2)).get("pids").size() > 3);
+            assertThat(shownToOthers()).contains("CoarseGrainedExecutorBackend").doesNotContain(secret);
+            assertNoJobIsSubmittedOrKilledThroughTheWeb();
 
-        assertThat(join.finish().succeeded().get("workers")).hasSize(2);
+            assertThat(join.finish().succeeded().get("workers")).hasSize(2);
+            assertThat(join.errSoFar()).doesNotContain("Submitting it again");
+            assertThat(tap.heardOnEachPort())
+                    .allMatch(heard -> heard.length() > 10_000 && !heard.contains("org.apache.spark"));
+        }
         cluster.run("verify", "/joined").succeeded();
+        stranger.finish().failed(2, "BAD_OPTION", "refuses the secret");
         Path strangersLog = scratch.resolve("4/logs/worker.log");
         eventually("a refusal", () -> Files.readString(strangersLog).contains("Authentication failed"));
         assertThat(cluster.status().get("workers").asInt()).isEqualTo(2);
         assertNoFileHoldsTheSecret();
+    }
+
+    private void assertNoJobIsSubmittedOrKilledThroughTheWeb() throws IOException, InterruptedException {
+        assertThatThrownBy(() -> new Socket(host(1), SPARKS_REST_PORT).close()).isInstanceOf(ConnectException.class);
+
+        String master = host(1) + ":" + (FIRST_PORT + 1);
+        String job =
+                Http.json(master, "/json/").orElseThrow().at("/activeapps/0/id").asText();
+        assertThat(job).startsWith("app-");
+        HttpRequest kill = HttpRequest.newBuilder(
+                        URI.create("http://" + master + "/app/kill/?terminate=true&id=" + job))
+                .POST(BodyPublishers.noBody())
+                .build();
+        HttpClient.newHttpClient().send(kill, BodyHandlers.discarding());
     }
 
     private void startNode(String role, int number, Path folder, Path secretFile) throws IOException {

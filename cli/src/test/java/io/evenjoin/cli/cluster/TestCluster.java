@@ -24,6 +24,9 @@ final class TestCluster implements AutoCloseable {
     /** Only ends a test that hangs, and is generous enough for two cores. */
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
+    /** No process here lives long enough to earn back what the optimising compiler would spend on it. */
+    private static final String SHORT_LIVED = "-XX:TieredStopAtLevel=1 ";
+
     record Started(Process process, Path out, Path err) {
         String errSoFar() throws IOException {
             return Files.readString(err);
@@ -39,10 +42,13 @@ final class TestCluster implements AutoCloseable {
 
     private final Path scratch;
     private final Path folder;
+    private final String jvmOptions;
     private final List<Process> started = new ArrayList<>();
 
-    TestCluster(Path scratch) {
+    /** @param jvmOptions override every process's own */
+    TestCluster(Path scratch, String... jvmOptions) {
         this.scratch = scratch;
+        this.jvmOptions = SHORT_LIVED + String.join(" ", jvmOptions);
         this.folder = scratch.resolve("cluster");
     }
 
@@ -65,17 +71,23 @@ final class TestCluster implements AutoCloseable {
         return folder.resolve(node);
     }
 
-    /** Starts any command, without {@code --cluster}. */
+    /** Starts any command, without {@code --cluster}. A list stands for its elements. */
     Started start(Object... arguments) throws IOException {
-        List<String> command = Stream.concat(Stream.of(Installation.current().launcher()), Stream.of(arguments))
+        ProcessBuilder command = new ProcessBuilder(Stream.concat(
+                        Stream.of(Installation.current().launcher()), Stream.of(arguments))
+                .flatMap(argument -> argument instanceof List<?> several ? several.stream() : Stream.of(argument))
                 .map(String::valueOf)
-                .toList();
+                .toList());
+        command.environment().put("EVENJOIN_HEAP", "1g");
+        return launch(command);
+    }
+
+    Started launch(ProcessBuilder command) throws IOException {
         Path out = scratch.resolve(started.size() + ".out");
         Path err = scratch.resolve(started.size() + ".err");
-        ProcessBuilder builder =
-                new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
-        builder.environment().put("EVENJOIN_HEAP", "1g");
-        Process process = builder.start();
+        command.environment().put("_JAVA_OPTIONS", jvmOptions);
+        Process process =
+                command.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
         started.add(process);
         return new Started(process, out, err);
     }
@@ -117,6 +129,10 @@ final class TestCluster implements AutoCloseable {
                 .orElseThrow();
     }
 
+    long daemon(String node, String daemon) {
+        return node(node).get("daemons").get(daemon).asLong();
+    }
+
     String nodeWithActive(String daemon) {
         return nodes().filter(node -> node.get("active").toString().contains(daemon))
                 .map(node -> node.get("name").asText())
@@ -141,10 +157,10 @@ final class TestCluster implements AutoCloseable {
     }
 
     void assertHolds(String... paths) throws IOException, InterruptedException {
+        Path copy = newFile();
+        run("cluster", "get", "/", copy).succeeded();
         for (String path : paths) {
-            Path copy = newFile();
-            run("cluster", "get", path, copy).succeeded();
-            assertThat(copy).hasContent(path);
+            assertThat(Path.of(copy + path)).hasContent(path);
         }
     }
 

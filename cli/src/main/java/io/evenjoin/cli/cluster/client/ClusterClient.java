@@ -33,6 +33,9 @@ public final class ClusterClient {
     /** A command that comes this soon after a loss is owed the same answer as one that came just before. */
     private static final Duration JUST_LOST = Duration.ofMinutes(1);
 
+    /** Longer than Spark takes to start, if the master accepts it. */
+    private static final int SUSPICIOUS_SECONDS = 8;
+
     private final ClusterFolder folder;
     private final Duration patience;
     private final Quorum quorum;
@@ -80,11 +83,15 @@ public final class ClusterClient {
         FutureTask<T> task = new FutureTask<>(() -> patiently(work));
         Daemons.named("read-cluster").newThread(task).start();
         try {
-            while (true) {
+            for (int seconds = 1; ; seconds++) {
                 try {
                     return task.get(1, TimeUnit.SECONDS);
                 } catch (TimeoutException stillWorking) {
-                    masterWithQuorum();
+                    Optional<Master> master = masterWithQuorum();
+                    if (master.isPresent() && seconds % SUSPICIOUS_SECONDS == 0) {
+                        new Handshake(folder.client().cluster())
+                                .requireAcceptedBy(master.get().host());
+                    }
                 }
             }
         } catch (ExecutionException failure) {

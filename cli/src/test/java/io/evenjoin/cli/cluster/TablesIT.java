@@ -2,23 +2,50 @@ package io.evenjoin.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.cli.Workspace;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Through the launcher, since neither it nor the workers have Iceberg's jars unless a command has a catalog. */
-class IcebergIT {
-    @AutoClose
-    private TestCluster cluster;
+class TablesIT {
+    @TempDir
+    private static Path scratch;
 
-    @Test
-    void aTableOnHdfsIsWrittenReadReplacedAndVerified(@TempDir Path scratch) throws Exception {
-        String properties = "uri=jdbc:sqlite:" + scratch.resolve("catalog.db") + "\nwarehouse=/warehouse\n";
-        String catalog = "--catalog=" + Files.writeString(scratch.resolve("catalog.properties"), properties);
+    @AutoClose
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() throws Exception {
         cluster = new TestCluster(scratch);
         cluster.run("cluster", "up", "--workers=2", "--memory=1g").succeeded();
+    }
+
+    @Test
+    void joinsAndVerifiesPartitionedTablesOnHdfs() throws Exception {
+        Workspace tables = new Workspace(scratch.resolve("tables"))
+                .write("left/day=1/1.parquet", "SELECT i % 10 k FROM range(1000) t(i)")
+                .write("left/day=2/1.parquet", "SELECT 99::BIGINT k")
+                .write("right/1.parquet", "SELECT i % 20 k FROM range(1000) t(i)");
+        cluster.run("cluster", "put", tables.folder(), "/tables").succeeded();
+
+        cluster.run("join", "/tables/left", "/tables/right", "--on=k", "--how=full", "--out=/joined")
+                .succeeded();
+        assertThat(cluster.run("verify", "/joined").succeeded().get("rows").asLong())
+                .isEqualTo(50_501);
+
+        cluster.run("cluster", "put", tables.path("right/1.parquet"), "/tables/right/2.parquet")
+                .succeeded();
+        assertThat(cluster.run("verify", "/joined").exitCode()).isOne();
+    }
+
+    /** Through the launcher, since neither it nor the workers have Iceberg's jars unless a command has a catalog. */
+    @Test
+    void anIcebergTableOnHdfsIsWrittenReadReplacedAndVerified() throws Exception {
+        String properties = "uri=jdbc:sqlite:" + scratch.resolve("catalog.db") + "\nwarehouse=/warehouse\n";
+        String catalog = "--catalog=" + Files.writeString(scratch.resolve("catalog.properties"), properties);
         cluster.run("generate", "uniform", "--scale=0.002", "--out=/").succeeded();
 
         cluster.run("join", "/left", "/right", "--on=device_id", "--how=semi", "--out-table=ads.seen", catalog)

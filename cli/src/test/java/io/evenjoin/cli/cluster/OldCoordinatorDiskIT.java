@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ThreeCoordinatorsIT {
+class OldCoordinatorDiskIT {
     private static final String A = "coordinator-0";
     private static final String B = "coordinator-1";
     private static final String C = "coordinator-2";
@@ -27,25 +27,6 @@ class ThreeCoordinatorsIT {
     void start() throws Exception {
         cluster = new TestCluster(scratch);
         cluster.run("cluster", "up", "--coordinators=3", "--workers=3").succeeded();
-    }
-
-    @Test
-    void theActiveOneIsLostAndItsReplacementStandsInForAnother() throws Exception {
-        cluster.save("/before");
-        String lost = cluster.nodeWithActive("name-node");
-        cluster.wipe(lost);
-        cluster.save("/meanwhile");
-
-        cluster.run("cluster", "up").succeeded();
-        String second = cluster.nodeWithActive("name-node");
-        assertThat(second).isNotEqualTo(lost);
-        cluster.wipe(second);
-        cluster.save("/after");
-
-        cluster.assertHolds("/before", "/meanwhile", "/after");
-        eventually(
-                "a master with every worker",
-                () -> cluster.status().get("workers").asInt() == 3);
     }
 
     /** The story that CatchUp tells, in which HDFS alone would lose the file. */

@@ -1,0 +1,89 @@
+package io.evenjoin.cli.cluster;
+
+import static io.evenjoin.cli.cluster.TestCluster.eventually;
+import static io.evenjoin.cli.cluster.TestCluster.signal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.cli.cluster.layout.Http;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.SafeModeAction;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Damage after which Spark's and HDFS's own daemons would never serve again. */
+class RejoinIT {
+    @TempDir
+    private static Path scratch;
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    /** This master forgets a silent worker within seconds, as the usual one does after an hour. */
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new TestCluster(scratch, "-Dspark.worker.timeout=4", "-Dspark.dead.worker.persistence=0");
+        cluster.run("cluster", "up", "--workers=1", "--memory=1g").succeeded();
+    }
+
+    @Test
+    void aWorkerThatWasDeafUntilTheMasterForgotItRejoins() throws Exception {
+        String master = cluster.node("coordinator-0").get("host").asText() + ":7001";
+        long deaf = cluster.daemon("worker-0", "worker");
+        signal("STOP", deaf);
+        eventually(
+                "no memory of it",
+                () -> Http.json(master, "/json/")
+                        .filter(state -> state.get("workers").isEmpty())
+                        .isPresent());
+        signal("CONT", deaf);
+
+        eventually("its return", () -> cluster.status().get("workers").asInt() == 1);
+        assertThat(cluster.folderOf("coordinator-0").resolve("logs/master.log"))
+                .content()
+                .contains("never registered, so ignoring the heartbeat");
+    }
+
+    @Test
+    void aWorkerStaysOutWhileItHasNowhereToPutAnExecutor() throws Exception {
+        Path jobs = cluster.folderOf("worker-0").resolve("scratch/jobs");
+        Files.move(jobs, scratch.resolve("jobs"));
+        Files.createFile(jobs);
+        eventually("its leaving", () -> cluster.status().get("workers").asInt() == 0);
+
+        Files.delete(jobs);
+        eventually("its return", () -> cluster.status().get("workers").asInt() == 1);
+    }
+
+    @Test
+    void aNameNodeWhoseCheckpointWasTornLosesNothing() throws Exception {
+        cluster.save("/before");
+        URI hdfs = URI.create(cluster.status().get("hdfs").asText());
+        try (var files = (DistributedFileSystem) FileSystem.newInstance(hdfs, new Configuration())) {
+            files.setSafeMode(SafeModeAction.ENTER);
+            files.saveNamespace();
+            files.setSafeMode(SafeModeAction.LEAVE);
+        }
+        cluster.save("/after");
+
+        // What a power loss leaves of a file that was not forced.
+        cluster.kill("coordinator-0");
+        try (Stream<Path> files = Files.list(cluster.folderOf("coordinator-0").resolve("store/name-node/current"))) {
+            Path newest = files.filter(file -> file.getFileName().toString().matches("fsimage_\\d+"))
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
+            Files.write(newest, new byte[0]);
+        }
+
+        cluster.run("cluster", "up").succeeded();
+        cluster.assertHolds("/before", "/after");
+    }
+}
