@@ -19,6 +19,11 @@ final class EncodingTrial {
     /** Compressing a byte takes about as long as storing this share of one. */
     private static final double RAW_BYTE_COST = 0.03;
 
+    /** A look-up in a dictionary of more entries misses the cache, and takes as long as compressing ten bytes. */
+    private static final int CACHED_ENTRIES = 16_384;
+
+    private static final double CACHE_MISS_COST = 10 * RAW_BYTE_COST;
+
     /** An encoder, with its pages of the first stage and what a stage costs, in bytes. */
     record Choice(ValueEncoder encoder, List<Page> pages, double cost) {
         Choice orCheaper(Choice other) {
@@ -98,7 +103,10 @@ final class EncodingTrial {
     private Choice withDictionaryCost(Choice ids, Dictionary dictionary) {
         double coverage = HashDictionary.coverage(pageEncoder.ids().array(), values.count());
         double cost = costOf(List.of(pageEncoder.dictionaryPage(dictionary)));
-        return new Choice(ids.encoder(), ids.pages(), ids.cost() + cost / Math.max(1, coverage * shape.stages()));
+        double stagesServed = Math.max(1, coverage * shape.stages());
+        double entries = dictionary.entries().count() * shape.stages() / stagesServed;
+        double misses = entries > CACHED_ENTRIES ? values.count() * CACHE_MISS_COST : 0;
+        return new Choice(ids.encoder(), ids.pages(), ids.cost() + cost / stagesServed + misses);
     }
 
     private Choice attempt(ValueEncoder encoder) {
