@@ -102,6 +102,7 @@
           <version>3.5.3</version>
           <configuration>
             <argLine>@${maven.multiModuleProjectDirectory}/config/spark-jvm.options -Xmx4g</argLine>
+            <forkCount>0.1C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
