@@ -53,9 +53,11 @@ of the table: DuckDB writes pages of up to 100 MB, and every task inside one dec
 limit it: such a table gets one task a core instead of two, and a task keeps only its own part of a giant page. The loss on fat values
 was not tracked down; they too lie in giant pages, whose buffers we allocate anew each time so as not to hold 100 MB a column.
 
-**All of a side or none.** If any file has a nested, missing or differently typed column, or dates in the old calendar, Spark reads that
-whole side. A choice for each file would need two kinds of task in one stage. The price: such a table is split by Spark's rule, so a giant
-row group with a nested column is still scanned by one worker.
+**Each column is ours or Spark's.** At first one nested, missing or differently typed column, or dates in the old calendar, left the
+whole side to Spark's scan. That splits by bytes and never inside a row group, so one worker of many could scan all of a table, against the
+load promise. Now Spark reads only such columns, for the same slices as our reader, and each row's number in its file is checked to keep the
+two in step. It decodes and drops the rows of a row group that lie before the slice; like the part of a page that we pass, they are not counted
+as load. Assembling nested values ourselves would avoid that only where a file has a page index, and DuckDB's have none.
 
 **Tasks parse the footer again** instead of receiving their column chunks' positions, which for 300,000 row groups of 100 columns would
 take the driver about a gigabyte. The driver keeps one number for each row group. Above 256 files, executors read the footers.

@@ -35,13 +35,18 @@ public final class RowBatcher {
 
             @Override
             public Batch next() {
-                begin();
-                do {
-                    append(rows.next());
-                } while (count < batchRows && builder.sizeBytes() < MAX_BATCH_BYTES && rows.hasNext());
-                return build();
+                return take(rows, batchRows);
             }
         };
+    }
+
+    /** At least one row, and fewer than the most only if they end or are fat. */
+    public Batch take(Iterator<InternalRow> rows, int most) {
+        begin();
+        do {
+            append(rows.next());
+        } while (count < most && builder.sizeBytes() < MAX_BATCH_BYTES && rows.hasNext());
+        return build();
     }
 
     public void begin() {

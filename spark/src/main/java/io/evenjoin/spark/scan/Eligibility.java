@@ -27,7 +27,7 @@ import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import scala.Function1;
 
-/** What must hold of a scan, and of each of its files, for our reader to give exactly Spark's rows. */
+/** What must hold of a scan, and of a column in each of its files, for our reader to give exactly Spark's values. */
 record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String int96RebaseMode)
         implements Serializable {
     private static final Map<DataType, Kind> KINDS = Map.ofEntries(
@@ -43,6 +43,9 @@ record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String i
             Map.entry(DataTypes.TimestampNTZType, Kind.TIMESTAMP_NTZ),
             Map.entry(DataTypes.BinaryType, Kind.BINARY));
 
+    /** A file, with the columns that must be left to Spark in it. */
+    record Checked(FileRows rows, List<String> declined) implements Serializable {}
+
     static Optional<Eligibility> of(FileSourceScanExec scan) {
         // Table formats such as Delta extend Spark's format, and read more into a file than it says.
         if (scan.relation().fileFormat().getClass() != ParquetFileFormat.class) {
@@ -53,39 +56,45 @@ record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String i
         List<ScanColumn> columns = asJava(scan.requiredSchema()).stream()
                 .flatMap(field -> column(field).stream())
                 .toList();
-        boolean plain = columns.size() + scan.relation().partitionSchema().size()
-                        == scan.output().size()
-                && scan.fileConstantMetadataColumns().isEmpty()
-                && !scan.partitionFilters().exists(filter -> filter.exists(PlanExpression.class::isInstance))
-                && scan.optionalBucketSet().isEmpty()
-                && !options.ignoreCorruptFiles()
-                && !options.ignoreMissingFiles()
-                && !conf.parquetFieldIdReadEnabled()
-                && !conf.isParquetINT96TimestampConversion();
+        boolean plain =
+                scan.requiredSchema().size() + scan.relation().partitionSchema().size()
+                                == scan.output().size()
+                        && scan.fileConstantMetadataColumns().isEmpty() && !scan.requiredSchema().exists(field -> field.name().equalsIgnoreCase(ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME()))
+                        && !scan.partitionFilters().exists(filter -> filter.exists(PlanExpression.class::isInstance))
+                        && scan.optionalBucketSet().isEmpty()
+                        && !options.ignoreCorruptFiles()
+                        && !options.ignoreMissingFiles()
+                        && !conf.parquetFieldIdReadEnabled()
+                        && !conf.isParquetINT96TimestampConversion();
         return plain
                 ? Optional.of(
                         new Eligibility(columns, options.datetimeRebaseModeInRead(), options.int96RebaseModeInRead()))
                 : Optional.empty();
     }
 
-    Optional<FileRows> check(InputFile file, Configuration hadoop) {
+    /** Empty if the footer is encrypted. */
+    Optional<Checked> check(InputFile file, Configuration hadoop) {
         return ParquetFile.inspect(
                 file,
                 hadoop,
-                footer -> Optional.of(new FileRows(file, footer.rowGroupRows()))
-                        .filter(rows -> columns.stream().allMatch(footer::offers) && !needsRebase(footer)));
+                footer -> Optional.of(new Checked(
+                        new FileRows(file, footer.rowGroupRows()),
+                        columns.stream()
+                                .filter(column -> !footer.offers(column) || needsRebase(column, footer))
+                                .map(ScanColumn::name)
+                                .toList())));
     }
 
     /** Old writers count early days in the Julian calendar, which Spark converts or refuses. */
-    private boolean needsRebase(Footer footer) {
+    private boolean needsRebase(ScanColumn column, Footer footer) {
         Function1<String, String> properties = key -> footer.property(key).orElse(null);
-        return (has(Kind.DATE, Kind.TIMESTAMP)
-                        && rebases(DataSourceUtils.datetimeRebaseSpec(properties, datetimeRebaseMode)))
-                || (has(Kind.TIMESTAMP) && rebases(DataSourceUtils.int96RebaseSpec(properties, int96RebaseMode)));
-    }
-
-    private boolean has(Kind... kinds) {
-        return columns.stream().map(ScanColumn::kind).anyMatch(List.of(kinds)::contains);
+        return switch (column.kind()) {
+            case DATE -> rebases(DataSourceUtils.datetimeRebaseSpec(properties, datetimeRebaseMode));
+            case TIMESTAMP ->
+                rebases(DataSourceUtils.datetimeRebaseSpec(properties, datetimeRebaseMode))
+                        || rebases(DataSourceUtils.int96RebaseSpec(properties, int96RebaseMode));
+            default -> false;
+        };
     }
 
     private static boolean rebases(RebaseSpec spec) {

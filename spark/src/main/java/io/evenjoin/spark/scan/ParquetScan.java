@@ -6,22 +6,28 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Frozen;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.Table.Coverage;
+import io.evenjoin.spark.scan.Eligibility.Checked;
 import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.Slice;
 import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.scan.Thinning;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.util.SerializableConfiguration;
 import scala.Tuple2;
 import scala.collection.immutable.Seq;
@@ -29,7 +35,7 @@ import scala.reflect.ClassTag;
 
 /**
  * A Parquet table that we read ourselves, straight into batches and in tasks of equal numbers of rows. It stands in for
- * Spark's scan only where the two are sure to give the same rows.
+ * Spark's scan only where the two are sure to give the same rows, and leaves it any column that is in doubt.
  */
 public final class ParquetScan {
     /** The driver reads up to this many footers itself. Past that, a job is quicker. */
@@ -43,13 +49,13 @@ public final class ParquetScan {
     private final FileSourceScanExec scan;
     private final JavaSparkContext context;
     private final Listing listing;
-    private final Eligibility eligibility;
+    private final Map<String, ScanColumn> flatByName = new HashMap<>();
     private final Broadcast<SerializableConfiguration> hadoop;
     private final List<FileRows> readableFiles;
 
     private ParquetScan(FileSourceScanExec scan, Eligibility eligibility) {
         this.scan = scan;
-        this.eligibility = eligibility;
+
         context = JavaSparkContext.fromSparkContext(scan.sparkContext());
         listing = new Listing(scan);
         Configuration settings = scan.relation()
@@ -57,10 +63,13 @@ public final class ParquetScan {
                 .sessionState()
                 .newHadoopConfWithOptions(scan.relation().options());
         hadoop = context.broadcast(new SerializableConfiguration(settings));
-        readableFiles = readable(listing.files(), eligibility, context, hadoop);
+        List<Checked> checked = check(listing.files(), eligibility, context, hadoop);
+        readableFiles = checked.stream().map(Checked::rows).toList();
+        eligibility.columns().forEach(column -> flatByName.put(column.name(), column));
+        checked.forEach(file -> file.declined().forEach(flatByName::remove));
     }
 
-    /** Reads every footer, and is empty if any file needs Spark's reader. */
+    /** Reads every footer, and is empty if the whole table needs Spark's scan. */
     public static Optional<ParquetScan> of(FileSourceScanExec scan) {
         return Eligibility.of(scan)
                 .map(eligibility -> new ParquetScan(scan, eligibility))
@@ -70,15 +79,7 @@ public final class ParquetScan {
 
     /** Some of the scan's columns. Which task reads which rows does not depend on them. */
     public RDD<Batch> batches(List<Attribute> columns, Tuning tuning, Coverage coverage) {
-        List<Attribute> output = Expressions.list(scan.output());
-        TaskReader reader = new TaskReader(
-                eligibility.columns(),
-                scan.relation().partitionSchema(),
-                columns.stream()
-                        .map(column -> SideLayout.indexOf(column, output))
-                        .toList(),
-                tuning.batchRows(),
-                hadoop);
+        TaskReader reader = reader(columns, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
         List<Tuple2<Frozen<List<Listing.Part>>, Seq<String>>> tasks = Splits.even(readableFiles, tasks(tuning)).stream()
@@ -100,6 +101,36 @@ public final class ParquetScan {
                 .toList();
     }
 
+    boolean readsItself(String column) {
+        return flatByName.containsKey(column);
+    }
+
+    private TaskReader reader(List<Attribute> columns, Tuning tuning) {
+        List<Attribute> output = Expressions.list(scan.output());
+        List<StructField> stored = List.of(scan.requiredSchema().fields());
+        List<Integer> wanted = columns.stream()
+                .map(column -> SideLayout.indexOf(column, output))
+                .toList();
+        Map<Boolean, List<Integer>> isFlat = wanted.stream()
+                .distinct()
+                .filter(index -> index < stored.size())
+                .collect(Collectors.partitioningBy(
+                        index -> readsItself(stored.get(index).name())));
+        List<StructField> others = isFlat.get(false).stream().map(stored::get).toList();
+        List<Integer> sideBySide = new ArrayList<>(isFlat.get(true));
+        sideBySide.addAll(isFlat.get(false));
+        IntStream.range(stored.size(), output.size()).forEach(sideBySide::add);
+        return new TaskReader(
+                isFlat.get(true).stream()
+                        .map(index -> flatByName.get(stored.get(index).name()))
+                        .toList(),
+                others.isEmpty() ? null : SparkColumns.of(scan, others),
+                scan.relation().partitionSchema(),
+                wanted.stream().map(sideBySide::indexOf).toList(),
+                tuning.batchRows(),
+                hadoop);
+    }
+
     private int tasks(Tuning tuning) {
         long rows = readableFiles.stream().mapToLong(FileRows::rows).sum();
         long largestGroupRows = readableFiles.stream()
@@ -112,7 +143,7 @@ public final class ParquetScan {
         return (int) Math.min(perCore * tuning.cores(), 1 + rows / tuning.minTaskRows());
     }
 
-    private static List<FileRows> readable(
+    private static List<Checked> check(
             List<InputFile> files,
             Eligibility eligibility,
             JavaSparkContext context,

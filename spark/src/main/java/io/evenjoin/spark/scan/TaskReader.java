@@ -19,69 +19,99 @@ import org.apache.spark.util.SerializableConfiguration;
 import org.apache.spark.util.TaskCompletionListener;
 
 /**
- * Reads one task's parts.
+ * Reads one task's parts. A batch's columns have up to three sources, which keep in step.
  *
- * @param wanted positions among the stored columns followed by the partition columns
+ * <pre>
+ *   our reader:  flat columns ---------+
+ *   Spark's:     any others -----------+--> side by side --> in the wanted order
+ *   the folder:  partition values -----+
+ * </pre>
+ *
+ * @param others null if our reader has all the stored columns
+ * @param wanted positions among the three sources' columns, side by side
  */
 record TaskReader(
-        List<ScanColumn> stored,
+        List<ScanColumn> flat,
+        SparkColumns others,
         StructType partitionSchema,
         List<Integer> wanted,
         int batchRows,
         Broadcast<SerializableConfiguration> hadoop)
         implements Serializable {
     Iterator<Batch> read(List<Part> parts) {
-        SplitReader reader = new SplitReader(
-                parts.stream().map(Part::slice).toList(),
-                wanted.stream().filter(this::isStored).map(stored::get).toList(),
-                new SplitReader.Limits(batchRows, RowBatcher.MAX_BATCH_BYTES),
-                hadoop.value().value());
-        TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> reader.close());
-        return wanted.stream().allMatch(this::isStored) ? reader : withPartitionColumns(reader, parts.iterator());
+        Batches batches = new Batches(parts);
+        TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> batches.close());
+        return batches;
     }
 
-    /** No batch spans two parts, so one batch of a part's values serves all of its batches. */
-    private Iterator<Batch> withPartitionColumns(Iterator<Batch> batches, Iterator<Part> parts) {
-        RowBatcher constants = new RowBatcher(
-                IntStream.range(0, partitionSchema.size())
-                        .mapToObj(i -> new BoundReference(i, partitionSchema.fields()[i].dataType(), true))
+    private RowBatcher batcher(StructType schema) {
+        return new RowBatcher(
+                IntStream.range(0, schema.size())
+                        .mapToObj(i -> new BoundReference(i, schema.fields()[i].dataType(), true))
                         .toList(),
                 batchRows);
-        return new Iterator<>() {
-            private long leftInPart;
-
-            @Override
-            public boolean hasNext() {
-                return batches.hasNext();
-            }
-
-            @Override
-            public Batch next() {
-                Batch batch = batches.next();
-                if (leftInPart == 0) {
-                    Part part = parts.next();
-                    leftInPart = part.slice().rows();
-                    constants.begin();
-                    for (long row = Math.min(batchRows, leftInPart); row > 0; row--) {
-                        constants.append(part.partitionValues());
-                    }
-                }
-                leftInPart -= batch.rows();
-                return interleave(batch, constants.build());
-            }
-        };
     }
 
-    private Batch interleave(Batch fromFile, Batch constants) {
-        Iterator<Column> read = fromFile.columns().iterator();
-        List<Column> columns = new ArrayList<>();
-        for (int position : wanted) {
-            columns.add(isStored(position) ? read.next() : constants.column(position - stored.size()));
+    private final class Batches implements Iterator<Batch> {
+        private final Iterator<Part> parts;
+        private final SplitReader reader;
+        private final RowBatcher constants = batcher(partitionSchema);
+        private final RowBatcher converted = batcher(others == null ? new StructType() : others.schema());
+        private SparkColumns.Rows otherRows;
+        private long leftInPart;
+
+        Batches(List<Part> parts) {
+            this.parts = parts.iterator();
+            reader = new SplitReader(
+                    parts.stream().map(Part::slice).toList(),
+                    flat,
+                    new SplitReader.Limits(batchRows, RowBatcher.MAX_BATCH_BYTES),
+                    hadoop.value().value());
         }
-        return new Batch(fromFile.rows(), columns);
-    }
 
-    private boolean isStored(int position) {
-        return position < stored.size();
+        @Override
+        public boolean hasNext() {
+            return reader.hasNext();
+        }
+
+        @Override
+        public Batch next() {
+            int rows = reader.nextRows();
+            if (leftInPart == 0) {
+                open(parts.next());
+            }
+            // Fat values on Spark's side make the batch shorter.
+            Batch fromSpark = others == null ? new Batch(rows, List.of()) : converted.take(otherRows, rows);
+            List<Column> columns = new ArrayList<>(reader.next(fromSpark.rows()).columns());
+            columns.addAll(fromSpark.columns());
+            columns.addAll(constants.build().columns());
+            leftInPart -= fromSpark.rows();
+            return new Batch(fromSpark.rows(), wanted.stream().map(columns::get).toList());
+        }
+
+        /** No batch spans two parts, so one batch of a part's values serves all of its batches. */
+        private void open(Part part) {
+            leftInPart = part.slice().rows();
+            constants.begin();
+            for (long row = Math.min(batchRows, leftInPart); row > 0 && !partitionSchema.isEmpty(); row--) {
+                constants.append(part.partitionValues());
+            }
+            if (others != null) {
+                closeOtherRows();
+                otherRows = others.open(part.slice(), hadoop.value().value());
+            }
+        }
+
+        void close() {
+            try (reader) {
+                closeOtherRows();
+            }
+        }
+
+        private void closeOtherRows() {
+            if (otherRows != null) {
+                otherRows.close();
+            }
+        }
     }
 }

@@ -7,6 +7,7 @@ import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.rows.Encoding;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.run.Table.Coverage;
 import java.io.IOException;
@@ -19,8 +20,11 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -35,7 +39,10 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.BoundReference;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Decimal;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.types.UTF8String;
@@ -92,6 +99,8 @@ class ParquetScanTest {
             "repeat('é', abs(h) % 40)",
             "h::VARCHAR::BLOB",
             "NULL::VARCHAR");
+
+    private static final Map<BoundReference, ThreadLocal<UnsafeProjection>> OPAQUE = new ConcurrentHashMap<>();
 
     private static SparkSession root;
 
@@ -243,14 +252,40 @@ class ParquetScanTest {
                 .isEmpty();
         assertThat(scanOf(spark.read().parquet(table()).select("n", "_metadata.row_index")))
                 .isEmpty();
-        for (String schema : List.of("day DATE", "list ARRAY<INT>", "x DOUBLE", "N INT", "missing INT", "n STRING")) {
-            assertThat(scanOf(spark.read().schema(schema).parquet(table())))
-                    .as(schema)
-                    .isEmpty();
+        for (String column : List.of("day DATE", "list ARRAY<INT>", "x DOUBLE", "N INT", "missing INT", "n STRING")) {
+            ParquetScan scan =
+                    scanOf(spark.read().schema(column).parquet(table())).orElseThrow();
+            assertThat(scan.readsItself(column.substring(0, column.indexOf(' '))))
+                    .as(column)
+                    .isFalse();
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsSparksColumnsInStepInsideRowGroups(boolean vectorised) throws SQLException {
+        writeInDuckDb(
+                "SELECT if(id % 7 = 0, NULL, range(id % 5)) AS list, id, id % 2 AS part, id::FLOAT AS widened, {a: repeat('x', if(id % 400 = 0, 700000, 3)), b: id} AS fat FROM range(9000) t(id)",
+                "PARTITION_BY part, ROW_GROUP_SIZE 2048");
+        spark.conf().set("spark.sql.parquet.enableVectorizedReader", vectorised);
+        Dataset<Row> table = spark.read()
+                .schema(
+                        "list ARRAY<BIGINT>, id BIGINT, widened DOUBLE, fat STRUCT<a: STRING, b: BIGINT>, missing INT, part INT")
+                .parquet(table());
+
+        assertSameRows(table, Set.of("id"));
+        assertSameRows(table.select("list"), Set.of());
+        assertThat(scanOf(table).orElseThrow().rowsByTask(tuning(16, 100)))
+                .hasSize(16)
+                .allMatch(rows -> rows < 640);
+    }
+
     private void assertSameRows(Dataset<Row> table) {
+        assertSameRows(table, Set.of(fileScanOf(table).requiredSchema().names()));
+    }
+
+    /** @param flat the columns that must not be left to Spark */
+    private void assertSameRows(Dataset<Row> table, Set<String> flat) {
         StructType schema = table.schema();
         List<String> expected = table.queryExecution()
                 .toRdd()
@@ -258,6 +293,7 @@ class ParquetScanTest {
                 .map(row -> text(row, schema))
                 .collect();
         ParquetScan scan = scanOf(table).orElseThrow();
+        assertThat(schema.names()).filteredOn(scan::readsItself).hasSameElementsAs(flat);
         List<Attribute> columns =
                 Expressions.list(table.queryExecution().sparkPlan().output());
         for (Tuning tuning : List.of(tuning(1, 4096), tuning(7, 100), tuning(2, 1))) {
@@ -275,8 +311,12 @@ class ParquetScanTest {
     }
 
     private static Optional<ParquetScan> scanOf(Dataset<Row> table) {
-        return ParquetScan.of((FileSourceScanExec)
-                table.queryExecution().sparkPlan().collectLeaves().head());
+        return ParquetScan.of(fileScanOf(table));
+    }
+
+    private static FileSourceScanExec fileScanOf(Dataset<Row> table) {
+        return (FileSourceScanExec)
+                table.queryExecution().sparkPlan().collectLeaves().head();
     }
 
     /** Each value as it is, with scattered nulls, and with long runs of nulls. */
@@ -293,7 +333,16 @@ class ParquetScanTest {
     private static String text(InternalRow row, StructType schema) {
         List<Object> values = new ArrayList<>();
         for (int i = 0; i < schema.size(); i++) {
-            values.add(row.isNullAt(i) ? null : asInABatch(row.get(i, schema.fields()[i].dataType())));
+            DataType type = schema.fields()[i].dataType();
+            Object value = Encoding.of(type) == Encoding.OPAQUE
+                    ? OPAQUE.computeIfAbsent(
+                                    new BoundReference(i, type, true),
+                                    field -> ThreadLocal.withInitial(() -> Expressions.projection(List.of(field))))
+                            .get()
+                            .apply(row)
+                            .getBytes()
+                    : row.get(i, type);
+            values.add(row.isNullAt(i) ? null : asInABatch(value));
         }
         return values.toString();
     }

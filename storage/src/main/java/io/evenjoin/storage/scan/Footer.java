@@ -7,10 +7,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
@@ -82,6 +84,21 @@ public final class Footer {
                 .isPresent();
     }
 
+    /** As parquet-java works them out: given a range of bytes, it reads the row groups whose middles lie in it. */
+    LongSummaryStatistics middlesOfRowGroups(Slice slice) {
+        LongSummaryStatistics middles = new LongSummaryStatistics();
+        long firstRow = 0;
+        for (RowGroup group : rowGroups()) {
+            if (group.getNum_rows() > 0
+                    && firstRow < slice.toRow()
+                    && firstRow + group.getNum_rows() > slice.fromRow()) {
+                middles.accept(middleOf(group));
+            }
+            firstRow += group.getNum_rows();
+        }
+        return middles;
+    }
+
     List<RowGroup> rowGroups() {
         return metadata.getRow_groups();
     }
@@ -118,6 +135,19 @@ public final class Footer {
         Malformed.unless(chunk.getMeta_data().getNum_values() == group.getNum_rows(), "its footer's counts disagree");
         // An encoding newer than the library is parsed as null.
         return !chunk.getMeta_data().getEncodings().contains(null);
+    }
+
+    private static long middleOf(RowGroup group) {
+        ColumnMetaData first = group.getColumns().get(0).getMeta_data();
+        long start = first.isSetDictionary_page_offset()
+                ? Math.min(first.getDictionary_page_offset(), first.getData_page_offset())
+                : first.getData_page_offset();
+        long bytes = group.isSetTotal_compressed_size()
+                ? group.getTotal_compressed_size()
+                : group.getColumns().stream()
+                        .mapToLong(chunk -> chunk.getMeta_data().getTotal_compressed_size())
+                        .sum();
+        return start + bytes / 2;
     }
 
     private static String fold(String name) {

@@ -9,6 +9,7 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
@@ -52,6 +53,12 @@ public final class ParquetFile implements AutoCloseable {
                 throw open.explain(failure);
             }
         }
+    }
+
+    /** The positions by which another reader is asked for the row groups that hold a slice. */
+    public static LongSummaryStatistics middlesOfRowGroups(Slice slice, Configuration hadoop) {
+        return inspect(slice.file(), hadoop, footer -> Optional.of(footer.middlesOfRowGroups(slice)))
+                .orElseThrow();
     }
 
     Optional<Footer> footer() {

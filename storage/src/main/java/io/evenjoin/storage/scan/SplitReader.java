@@ -54,31 +54,39 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
 
     @Override
     public Batch next() {
+        return next(nextRows());
+    }
+
+    /** The most rows that the next batch can have. */
+    public int nextRows() {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        try {
-            if (takenRows == windowRows) {
-                decodeWindow();
-            }
-            return takeBatch();
-        } catch (RuntimeException failure) {
-            throw file == null ? failure : file.explain(failure);
+        if (takenRows == windowRows) {
+            explaining(this::decodeWindow);
         }
-    }
-
-    private Batch takeBatch() {
         int rows = windowRows - takenRows;
         while (rows > 1 && valueBytes(takenRows, takenRows + rows) > limits.bytes()) {
             rows /= 2;
         }
+        return rows;
+    }
+
+    /** @param rows at most what {@link #nextRows} has just said */
+    public Batch next(int rows) {
         Column[] taken = new Column[readers.size()];
-        for (int i = 0; i < taken.length; i++) {
-            taken[i] = readers.get(i).take(takenRows, takenRows + rows);
-        }
+        explaining(() -> Arrays.setAll(taken, i -> readers.get(i).take(takenRows, takenRows + rows)));
         takenRows += rows;
         leftInSplit -= rows;
         return new Batch(rows, List.of(taken));
+    }
+
+    private void explaining(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException failure) {
+            throw file == null ? failure : file.explain(failure);
+        }
     }
 
     private long valueBytes(int from, int to) {
