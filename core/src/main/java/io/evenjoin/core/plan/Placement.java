@@ -40,11 +40,11 @@ public final class Placement {
         this.workers = workers;
         homes = new int[tasks.size()];
         totalLoads = workers.stream()
-                .mapToDouble(worker -> (double) earlierLoads.getOrDefault(worker.id(), 0L))
+                .mapToDouble(worker -> (double) earlierLoads.getOrDefault(worker.name(), 0L))
                 .toArray();
         for (int worker = 0; worker < workers.size(); worker++) {
             for (String name :
-                    List.of(workers.get(worker).id(), workers.get(worker).host())) {
+                    List.of(workers.get(worker).name(), workers.get(worker).host())) {
                 workersByName.computeIfAbsent(name, any -> new ArrayList<>()).add(worker);
             }
         }
@@ -54,7 +54,7 @@ public final class Placement {
     /**
      * For each task, the workers that may run it, its home first.
      *
-     * @param earlierLoads by worker id, from the job's earlier stages
+     * @param earlierLoads by worker name, from the job's earlier stages
      */
     public static List<List<Worker>> of(List<Demand> tasks, List<Worker> workers, Map<String, Long> earlierLoads) {
         Placement placement = new Placement(tasks, workers, earlierLoads);

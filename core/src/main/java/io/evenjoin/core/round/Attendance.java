@@ -27,17 +27,17 @@ public final class Attendance {
     public void note(List<Worker> executors) {
         throughout.retainAll(new HashSet<>(executors));
         Set<Worker> present = executors.stream()
-                .map(each -> byExecutor.get(each.id()))
+                .map(each -> byExecutor.get(each.name()))
                 .collect(Collectors.toCollection(HashSet::new));
         for (Worker executor : executors) {
-            if (!byExecutor.containsKey(executor.id())) {
+            if (!byExecutor.containsKey(executor.name())) {
                 Worker worker = workers.stream()
                         .filter(each -> each.host().equals(executor.host()) && !present.contains(each))
                         .findFirst()
                         .orElse(executor);
                 workers.add(worker);
                 present.add(worker);
-                byExecutor.put(executor.id(), worker);
+                byExecutor.put(executor.name(), worker);
             }
         }
     }
@@ -47,8 +47,8 @@ public final class Attendance {
     }
 
     /** An executor that came and went unnoticed is a worker of its own. */
-    Worker workerOf(String executorId) {
-        return byExecutor.getOrDefault(executorId, new Worker(executorId, ""));
+    Worker workerOf(String name) {
+        return byExecutor.getOrDefault(name, new Worker(name, ""));
     }
 
     boolean wasUpThroughout(Worker worker) {

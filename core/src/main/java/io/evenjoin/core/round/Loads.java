@@ -54,7 +54,7 @@ public final class Loads {
         ofTiles.merge(worker, load, Load::plus);
     }
 
-    /** By worker id. */
+    /** By worker name. */
     public Map<String, Long> soFar() {
         Map<String, Long> loads = new HashMap<>();
         all().forEach((worker, load) -> loads.put(worker, load.rowsIn() + load.rowsOut()));

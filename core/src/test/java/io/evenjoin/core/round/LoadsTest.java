@@ -17,10 +17,10 @@ class LoadsTest {
     void aReplacedExecutorAddsToItsPredecessorsLoad() {
         attendance.note(executors("0@a", "1@b"));
         attendance.note(executors("0@a", "1@b", "3@c"));
-        read("0", 100);
-        read("1", 100);
-        read("2", 150);
-        read("3", 150);
+        read("0@a", 100);
+        read("1@b", 100);
+        read("2@c", 150);
+        read("3@c", 150);
 
         assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(100L, 100L, 300L);
         assertThat(report().loadRatio()).isEqualTo(3.0);
@@ -36,9 +36,18 @@ class LoadsTest {
     @Test
     void aLoneSurvivorIsNotItsOwnAverage() {
         attendance.note(executors("0@a", "3@b", "4@c"));
-        read("0", 900);
+        read("0@a", 900);
 
         assertThat(report().loadRatio()).isEqualTo(3.0);
+    }
+
+    @Test
+    void anIdThatIsHandedOutAgainCountsWhereItRuns() {
+        attendance.note(executors("0@a", "2@b"));
+        read("2@c", 100);
+        read("2@b", 200);
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 200L, 100L);
     }
 
     private void read(String executor, long rows) {

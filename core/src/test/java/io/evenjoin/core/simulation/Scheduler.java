@@ -52,7 +52,7 @@ final class Scheduler {
             tasks.removeIf(started::get);
             if (!tasks.isEmpty()) {
                 started.set(tasks.getFirst());
-                double time = (1 + body.run(tasks.getFirst(), worker.id())) / speeds[core.worker()];
+                double time = (1 + body.run(tasks.getFirst(), worker.name())) / speeds[core.worker()];
                 cores.add(new Core(core.worker(), core.freeAt() + time));
             }
         }

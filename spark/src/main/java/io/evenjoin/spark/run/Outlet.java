@@ -5,7 +5,6 @@ import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.round.Stages.Finished;
 import java.io.Serializable;
 import java.util.List;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
@@ -17,7 +16,7 @@ interface Outlet<R> {
     record Attempt<R>(Finished finished, R receipt, long fetchedBytes) implements Serializable {
         static <R> Attempt<R> ended(List<TileOutcome> outcomes, R receipt, TaskContext context) {
             return new Attempt<>(
-                    new Finished(SparkEnv.get().executorId(), outcomes),
+                    new Finished(Roster.self().name(), outcomes),
                     receipt,
                     context.taskMetrics().shuffleReadMetrics().totalBytesRead());
         }

@@ -10,11 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.storage.BlockManagerId;
 
 /** Which workers a job can use, and when its tasks must be placed anew. */
 final class Roster {
-    private static final Worker EMBEDDED = new Worker("driver", "localhost");
 
     /** Fewer newcomers than this wait for the next stage, since placing anew costs the tasks that are running. */
     private static final double WORTHWHILE_GROWTH = 1.25;
@@ -37,6 +37,11 @@ final class Roster {
         usable = ask();
         attendance = new Attendance(usable);
         quorum.isMetBy(usable.size());
+    }
+
+    /** The worker that this process is. */
+    static Worker self() {
+        return workerOf(SparkEnv.get().blockManager().blockManagerId());
     }
 
     /** As of the last {@link #refresh}. Safe to call from Spark's scheduler thread. */
@@ -84,16 +89,20 @@ final class Roster {
     /** The scheduler knows which executors take tasks, and the block manager knows their hosts. */
     private List<Worker> ask() {
         if (spark.isLocal()) {
-            return List.of(EMBEDDED);
+            return List.of(self());
         }
         Set<String> active = Reachability.usable(spark);
         List<BlockManagerId> managers = Expressions.list(
                 spark.env().blockManager().master().getMemoryStatus().keys().toSeq());
         return managers.stream()
                 .filter(manager -> active.contains(manager.executorId()))
-                .map(manager -> new Worker(manager.executorId(), manager.host()))
+                .map(Roster::workerOf)
                 .sorted(Comparator.comparing((Worker worker) -> worker.id().length())
                         .thenComparing(Worker::id))
                 .toList();
+    }
+
+    private static Worker workerOf(BlockManagerId manager) {
+        return new Worker(manager.executorId(), manager.host());
     }
 }

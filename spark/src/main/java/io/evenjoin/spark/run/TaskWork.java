@@ -50,8 +50,8 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles) implements 
         });
         return Iterators.thenRun(
                 Iterators.map(blocks, block -> new Tuple2<>(block.header().slot(), block)), () -> {
-                    reports.add(new MapReports.Entry(
-                            SparkEnv.get().executorId(), Mapper.report(context.partitionId(), mappers)));
+                    reports.add(
+                            new MapReports.Entry(Roster.self().name(), Mapper.report(context.partitionId(), mappers)));
                     memory.close();
                 });
     }

@@ -59,7 +59,10 @@ record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String i
         boolean plain =
                 scan.requiredSchema().size() + scan.relation().partitionSchema().size()
                                 == scan.output().size()
-                        && scan.fileConstantMetadataColumns().isEmpty() && !scan.requiredSchema().exists(field -> field.name().equalsIgnoreCase(ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME()))
+                        && scan.fileConstantMetadataColumns().isEmpty()
+                        && !scan.requiredSchema()
+                                .exists(field -> field.name()
+                                        .equalsIgnoreCase(ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME()))
                         && !scan.partitionFilters().exists(filter -> filter.exists(PlanExpression.class::isInstance))
                         && scan.optionalBucketSet().isEmpty()
                         && !options.ignoreCorruptFiles()
