@@ -80,9 +80,9 @@ public final class SqlCommand implements Callable<Integer> {
         return 0;
     }
 
-    private List<String> answer(Session session, Console console) throws IOException {
+    private List<String> answer(Session session, Console console) throws Exception {
         try {
-            SparkSession spark = withTables(session);
+            SparkSession spark = session.prepare(() -> withTables(session));
             session.awaitWorkers(console::tell);
             return Watchdog.watchReading(spark, () -> csv(spark.sql(query)));
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
