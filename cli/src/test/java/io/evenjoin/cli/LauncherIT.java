@@ -31,10 +31,13 @@ class LauncherIT {
     }
 
     @Test
-    void printsOnlyProgressAndTheSummary() throws Exception {
-        work.tables("SELECT 1 k", "SELECT 1 k");
+    void printsOnlyProgressAndTheSummaryAndKeepsEveryLetterUnderCron() throws Exception {
+        work.tables("SELECT 'Zürich' k", "SELECT 'Zürich' k");
+        ProcessBuilder join = join();
+        // The shell spells the letter, since this JVM's own locale may lack it.
+        join.command().addAll(0, List.of("bash", "-c", "LC_ALL=C \"$@\" --where $'left.k = \"Z\\xc3\\xbcrich\"'", "-"));
 
-        Run run = finish(join().start());
+        Run run = finish(join.start());
 
         assertThat(run.succeeded().get("rows").asInt()).isOne();
         assertThat(run.out().lines()).hasSize(1);

@@ -2,22 +2,16 @@ package io.evenjoin.cli.join;
 
 import static org.apache.spark.sql.functions.not;
 
+import io.evenjoin.cli.table.Values;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Column;
-import org.apache.spark.sql.catalyst.expressions.Cast;
-import org.apache.spark.sql.catalyst.expressions.EvalMode;
-import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.functions;
-import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.Decimal;
-import scala.Option;
 
 /** The values of {@code --never-match}. Each applies to every key column whose type can hold it. */
 final class Placeholders {
@@ -42,12 +36,9 @@ final class Placeholders {
     }
 
     private static boolean fits(String placeholder, DataType type) {
-        Option<String> zone = Option.apply(SQLConf.get().sessionLocalTimeZone());
-        Cast cast = new Cast(Literal.create(placeholder, DataTypes.StringType), type, zone, EvalMode.TRY());
-        Optional<Object> value =
-                cast.checkInputDataTypes().isSuccess() ? Optional.ofNullable(cast.eval(null)) : Optional.empty();
         // A cast to a decimal rounds, which would name another key.
-        return value.filter(held -> !(held instanceof Decimal decimal)
+        return Values.parse(placeholder, type)
+                .filter(held -> !(held instanceof Decimal decimal)
                         || decimal.toJavaBigDecimal().compareTo(new BigDecimal(placeholder.strip())) == 0)
                 .isPresent();
     }

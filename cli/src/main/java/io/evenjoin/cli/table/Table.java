@@ -1,6 +1,9 @@
 package io.evenjoin.cli.table;
 
+import static java.util.stream.Collectors.toSet;
 import static org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS;
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.hadoop.Footer;
@@ -20,10 +24,16 @@ import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.datasources.FileIndex;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.InMemoryFileIndex;
+import org.apache.spark.sql.execution.datasources.NoopCache$;
+import org.apache.spark.sql.execution.datasources.PartitionSpec;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
-import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.StructType;
+import scala.Option;
+import scala.collection.immutable.Map$;
+import scala.collection.immutable.Map.Map1;
 
 /**
  * An input table whose footers have all been read. Left alone, Spark would run a job to read just one of them: it would
@@ -31,9 +41,12 @@ import org.apache.spark.sql.types.StructType;
  */
 public record Table(TableFiles files, List<Footer> footers) implements Source {
     private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
+    /** Delta Lake, Hudi and Spark's streams keep files that are no part of the table beside those that are. */
+    private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
 
     static Table open(Configuration hadoop, String location) throws IOException {
         TableFiles files = TableFiles.list(hadoop, location);
+        requirePlain(files);
         ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop)
                 .withMetadataFilter(SKIP_ROW_GROUPS)
                 .build();
@@ -61,11 +74,65 @@ public record Table(TableFiles files, List<Footer> footers) implements Source {
 
     @Override
     public Dataset<Row> read(SparkSession spark) {
-        return spark.read()
-                .schema(schema(spark.sessionState().conf()))
-                .option("__globPaths__", false)
-                .option("recursiveFileLookup", files.partitionColumns().isEmpty())
-                .parquet(files.root().toString());
+        StructType stored = new StoredColumns(spark.sessionState().conf()).of(footers);
+        PartitionSpec partitions = Partitions.of(files, stored);
+        return spark.baseRelationToDataFrame(new HadoopFsRelation(
+                index(spark, partitions),
+                partitions.partitionColumns(),
+                stored,
+                Option.empty(),
+                new ParquetFileFormat(),
+                Map$.MODULE$.empty(),
+                spark));
+    }
+
+    /** Spark lists the files once more, to learn which machines hold them. */
+    private FileIndex index(SparkSession spark, PartitionSpec partitions) {
+        String recursive = String.valueOf(partitions.partitionColumns().isEmpty());
+        InMemoryFileIndex index = new InMemoryFileIndex(
+                spark,
+                asScala(List.of(files.root())).toSeq(),
+                new Map1<>("recursiveFileLookup", recursive),
+                Option.empty(),
+                NoopCache$.MODULE$,
+                Option.apply(partitions),
+                Option.empty());
+        if (!paths(asJava(index.allFiles())).equals(paths(files.files()))) {
+            throw new EvenJoinException(
+                    ErrorCode.INPUT_CHANGED,
+                    "The files of " + files.root() + " changed while they were listed.",
+                    "Run the job again once nothing writes to its input.");
+        }
+        return index;
+    }
+
+    private static Set<Path> paths(List<FileStatus> files) {
+        return files.stream()
+                .filter(file -> file.getLen() > 0)
+                .map(FileStatus::getPath)
+                .collect(toSet());
+    }
+
+    /** Refuses what Spark would read as other rows than the table has. */
+    private static void requirePlain(TableFiles table) throws IOException {
+        Path root = table.root();
+        if (table.files().get(0).getPath().equals(root)) {
+            if (!TableFiles.isVisible(root.getName())) {
+                throw new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        root + " has the name of a hidden file, which Spark would pass over.",
+                        "Rename it, so that it starts with neither a dot nor an underscore.");
+            }
+            return;
+        }
+        for (String log : TABLE_LOGS) {
+            if (table.fileSystem().exists(new Path(root, log))) {
+                throw new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        root + " is no plain folder of Parquet: only its " + log + " knows which files count.",
+                        "Read it in Spark SQL with evenjoin's extension (docs/spark.md), or export it first.");
+            }
+        }
     }
 
     private static Footer footer(FileStatus file, Configuration hadoop, ParquetReadOptions options) throws IOException {
@@ -79,23 +146,5 @@ public record Table(TableFiles files, List<Footer> footers) implements Source {
     private static List<Object> schemaOf(Footer footer) {
         FileMetaData file = footer.getParquetMetadata().getFileMetaData();
         return List.of(file.getSchema(), file.getKeyValueMetaData().getOrDefault(SPARK_SCHEMA, ""));
-    }
-
-    /** Every column that any file has. */
-    private StructType schema(SQLConf conf) {
-        ParquetToSparkSchemaConverter converter = new ParquetToSparkSchemaConverter(conf);
-        StructType merged = new StructType();
-        for (Footer footer : footers) {
-            try {
-                merged = merged.merge(ParquetFileFormat.readSchemaFromFooter(footer, converter), false);
-            } catch (Exception failure) {
-                throw new EvenJoinException(
-                        ErrorCode.UNREADABLE_COLUMN,
-                        "Spark cannot read the columns of " + footer.getFile() + ": " + JobFailures.gist(failure),
-                        "Rewrite the column as a type that Spark reads, the same in all the table's files.",
-                        failure);
-            }
-        }
-        return merged;
     }
 }

@@ -8,7 +8,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -68,13 +72,17 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         return isLocal(root);
     }
 
-    /** The columns whose values are in folder names, as in {@code day=2027-01-04}. */
-    public List<String> partitionColumns() {
-        return files.stream()
+    /** Outermost first. */
+    public List<PartitionColumn> partitionColumns() {
+        Map<String, Set<String>> values = new LinkedHashMap<>();
+        files.stream()
                 .flatMap(file -> foldersOf(file).stream())
                 .filter(folder -> folder.contains("="))
-                .map(folder -> folder.substring(0, folder.indexOf('=')))
-                .distinct()
+                .forEach(folder -> values.computeIfAbsent(
+                                folder.substring(0, folder.indexOf('=')), name -> new HashSet<>())
+                        .addAll(PartitionColumn.valueIn(folder).stream().toList()));
+        return values.entrySet().stream()
+                .map(column -> new PartitionColumn(column.getKey(), PartitionType.of(column.getValue())))
                 .toList();
     }
 
@@ -89,8 +97,9 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
 
     /** Spark would pass over a file that lies beside the partition folders, without a word. */
     private void requireOneLayout() {
-        List<String> layout =
-                partitionColumns().stream().map(column -> column + "=...").toList();
+        List<String> layout = partitionColumns().stream()
+                .map(column -> column.escapedName() + "=...")
+                .toList();
         for (FileStatus file : files) {
             List<String> folders = foldersOf(file).stream()
                     .map(folder -> folder.replaceFirst("=.*", "=..."))
@@ -121,7 +130,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         return path.toUri().getScheme().equals("file");
     }
 
-    private static boolean isVisible(String name) {
+    static boolean isVisible(String name) {
         return !name.startsWith(".") && !name.endsWith("._COPYING_") && (!name.startsWith("_") || name.contains("="));
     }
 

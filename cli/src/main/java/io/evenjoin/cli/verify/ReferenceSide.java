@@ -5,13 +5,14 @@ import static io.evenjoin.cli.duckdb.DuckDb.literal;
 
 import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.spec.Names;
+import io.evenjoin.cli.table.PartitionColumn;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.batch.Side;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * One input, as a view in DuckDB.
@@ -21,11 +22,13 @@ import java.util.stream.Stream;
 record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
     static ReferenceSide create(DuckDb duckDb, Side side, ParquetScan scan) throws SQLException {
         // DuckDB would also make columns of folder names above the table's own.
-        String columns = Stream.concat(
-                        duckDb.describe("FROM " + scan.stored()).keySet().stream(),
-                        scan.table().partitionColumns().stream())
-                .distinct()
-                .map(DuckDb::identifier)
+        Map<String, String> sources = new LinkedHashMap<>();
+        duckDb.describe("FROM " + scan.stored()).keySet().forEach(name -> sources.put(name, name));
+        for (PartitionColumn column : scan.table().partitionColumns()) {
+            sources.put(Names.find(column.name(), sources.keySet()).orElse(column.name()), column.escapedName());
+        }
+        String columns = sources.entrySet().stream()
+                .map(column -> identifier(column.getValue()) + " AS " + identifier(column.getKey()))
                 .collect(Collectors.joining(", "));
         duckDb.execute("CREATE VIEW " + viewOf(side) + " AS SELECT " + columns + " FROM " + scan.partitioned());
         return new ReferenceSide(side, scan.table(), duckDb.describe("FROM " + viewOf(side)));

@@ -1,5 +1,6 @@
 package io.evenjoin.cli.join;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
@@ -104,6 +105,34 @@ class BadInputTest {
         work.write("right/day=1/1.parquet", "SELECT 1::BIGINT device_id")
                 .join("--on", "device_id")
                 .failed(2, "MISSING_INPUT", "right/1.parquet");
+    }
+
+    @Test
+    void namesAColumnThatSparkCannotRead() throws Exception {
+        work.write("right/1.parquet", "SELECT 1 device_id, INTERVAL 1 DAY span")
+                .join("--on", "device_id")
+                .failed(2, "UNREADABLE_COLUMN", "the column 'span'");
+    }
+
+    @Test
+    void namesColumnsThatDifferOnlyInCase() throws Exception {
+        Path file = work.write("right/1.parquet", "SELECT 1 device_id, 2 twin_a, 3 twin_b")
+                .path("right/1.parquet");
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("twin_b", "TWIN_A"), ISO_8859_1);
+        work.join("--on", "device_id").failed(2, "UNREADABLE_COLUMN", "'twin_a' and 'TWIN_A'");
+    }
+
+    @Test
+    void refusesAFileThatSparkWouldTakeForEmpty() throws Exception {
+        Path hidden = Files.move(work.path("left/1.parquet"), work.path("left/_1.parquet"));
+        Run.of("join", hidden, work.path("right"), "--on", "device_id", "--out", work.out())
+                .failed(2, "MISSING_INPUT", "_1.parquet has the name of a hidden file");
+    }
+
+    @Test
+    void refusesATableWhoseLogMayHaveRemovedFiles() throws Exception {
+        Files.createDirectory(work.path("left/_delta_log"));
+        work.join("--on", "device_id").failed(2, "MISSING_INPUT", "_delta_log");
     }
 
     @Test

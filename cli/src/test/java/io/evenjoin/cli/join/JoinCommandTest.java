@@ -127,6 +127,16 @@ class JoinCommandTest {
     }
 
     @Test
+    void readsFolderNamesAsTheirWritersMeantThem() throws Exception {
+        work.write("left/zip=007/home%20town=Z%C3%BCrich/1.parquet", "SELECT 1 v")
+                .write("left/zip=7/home%20town=Bern/1.parquet", "SELECT 2 v")
+                .write("right/zip=7/1.parquet", "SELECT '7' zip, 3 w");
+
+        work.join("--on", "zip", "--how", "left").succeeded();
+        assertResult("1 007 Zürich null null", "2 7 Bern 7 3");
+    }
+
+    @Test
     void joinsEmptyTables() throws Exception {
         work.tables(LEFT + " LIMIT 0", RIGHT + " LIMIT 0")
                 .join("--on", "k", "--how", "full")
