@@ -51,7 +51,7 @@ public final class SqlCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "QUERY", description = "Its rows must fit in memory.")
+    @Parameters(paramLabel = "QUERY", description = "One that only reads. Its rows must fit in memory.")
     private String query;
 
     @Option(names = "--table", paramLabel = "NAME=PATH", description = "A table, as join takes it. May be repeated.")
@@ -83,6 +83,8 @@ public final class SqlCommand implements Callable<Integer> {
     private List<String> answer(Session session, Console console) throws Exception {
         try {
             SparkSession spark = session.prepare(() -> withTables(session));
+            // A failed attempt is repeated, which a statement that writes might not survive.
+            spark.sessionState().sqlParser().parseQuery(query);
             session.awaitWorkers(console::tell);
             return Watchdog.watchReading(spark, () -> csv(spark.sql(query)));
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.

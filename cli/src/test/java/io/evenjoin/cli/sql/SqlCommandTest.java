@@ -36,6 +36,7 @@ class SqlCommandTest {
     @Test
     void aBadQueryIsTheUsersError() {
         sql("SELECT price FROM l").failed(2, "BAD_QUERY", "`price`");
+        sql("INSERT INTO l FROM l SELECT *").failed(2, "BAD_QUERY", "INSERT");
         sql("SELECT 1 div k FROM l").failed(2, "BAD_QUERY", "Division by zero");
     }
 
