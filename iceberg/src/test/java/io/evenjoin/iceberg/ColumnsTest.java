@@ -7,7 +7,7 @@ import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.write.WriteRequest;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,8 +4,8 @@ import static io.evenjoin.iceberg.Warehouse.RESULT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.iceberg.catalog.Tables;
-import io.evenjoin.spark.JoinProgress;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.PartitionSpec;

@@ -1,10 +1,10 @@
 package io.evenjoin.iceberg;
 
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.iceberg.read.PinnedTable;
 import io.evenjoin.iceberg.write.TableOutput;
-import io.evenjoin.spark.JoinProgress;
-import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;

@@ -2,6 +2,7 @@ package io.evenjoin.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.spark.settings.Setting;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.Dataset;

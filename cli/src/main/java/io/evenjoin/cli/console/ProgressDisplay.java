@@ -1,7 +1,7 @@
 package io.evenjoin.cli.console;
 
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.Units;
-import io.evenjoin.spark.JoinProgress;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.function.LongSupplier;

@@ -7,7 +7,7 @@ import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.spec.JoinOptions;
 import io.evenjoin.core.size.Ceiling;
-import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.watch.Watchdog;
 import io.evenjoin.spark.write.SizeLimit;
 import io.evenjoin.storage.commit.Destination;

@@ -3,7 +3,7 @@ package io.evenjoin.cli.session;
 import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

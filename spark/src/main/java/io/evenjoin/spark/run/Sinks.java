@@ -5,7 +5,6 @@ import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.PieceSink;
 import io.evenjoin.core.result.Pieces;
-import io.evenjoin.spark.SinkFactory;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Iterator;

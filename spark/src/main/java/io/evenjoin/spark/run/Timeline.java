@@ -1,7 +1,7 @@
 package io.evenjoin.spark.run;
 
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.StageSpan;
-import io.evenjoin.spark.JoinProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.evenjoin.spark.run;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.spec.Tuning;
-import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.settings.Setting;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 

@@ -2,7 +2,7 @@ package io.evenjoin.spark.size;
 
 import static io.evenjoin.core.report.Units.bytes;
 
-import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.storage.commit.StorageFailure;
 import java.io.UncheckedIOException;
 import java.util.Optional;

@@ -2,12 +2,12 @@ package io.evenjoin.spark.size;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.PieceSink;
-import io.evenjoin.spark.JoinProgress;
-import io.evenjoin.spark.SinkFactory;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.run.SinkFactory;
 import java.util.Optional;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;

@@ -2,7 +2,7 @@ package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.settings.Setting;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;

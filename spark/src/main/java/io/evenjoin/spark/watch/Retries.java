@@ -2,7 +2,7 @@ package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.core.report.JoinProgress;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;

@@ -2,9 +2,9 @@ package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.JoinProgress;
-import io.evenjoin.spark.Setting;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.lookout.Reachability;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.commit.Output;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.evenjoin.spark.write;
 
-import io.evenjoin.spark.JoinOutcome;
-import io.evenjoin.spark.JoinProgress;
-import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.run.JoinOutcome;
 import io.evenjoin.spark.size.BoundedJoin;
 import io.evenjoin.spark.size.Room;
 import io.evenjoin.spark.watch.Gate;

@@ -2,7 +2,7 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.rows.RowView;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.storage.partitioned.Folders;

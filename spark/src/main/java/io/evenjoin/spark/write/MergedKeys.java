@@ -7,7 +7,7 @@ import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.result.Pairs;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.PieceSink;
-import io.evenjoin.spark.SinkFactory;
+import io.evenjoin.spark.run.SinkFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

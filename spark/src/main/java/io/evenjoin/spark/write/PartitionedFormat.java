@@ -1,7 +1,8 @@
 package io.evenjoin.spark.write;
 
 import io.evenjoin.core.result.PieceSink;
-import io.evenjoin.spark.PlannedJoin;
+import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.parquet.DataFile;

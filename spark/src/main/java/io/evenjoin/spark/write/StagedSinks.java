@@ -2,7 +2,7 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.PieceSink;
-import io.evenjoin.spark.SinkFactory;
+import io.evenjoin.spark.run.SinkFactory;
 import io.evenjoin.spark.run.TaskMemory;
 import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.commit.StagingArea;

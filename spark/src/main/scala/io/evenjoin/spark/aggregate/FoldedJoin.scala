@@ -2,11 +2,11 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.fold.{Fold, Total}
+import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.core.spec.{JoinType, Packing}
-import io.evenjoin.spark.JoinProgress
+import io.evenjoin.spark.operator.EvenJoinExec
 import io.evenjoin.spark.rows.Expressions
-import io.evenjoin.spark.sql.EvenJoinExec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.sql.{EvenJoinNode, JoinPolicy}
+import io.evenjoin.spark.operator.{EvenJoinNode, JoinPolicy}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 

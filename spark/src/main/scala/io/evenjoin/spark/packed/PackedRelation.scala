@@ -3,7 +3,7 @@ package io.evenjoin.spark.packed
 import java.math.BigInteger
 
 import io.evenjoin.core.batch.{Both, Side}
-import io.evenjoin.spark.sql.{ForcedJoin, Preference}
+import io.evenjoin.spark.operator.{ForcedJoin, Preference}
 import io.evenjoin.storage.packed.PackedLayout
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.{Row, SQLContext}

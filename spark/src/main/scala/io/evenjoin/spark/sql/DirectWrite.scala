@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.{JoinProgress, PlannedJoin}
+import io.evenjoin.core.report.JoinProgress
+import io.evenjoin.spark.operator.{EvenJoinExec, ForcedJoin, PlannedJoin, Selection}
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, Partitioning, SizeLimit, WriteRequest}
 import io.evenjoin.storage.commit.{Appendix, Committed, Destination, Output}
 import java.util.UUID

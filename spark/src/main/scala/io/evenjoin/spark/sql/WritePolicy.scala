@@ -1,7 +1,8 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.EvenJoinException
+import io.evenjoin.core.error.ErrorKind.USER
+import io.evenjoin.spark.operator.{JoinPolicy, Selection}
 import java.util.Locale
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.SQLConfHelper

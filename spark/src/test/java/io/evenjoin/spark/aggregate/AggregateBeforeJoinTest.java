@@ -2,9 +2,9 @@ package io.evenjoin.spark.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.EvenJoinExtensions;
-import io.evenjoin.spark.JoinProgress;
-import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import java.math.BigDecimal;

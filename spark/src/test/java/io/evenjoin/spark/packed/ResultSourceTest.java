@@ -3,7 +3,7 @@ package io.evenjoin.spark.packed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import java.nio.file.Files;

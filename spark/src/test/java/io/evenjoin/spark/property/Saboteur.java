@@ -1,6 +1,6 @@
 package io.evenjoin.spark.property;
 
-import io.evenjoin.spark.JoinProgress;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.rows.Expressions;
 import java.io.File;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.sql;
 
 import io.evenjoin.spark.EvenJoinExtensions;
-import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.spark.sql.Dataset;

@@ -5,8 +5,9 @@ import static io.evenjoin.spark.sql.Analyst.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.operator.JoinPolicy;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;

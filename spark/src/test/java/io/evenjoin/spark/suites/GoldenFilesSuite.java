@@ -2,8 +2,8 @@ package io.evenjoin.spark.suites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.spark.Setting;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.suites.GoldenFile.Statement;
 import java.io.IOException;
 import java.nio.file.Path;

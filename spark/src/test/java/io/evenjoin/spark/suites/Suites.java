@@ -1,8 +1,8 @@
 package io.evenjoin.spark.suites;
 
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.operator.EvenJoinExec;
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.sql.EvenJoinExec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.JoinProgress;
-import io.evenjoin.spark.Setting;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Committed;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,8 +2,9 @@ package io.evenjoin.spark.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.spark.PlannedJoin;
-import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.parquet.ParquetLayouts;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;

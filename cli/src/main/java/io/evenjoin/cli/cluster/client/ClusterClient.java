@@ -8,7 +8,7 @@ import io.evenjoin.cli.cluster.layout.Patience;
 import io.evenjoin.cli.cluster.layout.Settings;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.Setting;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.spark.watch.Quorum;
 import io.evenjoin.storage.commit.Daemons;

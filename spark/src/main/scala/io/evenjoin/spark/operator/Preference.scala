@@ -1,4 +1,4 @@
-package io.evenjoin.spark.sql
+package io.evenjoin.spark.operator
 
 import org.apache.spark.sql.catalyst.plans.logical.{HintErrorHandler, HintInfo}
 

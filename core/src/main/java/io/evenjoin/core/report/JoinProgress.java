@@ -1,4 +1,4 @@
-package io.evenjoin.spark;
+package io.evenjoin.core.report;
 
 /** Told how far a job has come, at the start of each stage and several times a second. */
 @FunctionalInterface

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.sql
+package io.evenjoin.spark.operator
 
 import io.evenjoin.core.batch.Side
 import io.evenjoin.core.spec.JoinType

@@ -1,15 +1,18 @@
-package io.evenjoin.spark;
+package io.evenjoin.spark.operator;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.size.Prediction;
 import io.evenjoin.core.size.Scale;
 import io.evenjoin.core.spec.Packing;
+import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.run.JoinOutcome;
 import io.evenjoin.spark.run.JoinRun;
-import io.evenjoin.spark.sql.ForcedJoin;
-import io.evenjoin.spark.write.ParquetLayouts;
+import io.evenjoin.spark.run.SinkFactory;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.parquet.TrialScale;
 import java.io.Serializable;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.write;
+package io.evenjoin.spark.parquet;
 
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;

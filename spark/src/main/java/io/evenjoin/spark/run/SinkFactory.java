@@ -1,4 +1,4 @@
-package io.evenjoin.spark;
+package io.evenjoin.spark.run;
 
 import io.evenjoin.core.result.PieceSink;
 import java.io.Serializable;

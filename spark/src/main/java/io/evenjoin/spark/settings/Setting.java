@@ -1,4 +1,4 @@
-package io.evenjoin.spark;
+package io.evenjoin.spark.settings;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;

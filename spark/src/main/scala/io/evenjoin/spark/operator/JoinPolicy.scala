@@ -1,8 +1,8 @@
-package io.evenjoin.spark.sql
+package io.evenjoin.spark.operator
 
 import io.evenjoin.core.batch.Both
-import io.evenjoin.spark.Setting
 import io.evenjoin.spark.rows.Expressions
+import io.evenjoin.spark.settings.Setting
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper

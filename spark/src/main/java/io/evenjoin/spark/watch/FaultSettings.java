@@ -1,4 +1,4 @@
-package io.evenjoin.spark;
+package io.evenjoin.spark.watch;
 
 import static java.util.Map.entry;
 

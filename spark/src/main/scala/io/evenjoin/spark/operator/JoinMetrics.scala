@@ -1,4 +1,4 @@
-package io.evenjoin.spark.sql
+package io.evenjoin.spark.operator
 
 import io.evenjoin.core.report.{JoinReport, KeyPath}
 import org.apache.spark.SparkContext

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.sql
+package io.evenjoin.spark.operator
 
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._

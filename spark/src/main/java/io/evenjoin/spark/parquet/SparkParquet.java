@@ -1,4 +1,4 @@
-package io.evenjoin.spark.write;
+package io.evenjoin.spark.parquet;
 
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.hadoop.api.WriteSupport.WriteContext;

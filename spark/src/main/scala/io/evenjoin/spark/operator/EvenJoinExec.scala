@@ -1,11 +1,10 @@
-package io.evenjoin.spark.sql
+package io.evenjoin.spark.operator
 
 import scala.jdk.CollectionConverters._
 
 import io.evenjoin.core.batch.{Both, Side}
-import io.evenjoin.core.report.JoinReport
+import io.evenjoin.core.report.{JoinProgress, JoinReport}
 import io.evenjoin.core.spec.{JoinType, Packing}
-import io.evenjoin.spark.JoinProgress
 import io.evenjoin.spark.rows.{Expressions, Operands}
 import io.evenjoin.spark.run.{JoinRun, Table}
 import org.apache.spark.rdd.RDD

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.write;
+package io.evenjoin.spark.parquet;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -54,7 +54,7 @@ public final class ParquetLayouts {
         return new ResultLayout(context.getSchema(), context.getExtraMetaData(), fields);
     }
 
-    static PackedLayout packed(StructType schema, List<ResultColumn> columns) {
+    public static PackedLayout packed(StructType schema, List<ResultColumn> columns) {
         if (Stream.of(schema.names()).anyMatch(PackedLayout.PRODUCT::equalsIgnoreCase)) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,

@@ -1,13 +1,13 @@
-package io.evenjoin.spark.sql;
+package io.evenjoin.spark.operator;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.spark.operator.BandFinder.Inequality;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.spark.sql.BandFinder.Inequality;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

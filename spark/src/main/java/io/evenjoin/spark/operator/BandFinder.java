@@ -1,4 +1,4 @@
-package io.evenjoin.spark.sql;
+package io.evenjoin.spark.operator;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;

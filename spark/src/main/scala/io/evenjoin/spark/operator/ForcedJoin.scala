@@ -1,4 +1,4 @@
-package io.evenjoin.spark.sql
+package io.evenjoin.spark.operator
 
 import scala.annotation.tailrec
 import scala.jdk.CollectionConverters._
