@@ -139,6 +139,8 @@
             <configuration>
               <compilerArgs>
                 <arg>-Werror</arg>
+                <!-- A newer JDK warns that it is not 17, and of Unsafe, for which 17 has no replacement. -->
+                <arg>-Xlint:-options,-removal</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <!-- Batches are records of primitive arrays on purpose; a one-line Javadoc is its own summary. -->

@@ -14,8 +14,10 @@ import io.evenjoin.cli.report.ReportCommand;
 import io.evenjoin.cli.session.HeadStart;
 import io.evenjoin.cli.sql.SqlCommand;
 import io.evenjoin.cli.verify.VerifyCommand;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.watch.JobFailures;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -42,6 +44,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommand.class,
             CompletionCommand.class,
+            CommandLine.HelpCommand.class,
             ArchiveClassesCommand.class
         })
 public final class Main {
@@ -60,6 +63,7 @@ public final class Main {
     public static int run(PrintWriter out, PrintWriter err, String... args) {
         Console console = new Console(out, err);
         try {
+            UsageErrors.requireDecoded(List.of(args));
             return new CommandLine(new Main())
                     .setOut(out)
                     .setErr(err)
@@ -68,7 +72,7 @@ public final class Main {
                     .setParameterExceptionHandler((failure, ignored) -> console.fail(UsageErrors.of(failure)))
                     .setExecutionExceptionHandler((failure, command, parsed) -> console.fail(JobFailures.of(failure)))
                     .execute(args);
-        } catch (VirtualMachineError | LinkageError failure) {
+        } catch (EvenJoinException | VirtualMachineError | LinkageError failure) {
             return console.fail(JobFailures.of(failure));
         }
     }

@@ -26,7 +26,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
                 Join     %s, on %s = %s%s
                 Left     %s
                 Right    %s
-                Plan     %s keys hot in both and %s hot in one; the cold ones go to %s buckets on %s workers
+                Plan     %s keys hot in both and %s hot in one; the cold ones go to %s buckets on %s
                 Result   %s
                 Size     about %s%s
                 Columns  %s
@@ -40,7 +40,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
                 count(keysOn(KeyPath.HOT_IN_BOTH)),
                 count(keysOn(KeyPath.HOT_IN_ONE)),
                 count(forecast().buckets()),
-                count(forecast().workers()),
+                forecast().workers() == 1 ? "one worker" : count(forecast().workers()) + " workers",
                 size(),
                 Units.bytes(prediction.estimatedBytes()),
                 breach().map(breach -> "\nRefused  " + breach).orElse(""),

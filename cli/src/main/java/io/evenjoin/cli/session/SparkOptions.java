@@ -1,14 +1,17 @@
 package io.evenjoin.cli.session;
 
 import io.evenjoin.cli.cluster.client.ClusterClient;
+import io.evenjoin.cli.console.Suggestions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The options that say where a command runs. */
@@ -48,7 +51,16 @@ public final class SparkOptions {
 
     /** Our defaults, then the cluster's settings, then the user's. */
     public SparkSettings settings() throws IOException {
+        overrides.keySet().forEach(SparkOptions::requireKnownIfOurs);
         return catalog.isPresent() ? withoutCatalog().withCatalog(catalog.get()) : withoutCatalog();
+    }
+
+    private static void requireKnownIfOurs(String key) {
+        List<String> ours = Stream.of(Setting.values()).map(Setting::key).toList();
+        if (key.startsWith("spark.evenjoin.") && !ours.contains(key)) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, "There is no setting " + key + ".", Suggestions.remedy(key, ours));
+        }
     }
 
     private SparkSettings withoutCatalog() throws IOException {

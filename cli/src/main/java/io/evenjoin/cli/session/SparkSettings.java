@@ -60,7 +60,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             "spark.shuffle.io.threads", "1");
 
     public static SparkSettings defaultsFor(String master) {
-        if (!master.matches("local(\\[.+]|-cluster.+)?|yarn|\\w+://.+")) {
+        if (!master.matches("local(\\[.+]|-cluster.+)?|\\w+://.+")) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "--master '" + master + "' is no Spark master.",

@@ -3,6 +3,7 @@ package io.evenjoin.cli.table;
 import io.evenjoin.cli.console.Suggestions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,7 +33,10 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
             collect(fileSystem, fileSystem.getFileStatus(root), files);
         } catch (FileNotFoundException missing) {
             throw new EvenJoinException(
-                    ErrorCode.MISSING_INPUT, location + " does not exist.", nearbyPath(fileSystem, root), missing);
+                    ErrorCode.MISSING_INPUT,
+                    location + " does not exist.",
+                    remedyFor(location, fileSystem, root),
+                    missing);
         }
         if (files.isEmpty()) {
             throw new EvenJoinException(
@@ -132,6 +136,16 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
 
     static boolean isVisible(String name) {
         return !name.startsWith(".") && !name.endsWith("._COPYING_") && (!name.startsWith("_") || name.contains("="));
+    }
+
+    private static String remedyFor(String location, FileSystem fileSystem, Path missing) throws IOException {
+        if (location.contains("*")) {
+            return "Give the table's folder; patterns are not expanded.";
+        }
+        File local = new File(location);
+        return !isLocal(missing) && local.exists()
+                ? "A bare path is in the cluster's HDFS. Copy the local one there with `evenjoin cluster put`."
+                : nearbyPath(fileSystem, missing);
     }
 
     private static String nearbyPath(FileSystem fileSystem, Path missing) throws IOException {

@@ -36,6 +36,13 @@ class BadOptionsTest {
     }
 
     @Test
+    void aFolderInWhichNoDataNodeWouldStartIsRefused() {
+        Run.of("cluster", "up", "--dir", folder.resolve("my cluster")).failed(2, "BAD_OPTION", "HDFS cannot keep");
+
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
     void aClusterIsNotCreatedAmongOtherFiles() throws IOException {
         Files.writeString(folder.resolve("notes"), "mine");
 

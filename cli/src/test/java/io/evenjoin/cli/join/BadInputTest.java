@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.cli.duckdb.DuckDb;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -43,6 +44,8 @@ class BadInputTest {
             --on=device_id --indicator --how=semi         | BAD_OPTION        | does not go with --how semi
             --on=device_id --validate=1:n                 | BAD_OPTION        | Choose from: 1:1
             --on=device_id --master=lokal                 | BAD_OPTION        | lokal
+            --on=device_id --conf=spark.evenjoin.core=1   | BAD_OPTION        | Did you mean 'spark.evenjoin.cores'?
+            --on=device_id --where=country='Z\uFFFDrich'  | BAD_OPTION        | not in this locale's encoding
             --on=devise_id                                | UNKNOWN_COLUMN    | Did you mean 'device_id'?
             --on=country                                  | UNKNOWN_COLUMN    | right table has no column 'country'
             --on=device_id --select=right.bit             | UNKNOWN_COLUMN    | Did you mean 'right.bid'?
@@ -64,6 +67,20 @@ class BadInputTest {
                         work.out(),
                         Arrays.asList(options.split(" ", -1)))
                 .failed(2, error, mention);
+    }
+
+    @Test
+    void suggestsACommand() {
+        Run.of("jion").failed(2, "BAD_OPTION", "Did you mean 'join'?");
+        Run.of().failed(2, "BAD_OPTION", "Choose from: demo, join");
+    }
+
+    @Test
+    void namesACodecThatSparkLacks() throws Exception {
+        try (DuckDb duckDb = new DuckDb(work.folder())) {
+            duckDb.execute("COPY (SELECT 1 device_id) TO '" + work.path("left/1.parquet") + "' (COMPRESSION brotli)");
+        }
+        work.join("--on", "device_id").failed(2, "UNREADABLE_COLUMN", "needs BrotliCodec");
     }
 
     @Test

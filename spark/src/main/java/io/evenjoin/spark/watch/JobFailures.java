@@ -19,6 +19,7 @@ import org.apache.spark.SparkThrowable;
 /** Turns whatever Spark or Hadoop threw into an error with a code, a problem and a remedy. */
 public final class JobFailures {
     private static final String DATA_OR_RAISED_EXCEPTION = "22...|P0001";
+    private static final String MORE_MEMORY = "Give it more memory, as in EVENJOIN_HEAP=8g.";
 
     private JobFailures() {}
 
@@ -44,9 +45,17 @@ public final class JobFailures {
                 || has(failure, VirtualMachineError.class)) {
             return ofUnexpected(failure);
         }
+        String reason = gist(rootCause(failure));
+        if (has(failure, ClassNotFoundException.class) && reason.endsWith("Codec")) {
+            return new EvenJoinException(
+                    ErrorCode.UNREADABLE_COLUMN,
+                    file + " needs " + reason.substring(reason.lastIndexOf('.') + 1) + ", which Spark lacks.",
+                    "Write it again with zstd, snappy, gzip or lz4.",
+                    failure);
+        }
         return new EvenJoinException(
                 ErrorCode.CORRUPT_INPUT,
-                file + " is truncated, corrupt or not Parquet: " + gist(rootCause(failure)),
+                file + " is truncated, corrupt or not Parquet: " + reason.replace(file, "it"),
                 "Restore the file, or move it out of the table's folder.",
                 failure);
     }
@@ -90,6 +99,13 @@ public final class JobFailures {
         if (error.getCondition().startsWith("FAILED_READ_FILE")) {
             return Optional.of(ofReading(error.getMessageParameters().get("path"), failure));
         }
+        if (error.getCondition().startsWith("INVALID_CONF_VALUE")) {
+            return Optional.of(
+                    new EvenJoinException(ErrorCode.BAD_OPTION, gist(failure), "Correct the setting.", failure));
+        }
+        if (error.getCondition().startsWith("INVALID_DRIVER_MEMORY")) {
+            return Optional.of(new EvenJoinException(ErrorCode.BAD_OPTION, gist(failure), MORE_MEMORY, failure));
+        }
         if (error.getSqlState() != null && error.getSqlState().matches(DATA_OR_RAISED_EXCEPTION)) {
             return Optional.of(new EvenJoinException(
                     ErrorCode.BAD_CONDITION,
@@ -111,7 +127,7 @@ public final class JobFailures {
                 .findFirst()
                 .orElse("");
         String remedy = has(failure, OutOfMemoryError.class)
-                ? "Give it more memory, as in EVENJOIN_HEAP=8g."
+                ? MORE_MEMORY
                 : "Run it again. With EVENJOIN_LOG=warn it shows the stack trace and Spark's log.";
         return StorageFailure.diskFull(failure)
                 .or(() -> unreachableInput(failure))

@@ -19,6 +19,11 @@ final class Decompressor implements AutoCloseable {
         this.hadoop = hadoop;
     }
 
+    /** Spark ships no code for these. Its own reader will find the user's, or say that there is none. */
+    static boolean needsPlugIn(CompressionCodec codec) {
+        return codec == CompressionCodec.LZO || codec == CompressionCodec.BROTLI;
+    }
+
     /** The most that so many bytes can stand for, given each format's best ratio. */
     static long mostBytes(CompressionCodec codec, long compressedBytes) {
         return switch (codec) {

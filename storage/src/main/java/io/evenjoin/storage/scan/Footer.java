@@ -134,7 +134,8 @@ public final class Footer {
         // The footer has no checksum, and a count that is too small would drop rows unnoticed.
         Malformed.unless(chunk.getMeta_data().getNum_values() == group.getNum_rows(), "its footer's counts disagree");
         // An encoding newer than the library is parsed as null.
-        return !chunk.getMeta_data().getEncodings().contains(null);
+        return !Decompressor.needsPlugIn(chunk.getMeta_data().getCodec())
+                && !chunk.getMeta_data().getEncodings().contains(null);
     }
 
     private static long middleOf(RowGroup group) {

@@ -24,6 +24,13 @@ public record NodeFolder(Path root) {
 
     public NodeFolder {
         root = root.toAbsolutePath().normalize();
+        // A data node splits its path at commas, and uses it, escaped as a URI, as a format string.
+        if (root.toUri().getRawPath().matches(".*[%,].*")) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "HDFS cannot keep its blocks in " + root + ".",
+                    "Choose a --dir whose whole path has no space, comma, percent sign or letter outside ASCII.");
+        }
     }
 
     public Path description() {
