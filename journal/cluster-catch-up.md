@@ -38,6 +38,11 @@ command and not a flag of `node coordinator`, because a flag stays in the servic
   started again. HDFS's own journal syncer had put a finished segment beside its stale open twin, after which that journal
   node serves neither; harmless on one, but we copied the pair to all three. Catching up now drops every open segment
   but the last, and the syncer is off.
+- **The others do not hold still.** We listed the files and then fetched each by name. But the journal renames its open segment
+  every 5 s and keeps hundreds of old ones, so after a quarter of an hour an empty disk never got to the end. Fetching the open
+  one first only narrowed the race: it did catch up from 259 real files, and still fails a test that rolls every 20 ms. Now a
+  peer sends a whole part as one `Snapshot`, whose changing files it holds open. Hard links would do the same, but not on a
+  full disk. From about 270 files, the node had caught up 2 s after it was started.
 - **A worker can be forgotten.** After 300 s of deafness the master had dropped it, and ignored its heartbeats for ever.
   `Membership` restarts a worker that the active master does not list.
 

@@ -48,6 +48,38 @@ A killed task must also let go of its core. Cancelling interrupts it, and its fi
 The job runs on its own thread under a `Watchdog`, because a thread inside Hadoop's retries cannot always be interrupted.
 That raised a danger of its own: a job reported as failed, whose abandoned thread later commits. The `Gate` settles it.
 
+## One clock
+
+With 1 of 5 workers left, a job that had waited its turn failed only after 145 s. Each phase had a patience of its own, and
+counted the workers anew: by its turn, one worker was all that the job had ever had, and so a majority. It then retried
+writes that one data node cannot take. Reading the footers, before the queue, was on no clock at all.
+
+| option | why not |
+| --- | --- |
+| Shorter patiences, so that their sum fits | A restart of the only coordinator needs most of the 60 s in any one phase. |
+| One deadline for whatever is missing | The same: the name node, then the workers, then the executors return, each in good time. |
+| A majority of all that the master remembers, which is an hour | A cluster that has really shrunk would refuse work for that hour. |
+| **One `Quorum` for the command, which also counts workers lost in the minute before** | Chosen. |
+
+The master is its witness until the job has executors. In five episodes without a majority (killed, frozen, cut off), the
+running jobs ended after 64 to 75 s and the queued ones after at most 87 s, of which up to 20 s are the master's own time-out.
+
+That run also found a second clock. The roster holds tasks back from a minority, and gave up a few seconds before the
+watchdog did: in that gap two workers of five finished the job, at 2.76 times the average load. It now outlasts the watchdog.
+
+## A disk that hangs
+
+Its worker answers knocks and sends reports, and its tasks never end. We chose without building the first two:
+
+- Running slow tasks twice would spend the load promise on a guess.
+- Timing a forced write every second would accuse a disk that is merely saturated, and flush it under the job.
+- So `DiskProbe` forces a byte only while the executor is idle, and counts only idle seconds against it. The lookout then falls
+  silent, which the driver already knows how to treat. With one of three workers' file systems frozen in mid-stage, a 13 s job
+  took 36 s and 34 s, and the result verified.
+
+A worker that cannot even make an executor's folder was asked by the master 7,834 times during one 17 s job, and each job
+waited 30 s for it. A job now asks the missing workers whether they are on their first try, and such a worker leaves until it can.
+
 ## Wrong guesses
 
 - *Placing a stage anew is always safe.* Each new submission resets Spark's count of failures, so a task that kills every
@@ -56,9 +88,12 @@ That raised a danger of its own: a job reported as failed, whose abandoned threa
 - *What works on our cluster works on a stock one.* There our classes come through `spark.jars`, which Spark's RPC cannot
   see. The first answer to a lookout dropped the executor's connection, and every executor died within a second.
 - *Each job can time its own patience.* Jobs in a queue then found out one after another that a majority was gone: the
-  second took 184 s. The clock now runs while a job waits its turn.
+  second took 184 s. Letting the clock run in the queue was only half of the answer; see above.
+- *An executor's id is its own.* A master that has restarted counts on from the highest survivor. The lookouts would have knocked
+  at the new executor's former address, so they now forget an id with its executor.
 
 ## Not covered
 
-A worker that answers but whose task never ends, as on a hung local disk, holds the job: nothing runs a task twice on a
-guess. A verdict of "cut off" drops that worker's shuffle output even if it is back a second later.
+A task that is stuck while its disk still takes writes, as on one bad sector, holds the job. A verdict of "cut off" drops that
+worker's shuffle output even if it is back a second later. A queued job sees only what the master sees: if most workers have
+lost only each other, it finds that out at its turn, and takes its own patience then.

@@ -1,10 +1,12 @@
 package io.evenjoin.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +30,14 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(forbidden.split(" ", -1))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theClustersPackagesHaveNoCycle() {
+        slices().matching("io.evenjoin.cli.cluster.(*)")
+                .should()
+                .beFreeOfCycles()
                 .check(PRODUCT);
     }
 }

@@ -17,6 +17,17 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
+/**
+ * Each package uses only those below it:
+ *
+ * <pre>
+ *   client   what a command needs: the status, copies, its turn
+ *   node     one machine's process, which keeps its daemons running
+ *   store    a coordinator's disk, and catching up with the others
+ *   daemon   how each of Spark's and HDFS's daemons is started
+ *   layout   addresses, ports, folders and settings; who leads now
+ * </pre>
+ */
 @Command(
         name = "cluster",
         description = "Runs Spark and HDFS on this machine, and looks after a cluster. See docs/cluster.md.",

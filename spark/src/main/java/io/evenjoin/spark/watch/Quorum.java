@@ -68,7 +68,7 @@ public final class Quorum {
     /** Returns once the workers are enough, or have been too few for long. */
     public void await(IntSupplier workers) {
         for (int now = workers.getAsInt(); check(now).isEmpty() && !isMetBy(now); now = workers.getAsInt()) {
-            Retries.pause(POLL);
+            JobThread.pause(POLL);
         }
     }
 

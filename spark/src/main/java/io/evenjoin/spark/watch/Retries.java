@@ -6,7 +6,6 @@ import io.evenjoin.core.report.JoinProgress;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
-import org.apache.spark.sql.SparkSession;
 import org.slf4j.LoggerFactory;
 
 /** Starts a whole job over where Spark gives up: a few times in any case, and for a patience if machines are missing. */
@@ -16,11 +15,13 @@ final class Retries {
 
     private final SparkContext spark;
     private final Duration patience;
+    private final TooFewWorkers workers;
     private final JoinProgress progress;
 
-    Retries(SparkSession session, JoinProgress progress) {
-        this.spark = session.sparkContext();
-        this.patience = Watchdog.patience(session);
+    Retries(SparkContext spark, Duration patience, TooFewWorkers workers, JoinProgress progress) {
+        this.spark = spark;
+        this.patience = patience;
+        this.workers = workers;
         this.progress = progress;
     }
 
@@ -37,24 +38,12 @@ final class Retries {
                     throw failure;
                 }
                 LoggerFactory.getLogger(Retries.class).warn("Starting the job over", failure);
-                pause(failure.code() == ErrorCode.INPUT_CHANGED ? Duration.ZERO : PAUSE);
+                JobThread.pause(failure.code() == ErrorCode.INPUT_CHANGED ? Duration.ZERO : PAUSE);
+                // Without them, attempts would only fail in ways that hide the cause.
+                workers.awaitEnough();
                 progress.update("start over after " + failure.code(), 0);
             }
         }
-    }
-
-    static void pause(Duration time) {
-        try {
-            Thread.sleep(time.toMillis());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw interrupted(e);
-        }
-    }
-
-    static EvenJoinException interrupted(InterruptedException cause) {
-        return new EvenJoinException(
-                ErrorCode.INTERRUPTED, "The job was interrupted, and committed nothing.", "Run it again.", cause);
     }
 
     /** One process has no other machine to try. */

@@ -1,20 +1,15 @@
 package io.evenjoin.cli.cluster.client;
 
-import io.evenjoin.cli.cluster.client.Leaders.Master;
-import io.evenjoin.cli.cluster.client.Leaders.NameNode;
-import io.evenjoin.cli.cluster.client.Leaders.Worker;
 import io.evenjoin.cli.cluster.daemon.WorkerDaemons;
+import io.evenjoin.cli.cluster.layout.Leaders.Master;
+import io.evenjoin.cli.cluster.layout.Leaders.Worker;
 import io.evenjoin.cli.cluster.layout.Patience;
 import io.evenjoin.cli.cluster.layout.Settings;
 import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.watch.JobFailures;
-import io.evenjoin.spark.watch.Quorum;
 import io.evenjoin.storage.commit.Daemons;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -25,20 +20,13 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
 
-/**
- * What a command needs to use the cluster that {@code --cluster} names. Whatever it waits for, it waits on the clock of
- * its one {@link Quorum}: while a coordinator is missing, no worker is of any use.
- */
+/** What a command needs to use the cluster that {@code --cluster} names. No wait here outlasts its {@link Vigil}. */
 public final class ClusterClient {
-    /** A command that comes this soon after a loss is owed the same answer as one that came just before. */
-    private static final Duration JUST_LOST = Duration.ofMinutes(1);
-
     /** Longer than Spark takes to start, if the master accepts it. */
     private static final int SUSPICIOUS_SECONDS = 8;
 
     private final ClusterFolder folder;
-    private final Duration patience;
-    private final Quorum quorum;
+    private final Vigil vigil;
 
     public ClusterClient(Path folder) throws IOException {
         this(folder, Map.of());
@@ -46,20 +34,12 @@ public final class ClusterClient {
 
     public ClusterClient(Path folder, Map<String, String> usersSettings) throws IOException {
         this.folder = ClusterFolder.open(folder);
-        this.patience = Duration.ofSeconds(Setting.PATIENCE_SECONDS.number(usersSettings));
-        // A job that asks for only part of the cluster has no use for a majority of it.
-        long fewest = usersSettings.containsKey("spark.cores.max") ? 1 : 0;
-        this.quorum = new Quorum(Math.max(fewest, Setting.MIN_WORKERS.number(usersSettings)), patience);
-        quorum.expect(this.folder.client().cluster().minCopies());
+        this.vigil = Vigil.over(this.folder, usersSettings);
     }
 
     /** Waits for an active name node. Bare paths are in the cluster's HDFS. The workers have our jars already. */
     public Map<String, String> settings() {
-        for (Patience pace = Patience.endless(); !takesWrites(); pace.pause()) {
-            if (quorum.check(0).isPresent()) {
-                throw unavailable("no active name node with enough data nodes");
-            }
-        }
+        vigil.awaitNameNode();
         Map<String, String> settings = Settings.ofSparkClient(folder.client());
         settings.put("spark.executor.defaultJavaOptions", WorkerDaemons.EXECUTOR_OPTIONS);
         return settings;
@@ -68,7 +48,7 @@ public final class ClusterClient {
     /** Waits for enough workers, and returns the largest heap that all of them can give an executor. */
     public int awaitExecutorHeapMebibytes() {
         for (Patience pace = Patience.endless(); ; pace.pause()) {
-            Optional<Master> master = masterWithQuorum();
+            Optional<Master> master = vigil.master();
             if (master.isPresent()) {
                 return master.get().workers().stream()
                         .mapToInt(Worker::memoryMebibytes)
@@ -87,7 +67,7 @@ public final class ClusterClient {
                 try {
                     return task.get(1, TimeUnit.SECONDS);
                 } catch (TimeoutException stillWorking) {
-                    Optional<Master> master = masterWithQuorum();
+                    Optional<Master> master = vigil.master();
                     if (master.isPresent() && seconds % SUSPICIOUS_SECONDS == 0) {
                         new Handshake(folder.client().cluster())
                                 .requireAcceptedBy(master.get().host());
@@ -103,10 +83,10 @@ public final class ClusterClient {
 
     /** Waits for the application's {@link Turn}. From then on its jobs' watchdogs keep the clock. */
     public void awaitTurn(SparkContext spark, Consumer<String> tell) {
-        quorum.govern(spark);
+        vigil.quorum().govern(spark);
         Turn turn = new Turn(folder.client().cluster(), tell);
         for (Patience pace = Patience.endless(); !spark.isStopped(); pace.pause()) {
-            if (masterWithQuorum().filter(master -> turn.hasCome(master, spark)).isPresent()) {
+            if (vigil.master().filter(master -> turn.hasCome(master, spark)).isPresent()) {
                 return;
             }
         }
@@ -122,7 +102,7 @@ public final class ClusterClient {
     }
 
     private <T> T patiently(Callable<T> work) throws Exception {
-        for (Patience withInput = new Patience(patience); ; withInput.pause()) {
+        for (Patience withInput = new Patience(vigil.patience()); ; withInput.pause()) {
             try {
                 return work.call();
             } catch (Exception failure) {
@@ -131,27 +111,5 @@ public final class ClusterClient {
                 }
             }
         }
-    }
-
-    /** The active master, if it has enough workers. Throws once it has not had them for a patience. */
-    private Optional<Master> masterWithQuorum() {
-        Optional<Master> master = folder.leaders().master();
-        master.ifPresent(active -> quorum.expect(active.workersOfLate(JUST_LOST)));
-        int workers = master.map(active -> active.workers().size()).orElse(0);
-        quorum.check(workers).ifPresent(tooFew -> {
-            throw master.isPresent() ? tooFew : unavailable("no active master");
-        });
-        return master.filter(active -> quorum.isMetBy(workers));
-    }
-
-    private boolean takesWrites() {
-        return folder.leaders().nameNode().filter(NameNode::takesWrites).isPresent();
-    }
-
-    private EvenJoinException unavailable(String lack) {
-        return new EvenJoinException(
-                ErrorCode.TOO_FEW_MACHINES,
-                "The cluster of " + folder.path() + " has had " + lack + " for " + patience.toSeconds() + " s.",
-                "See `evenjoin cluster status --cluster " + folder.path() + "`, and start the nodes that are down.");
     }
 }

@@ -1,5 +1,6 @@
 package io.evenjoin.cli.cluster.client;
 
+import io.evenjoin.cli.cluster.layout.Leaders;
 import io.evenjoin.cli.cluster.layout.LocalCluster;
 import io.evenjoin.cli.cluster.layout.Node;
 import io.evenjoin.cli.cluster.layout.NodeFolder;

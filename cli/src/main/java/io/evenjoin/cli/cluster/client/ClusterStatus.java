@@ -1,10 +1,10 @@
 package io.evenjoin.cli.cluster.client;
 
-import io.evenjoin.cli.cluster.client.Leaders.Master;
-import io.evenjoin.cli.cluster.client.Leaders.NameNode;
 import io.evenjoin.cli.cluster.daemon.Jvm;
 import io.evenjoin.cli.cluster.layout.Cluster;
 import io.evenjoin.cli.cluster.layout.DaemonKind;
+import io.evenjoin.cli.cluster.layout.Leaders.Master;
+import io.evenjoin.cli.cluster.layout.Leaders.NameNode;
 import io.evenjoin.cli.cluster.layout.Node;
 import io.evenjoin.cli.cluster.layout.Port;
 import io.evenjoin.cli.cluster.layout.Role;

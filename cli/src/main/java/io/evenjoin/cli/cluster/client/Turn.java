@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.toSet;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenjoin.cli.cluster.client.Leaders.Master;
-import io.evenjoin.cli.cluster.client.Leaders.Worker;
 import io.evenjoin.cli.cluster.layout.Cluster;
 import io.evenjoin.cli.cluster.layout.Http;
+import io.evenjoin.cli.cluster.layout.Leaders.Master;
+import io.evenjoin.cli.cluster.layout.Leaders.Worker;
 import io.evenjoin.cli.cluster.layout.Patience;
 import io.evenjoin.cli.cluster.layout.Port;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.evenjoin.cli.cluster.daemon;
 
-import io.evenjoin.cli.cluster.client.Leaders;
-import io.evenjoin.cli.cluster.client.Leaders.Master;
+import io.evenjoin.cli.cluster.layout.Leaders;
+import io.evenjoin.cli.cluster.layout.Leaders.Master;
 import io.evenjoin.cli.cluster.layout.Node;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -70,7 +70,7 @@ public final class NodeCommand {
                 StoreServer.start(node, folder);
                 new CatchUp(node, folder, peers).await(log);
             }
-            new Supervisor(log).run(new CoordinatorDaemons(node, folder).configure());
+            new Keeper(log).run(new CoordinatorDaemons(node, folder).configure());
         }
     }
 
@@ -89,7 +89,7 @@ public final class NodeCommand {
         NodeFolder folder = options.folder();
         WorkerSize size = WorkerSize.ofThisMachine().overriddenBy(cores, memory);
         try (Closeable claim = folder.claim()) {
-            new Supervisor(moveIn(node, folder)).run(new WorkerDaemons(node, folder, size).configure());
+            new Keeper(moveIn(node, folder)).run(new WorkerDaemons(node, folder, size).configure());
         }
     }
 

@@ -10,17 +10,17 @@ import java.util.function.Consumer;
  * Keeps daemons running until this process ends. There is no orderly shutdown: each daemon has to survive a power loss
  * anyway, so it is always stopped as if by one, and that path is the one in daily use.
  */
-final class Supervisor {
+final class Keeper {
     private static final Duration PAUSE_BEFORE_RESTART = Duration.ofSeconds(1);
 
     private final Consumer<String> log;
 
-    Supervisor(Consumer<String> log) {
+    Keeper(Consumer<String> log) {
         this.log = log;
     }
 
     void run(List<Daemon> daemons) throws InterruptedException {
-        Runtime.getRuntime().addShutdownHook(new Thread(Supervisor::killDescendants));
+        Runtime.getRuntime().addShutdownHook(new Thread(Keeper::killDescendants));
         List<Thread> keepers = daemons.stream()
                 .map(daemon -> new Thread(() -> keepRunning(daemon), "keep " + daemon.kind()))
                 .toList();

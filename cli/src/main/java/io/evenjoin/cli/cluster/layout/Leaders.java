@@ -1,9 +1,6 @@
-package io.evenjoin.cli.cluster.client;
+package io.evenjoin.cli.cluster.layout;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenjoin.cli.cluster.layout.Cluster;
-import io.evenjoin.cli.cluster.layout.Http;
-import io.evenjoin.cli.cluster.layout.Port;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +25,7 @@ public record Leaders(Cluster cluster) {
     /** @param lost the workers that it has given up within the last hour */
     public record Master(String host, List<Worker> workers, List<Worker> lost, List<Job> jobs) {
         /** Counts those too that were lost less than {@code recently} ago. */
-        int workersOfLate(Duration recently) {
+        public int workersOfLate(Duration recently) {
             long nowMillis =
                     workers.stream().mapToLong(Worker::heardMillis).max().orElse(Long.MAX_VALUE);
             return (int) Stream.concat(
