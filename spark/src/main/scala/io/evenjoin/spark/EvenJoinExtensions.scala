@@ -2,6 +2,8 @@ package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, FoldStrategy}
 import io.evenjoin.spark.sql.{EvenJoinStrategy, ResolvePreferences}
+import io.evenjoin.spark.warmup.WarmUp
+import org.apache.spark.SparkEnv
 import org.apache.spark.sql.SparkSessionExtensions
 
 /** The class to name in `spark.sql.extensions`. */
@@ -11,5 +13,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => FoldStrategy)
+    // Spark spends seconds on one core before a session's first join. On a cluster, the tasks run elsewhere.
+    if (Option(SparkEnv.get).exists(_.conf.get("spark.master", "").matches("local\\[.*"))) WarmUp.begin()
   }
 }

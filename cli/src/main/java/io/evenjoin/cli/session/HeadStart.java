@@ -36,7 +36,6 @@ public final class HeadStart {
     /** With fewer, the rehearsals would take a core from the start itself. */
     private static final int MIN_CORES = 4;
 
-    private static final int WARM_UP_JOINS = 6;
     private static final AtomicBoolean MAY_REHEARSE = new AtomicBoolean();
 
     private static final CompletableFuture<Void> CORE =
@@ -62,7 +61,9 @@ public final class HeadStart {
 
     static void warmUpEngine() {
         startThread(new FutureTask<>(HeadStart::directCompiler));
-        rehearse(() -> WarmUp.run(WARM_UP_JOINS));
+        if (MAY_REHEARSE.get()) {
+            WarmUp.begin();
+        }
     }
 
     /** As an option of the JVM, this would print a line that only hiding the JVM's errors can hide. */

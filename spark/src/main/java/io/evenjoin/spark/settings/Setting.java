@@ -11,6 +11,10 @@ import org.apache.spark.sql.internal.SQLConf;
 public enum Setting {
     MODE("mode", "auto", "Which equi-joins of plain SQL are ours: auto for the large ones, always or never."),
     MIN_JOIN_BYTES("minJoinBytes", "33554432", "Under auto, a join whose sides have fewer bytes together is Spark's."),
+    SHOWN_KEYS(
+            "shownKeys",
+            "5",
+            "How many hot keys Spark's SQL tab and event log show by value; 0 keeps all out of them."),
     BATCH_ROWS("batchRows", "4096", "The most rows in a scanned batch, a shuffle block or a list of pairs."),
     MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
     MAX_FAN_OUT("maxFanOut", "64", "The most lanes that one task deals a hot key's side into in one round."),

@@ -26,6 +26,7 @@ import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultWriter;
 import io.evenjoin.storage.scan.InputFile;
@@ -38,6 +39,8 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 
@@ -51,6 +54,12 @@ public final class WarmUp implements Stages {
     private static final Tuning TUNING = new Tuning(2, 64 << 20, 512, 512, 64, 16);
 
     private static final String WORKER = "warm-up";
+    private static final int JOINS = 6;
+
+    /** With fewer, it would take a core from Spark's own start. */
+    private static final int MIN_CORES = 4;
+
+    private static final AtomicBoolean BEGUN = new AtomicBoolean();
 
     private final Both<InputFile> tables;
     private final JoinSpec spec;
@@ -62,6 +71,15 @@ public final class WarmUp implements Stages {
         this.spec = new JoinSpec(
                 JoinType.FULL, Both.of(side -> MadeUpTable.SHAPES), Both.of(side -> key), Band.NONE, false, TUNING);
         this.hadoop = hadoop;
+    }
+
+    /** For a process that will run tasks itself. Only its first call does anything, and nobody waits for that. */
+    public static void begin() {
+        if (Runtime.getRuntime().availableProcessors() >= MIN_CORES && !BEGUN.getAndSet(true)) {
+            Daemons.named("evenjoin-warm-up")
+                    .newThread(new FutureTask<>(() -> run(JOINS)))
+                    .start();
+        }
     }
 
     /** Returns the rows of all the joins' results. */

@@ -22,7 +22,10 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   override def output: Seq[Attribute] = EvenJoinNode.output(joinType, left.output, right.output)
 
-  override lazy val metrics: Map[String, SQLMetric] = JoinMetrics.create(sparkContext)
+  private lazy val counts = JoinMetrics.create(sparkContext)
+  @volatile private var hotKeys = Map.empty[String, SQLMetric]
+
+  override def metrics: Map[String, SQLMetric] = counts ++ hotKeys
 
   @transient lazy val operands: Operands =
     new OnClause(condition, new Both(Expressions.list(left.output), Expressions.list(right.output))).operands(joinType)
@@ -36,7 +39,10 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   def whenReady[T](run: => T): T = executeQuery(run)
 
   /** Puts what a run did in Spark's SQL tab. */
-  def show(report: JoinReport): Unit = JoinMetrics.post(sparkContext, metrics, report)
+  def show(report: JoinReport): Unit = {
+    hotKeys = JoinMetrics.ofKeys(sparkContext, conf, report)
+    JoinMetrics.post(sparkContext, metrics, report)
+  }
 
   override protected def doExecute(): RDD[InternalRow] =
     newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output), show)

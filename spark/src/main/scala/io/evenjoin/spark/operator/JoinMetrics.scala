@@ -1,9 +1,11 @@
 package io.evenjoin.spark.operator
 
 import io.evenjoin.core.report.{JoinReport, KeyPath}
+import io.evenjoin.spark.settings.Setting
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.metric.{SQLMetric, SQLMetrics}
+import org.apache.spark.sql.internal.SQLConf
 import scala.jdk.CollectionConverters._
 
 /** What Spark's SQL tab shows of a join. It all comes from the report, so a task that ran twice counts once. */
@@ -18,8 +20,6 @@ object JoinMetrics {
     Metric("numOutputRows", "number of output rows", _.counts.result.longValueExact),
     Metric("keysHotInBoth", "keys hot in both", _.keysOn(KeyPath.HOT_IN_BOTH)),
     Metric("keysHotInOne", "keys hot in one", _.keysOn(KeyPath.HOT_IN_ONE)),
-    Metric("heaviestLeftRows", "left rows of the heaviest key", _.hotKeys.asScala.headOption.fold(0L)(_.leftRows)),
-    Metric("heaviestRightRows", "right rows of the heaviest key", _.hotKeys.asScala.headOption.fold(0L)(_.rightRows)),
     Metric("rowsHotInBoth", "rows of keys hot in both", _.counts.hotInBoth),
     Metric("rowsHotInOne", "rows of keys hot in one", _.counts.hotInOne),
     Metric("rowsCold", "rows of cold keys", _.counts.cold),
@@ -32,8 +32,28 @@ object JoinMetrics {
   def create(spark: SparkContext): Map[String, SQLMetric] =
     all.map(metric => metric.key -> metric.create(spark, metric.label)).toMap
 
+  /** Those for the heaviest keys. A metric holds only a number, so the key is in its label. */
+  def ofKeys(spark: SparkContext, conf: SQLConf, report: JoinReport): Map[String, SQLMetric] = {
+    val shown = report.hotKeys.asScala.take(Setting.SHOWN_KEYS.number(conf).min(Int.MaxValue).toInt)
+    val metrics = for {
+      (key, rank) <- shown.zip(LazyList.from(1))
+      (side, rows) <- Seq("left" -> key.leftRows, "right" -> key.rightRows)
+    } yield {
+      val metric = SQLMetrics.createMetric(spark, s"hot key $rank [${harmless(key.value, conf)}], $side rows")
+      metric.set(rows)
+      s"hotKey$rank$side" -> metric
+    }
+    metrics.toMap
+  }
+
   def post(spark: SparkContext, metrics: Map[String, SQLMetric], report: JoinReport): Unit = {
     all.foreach(metric => metrics(metric.key).set(metric.value(report)))
-    SQLMetrics.postDriverMetricUpdates(spark, spark.getLocalProperty(SQLExecution.EXECUTION_ID_KEY), metrics.values.toSeq)
+    val execution = spark.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)
+    if (metrics.size > all.size) SqlTab.redraw(spark, execution)
+    SQLMetrics.postDriverMetricUpdates(spark, execution, metrics.values.toSeq)
   }
+
+  /** A key comes from the data, and Spark's page takes a label for markup. */
+  private def harmless(key: String, conf: SQLConf): String =
+    conf.stringRedactionPattern.fold(key)(_.replaceAllIn(key, "(redacted)")).replaceAll("[^\\p{L}\\p{N} _.,:/@+()-]", "?")
 }

@@ -180,6 +180,38 @@ class StrategyTest {
                 .collectAsList()
                 .size();
 
+        assertThat(shownOnOurNode())
+                .containsEntry("number of output rows", String.format(Locale.US, "%,d", rows))
+                .containsEntry("keys hot in both", "1")
+                .containsEntry("rows of keys hot in both", "20,000")
+                .containsEntry("hot key 1 [0], left rows", "200")
+                .containsEntry("hot key 1 [0], right rows", "100")
+                .containsEntry("busiest worker's load, % of the average", "100")
+                .containsKeys("rounds", "spill size");
+    }
+
+    @Test
+    void theSqlTabShowsKeysHarmlesslyUnderAnyPlan(@TempDir Path folder) throws TimeoutException {
+        String join = "SELECT /*+ EVENJOIN */ a, b FROM l JOIN r ON '<b>pin ' || l.k = '<b>pin ' || r.k";
+        spark.conf().set("spark.sql.redaction.string.regex", "pin");
+        for (boolean adaptive : List.of(true, false)) {
+            spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+
+            spark.sql(join).repartition(2).sort("a").collectAsList();
+            assertThat(shownOnOurNode()).containsEntry("hot key 1 [?b?(redacted) 0], left rows", "200");
+
+            spark.sql(join)
+                    .write()
+                    .parquet(folder.resolve("adaptive-" + adaptive).toString());
+            assertThat(shownOnOurNode()).containsEntry("hot key 1 [?b?(redacted) 0], left rows", "200");
+        }
+
+        spark.conf().set(Setting.SHOWN_KEYS.key(), 0);
+        spark.sql(join).collectAsList();
+        assertThat(shownOnOurNode().keySet()).isNotEmpty().noneMatch(label -> label.startsWith("hot key"));
+    }
+
+    private Map<String, String> shownOnOurNode() throws TimeoutException {
         SQLExecutionUIData execution = lastExecution();
         var values = spark.sharedState().statusStore().executionMetrics(execution.executionId());
         Map<String, String> shown = new HashMap<>();
@@ -191,14 +223,7 @@ class StrategyTest {
                 .filter(node -> node.name().equals("EvenJoin"))
                 .flatMap(node -> Expressions.list(node.metrics()).stream())
                 .forEach(metric -> shown.put(metric.name(), values.apply(metric.accumulatorId())));
-
-        assertThat(shown)
-                .containsEntry("number of output rows", String.format(Locale.US, "%,d", rows))
-                .containsEntry("keys hot in both", "1")
-                .containsEntry("rows of keys hot in both", "20,000")
-                .containsEntry("left rows of the heaviest key", "200")
-                .containsEntry("busiest worker's load, % of the average", "100")
-                .containsKeys("rounds", "spill size");
+        return shown;
     }
 
     private SQLExecutionUIData lastExecution() throws TimeoutException {

@@ -131,7 +131,7 @@ class GoldenFilesSuite {
             List<String> rows = SQLExecution.withNewExecutionId(
                     query, Option.empty(), () -> Expressions.list(HiveResult.hiveResultString(query.executedPlan())));
             onOurOperator.addAndGet(Long.signum(Suites.total("rounds", query.executedPlan())));
-            withHotKeys.addAndGet(Long.signum(Suites.total("heaviestLeftRows", query.executedPlan())));
+            withHotKeys.addAndGet(Long.signum(Suites.total("hotKey1left", query.executedPlan())));
             return sorted(String.join("\n", rows));
         } catch (Exception e) { // Scala throws checked exceptions without declaring them.
             return e.getClass().getName() + "\n" + e.getMessage();

@@ -46,7 +46,9 @@ final class Suites {
         } else if (plan instanceof QueryStageExec stage) {
             below.add(stage.plan());
         }
-        long own = plan instanceof EvenJoinExec ? plan.metrics().apply(metric).value() : 0;
+        long own = plan instanceof EvenJoinExec && plan.metrics().contains(metric)
+                ? plan.metrics().apply(metric).value()
+                : 0;
         return own + below.stream().mapToLong(each -> total(metric, each)).sum();
     }
 }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.EvenJoinExtensions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -26,11 +27,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** All TPC-DS queries at scale 1, against Spark's own joins. {@code -Dquery=q72} picks one. */
+/** All TPC-DS queries at scale 1, against a session without the extension. {@code -Dquery=q72} picks one. */
 class TpcdsSuite {
     private static final int QUERIES_AT_ONCE = 4;
 
-    private static SparkSession spark;
+    private static SparkSession stock;
+    private static SparkSession extended;
     private static List<Path> queries;
 
     /** @param rows sorted, and rounded where the order of a sum may show */
@@ -38,10 +40,14 @@ class TpcdsSuite {
 
     @BeforeAll
     static void start() throws IOException {
-        spark = Suites.session()
-                .config("spark.sql.shuffle.partitions", Suites.THREADS)
-                .getOrCreate();
-        TpcdsTables.register(spark);
+        stock = SparkSession.builder()
+                .master("local[*]")
+                .config("spark.log.level", "OFF")
+                .create();
+        extended =
+                SparkSession.builder().withExtensions(new EvenJoinExtensions()).create();
+        TpcdsTables.register(stock);
+        TpcdsTables.register(extended);
         try (Stream<Path> files = Files.list(Suites.FILES.resolve("tpcds"))) {
             queries = files.filter(file -> file.toString().contains(System.getProperty("query", "")))
                     .sorted()
@@ -51,7 +57,7 @@ class TpcdsSuite {
 
     @AfterAll
     static void stop() {
-        spark.stop();
+        stock.stop();
     }
 
     @Test
@@ -68,33 +74,35 @@ class TpcdsSuite {
         assertThat(ours).isGreaterThan(9L * runs.size() / 10);
     }
 
-    /** Prints the times, which only a quiet machine can judge. */
+    /** Prints the times, which only a quiet machine can judge. Each session runs each query twice: A B B A, or B A A B. */
     @Test
     void byDefaultItGivesSparksAnswers() {
-        Map<String, List<Run>> runs = Map.of("never", new ArrayList<>(), "auto", new ArrayList<>());
-        List<String> modes = new ArrayList<>(List.of("never", "auto"));
+        Map<SparkSession, List<Run>> runs = Map.of(stock, new ArrayList<>(), extended, new ArrayList<>());
+        List<SparkSession> order = new ArrayList<>(List.of(stock, extended, extended, stock));
         for (Path query : queries) {
             // The first run pays for compiling what both share.
-            List<String> expected = run("never", query).rows();
-            Collections.reverse(modes);
-            for (String mode : modes) {
-                Run run = run(mode, query);
-                assertThat(run.rows()).as("%s under %s", query, mode).isEqualTo(expected);
-                runs.get(mode).add(run);
+            List<String> expected = run(stock, query).rows();
+            Collections.rotate(order, 2);
+            for (SparkSession session : order) {
+                Run run = run(session, query);
+                assertThat(run.rows()).as("%s", query).isEqualTo(expected);
+                runs.get(session).add(run);
             }
+            System.out.printf("%s: so far %.1f s without, %.1f s with%n", query.getFileName(), seconds(runs.get(stock)), seconds(runs.get(extended)));
         }
-        runs.forEach(TpcdsSuite::print);
+        print("without the extension", runs.get(stock), runs.get(extended));
+        print("with the extension", runs.get(extended), runs.get(extended));
     }
 
     private static Run forced(Path query) {
-        Run run = run("always", query);
-        assertThat(run.rows()).as("%s", query).isEqualTo(run("never", query).rows());
+        SparkSession session = ((org.apache.spark.sql.classic.SparkSession) extended).cloneSession();
+        session.conf().set(Setting.MODE.key(), "always");
+        Run run = run(session, query);
+        assertThat(run.rows()).as("%s", query).isEqualTo(run(stock, query).rows());
         return run;
     }
 
-    private static Run run(String mode, Path query) {
-        SparkSession session = ((org.apache.spark.sql.classic.SparkSession) spark).cloneSession();
-        session.conf().set(Setting.MODE.key(), mode);
+    private static Run run(SparkSession session, Path query) {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         long start = System.nanoTime();
         long cpuStart = system.getProcessCpuTime();
@@ -118,13 +126,22 @@ class TpcdsSuite {
                 .collect(Collectors.joining("\t"));
     }
 
-    private static void print(String mode, List<Run> runs) {
+    private static double seconds(List<Run> runs) {
+        return runs.stream().mapToDouble(Run::seconds).sum();
+    }
+
+    /** @param withExtension the same queries' runs, which tell those that we plan differently */
+    private static void print(String label, List<Run> runs, List<Run> withExtension) {
+        int[] ours = IntStream.range(0, runs.size())
+                .filter(i -> withExtension.get(i).ours())
+                .toArray();
         System.out.printf(
-                "TPC-DS under %s: %d queries, %d on our operator, %.1f s, %.1f s of CPU%n",
-                mode,
+                "TPC-DS %s: %d runs, %.1f s, %.1f s of CPU; the %d that our operator takes: %.1f s%n",
+                label,
                 runs.size(),
-                runs.stream().filter(Run::ours).count(),
-                runs.stream().mapToDouble(Run::seconds).sum(),
-                runs.stream().mapToDouble(Run::cpuSeconds).sum());
+                seconds(runs),
+                runs.stream().mapToDouble(Run::cpuSeconds).sum(),
+                ours.length,
+                IntStream.of(ours).mapToDouble(i -> runs.get(i).seconds()).sum());
     }
 }
