@@ -11,6 +11,7 @@ import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.core.report.WorkerLoad;
+import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,7 +27,10 @@ import org.apache.commons.text.StringSubstitutor;
 /** Fills report.html from a manifest. The page has no script and loads nothing. */
 record ReportPage(String name, Manifest manifest, boolean redacted) {
     private static final int MAX_KEYS = 50;
-    private static final Set<String> OPTIONS_WITH_VALUES = Set.of("where", "never-match");
+
+    /** Any other option may quote a key, and is redacted. */
+    private static final Set<String> OPTIONS_WITHOUT_VALUES =
+            Set.of("how", "left-on", "right-on", "select", "nulls-equal", "time-zone", "packed", "indicator");
 
     String html() throws IOException {
         try (InputStream template = ReportPage.class.getResourceAsStream("report.html")) {
@@ -58,14 +62,21 @@ record ReportPage(String name, Manifest manifest, boolean redacted) {
     }
 
     private Html job() {
-        Html options = Html.join(manifest.options().entrySet().stream()
-                .map(option -> Html.of(
-                        "<code>--%s %s</code>",
-                        option.getKey(),
-                        redacted && OPTIONS_WITH_VALUES.contains(option.getKey()) ? "(redacted)" : option.getValue())));
-        return Html.of(
-                "<code>%s</code> with <code>%s</code> %s<br>Committed at %s",
-                manifest.left().path(), manifest.right().path(), options, manifest.committedAt());
+        Html what = manifest.options().containsKey(WriteRequest.SQL)
+                ? Html.of("From Spark SQL: <code>%s</code>", option(WriteRequest.SQL))
+                : Html.of(
+                        "<code>%s</code> with <code>%s</code> %s",
+                        manifest.left().path(),
+                        manifest.right().path(),
+                        Html.join(manifest.options().keySet().stream()
+                                .map(name -> Html.of("<code>--%s %s</code>", name, option(name)))));
+        return Html.of("%s<br>Committed at %s", what, manifest.committedAt());
+    }
+
+    private String option(String name) {
+        return redacted && !OPTIONS_WITHOUT_VALUES.contains(name)
+                ? "(redacted)"
+                : manifest.options().get(name);
     }
 
     private Html figures() {

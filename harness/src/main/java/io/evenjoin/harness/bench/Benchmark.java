@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalDouble;
 
 /** One comparison: new data, then the engines in turn as whole processes, with every answer checked. */
 final class Benchmark {
@@ -111,10 +110,7 @@ final class Benchmark {
         List<Path> input = new ArrayList<>(Scratch.dataFiles(scratch.left()));
         input.addAll(Scratch.dataFiles(scratch.right()));
         return new Run.Finished(
-                Floor.seconds(input, latestResultBytes, result),
-                OptionalDouble.empty(),
-                latestResultBytes,
-                Optional.empty());
+                Floor.seconds(input, latestResultBytes, result), List.of(), latestResultBytes, Optional.empty());
     }
 
     private Run join(Engine engine, Answer answer, Path result) throws IOException, InterruptedException, SQLException {
@@ -128,7 +124,7 @@ final class Benchmark {
             showFailure();
             return new Run.Failed(exit.seconds(), exit.code().getAsInt());
         }
-        OptionalDouble statementSeconds = statementSeconds();
+        List<Double> statementSeconds = statementSeconds();
         store.collect(result);
         if (!answer.matches(result, duckDb)) {
             return new Run.Wrong();
@@ -137,11 +133,11 @@ final class Benchmark {
         return new Run.Finished(exit.seconds(), statementSeconds, latestResultBytes, readBack(result));
     }
 
-    private OptionalDouble statementSeconds() throws IOException {
+    private List<Double> statementSeconds() throws IOException {
         return shell.output().stream()
                 .filter(line -> line.startsWith(STATEMENT_SECONDS))
-                .mapToDouble(line -> Double.parseDouble(line.substring(STATEMENT_SECONDS.length())))
-                .findFirst();
+                .map(line -> Double.parseDouble(line.substring(STATEMENT_SECONDS.length())))
+                .toList();
     }
 
     private Optional<Run.ReadBack> readBack(Path result) throws IOException, InterruptedException {

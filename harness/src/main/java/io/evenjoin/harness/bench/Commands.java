@@ -19,7 +19,14 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
         return switch (engine) {
             case EVENJOIN -> evenJoin(Shell.HOME, job, result);
             case BASELINE -> evenJoin(options.baseline, job, result);
-            case SPARK, EVENJOIN_SQL -> sparkJoin(engine, job.query(left, right), result);
+            case EVENJOIN_SQL ->
+                spark(
+                        engine,
+                        site.sparkJvmOptions(),
+                        view("lefts", scratch.left()),
+                        view("rights", scratch.right()),
+                        write(job.query("lefts", "rights"), result));
+            case SPARK -> sparkJoin(engine, job.query(left, right), result);
             case SPARK_TUNED, COMET -> sparkJoin(engine, hashJoin(job.query(left, right)), result);
             case SPARK_SALTED ->
                 sparkJoin(engine, hashJoin(Salts.query(job, left, right, sparkScan(scratch.heavyKeys()))), result);
@@ -52,11 +59,19 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
     }
 
     private List<String> sparkJoin(Engine engine, String query, Path result) throws IOException, InterruptedException {
-        String write = "INSERT OVERWRITE DIRECTORY '" + store.locate(result) + "' USING parquet " + query;
-        return spark(engine, site.sparkJvmOptions(), write);
+        return spark(engine, site.sparkJvmOptions(), write(query, result));
     }
 
-    private List<String> spark(Engine engine, List<String> where, String sql) throws IOException, InterruptedException {
+    private String view(String name, Path folder) {
+        return "CREATE TEMP VIEW %s USING parquet OPTIONS (path '%s')".formatted(name, store.locate(folder));
+    }
+
+    private String write(String query, Path result) {
+        return "INSERT OVERWRITE DIRECTORY '" + store.locate(result) + "' USING parquet " + query;
+    }
+
+    private List<String> spark(Engine engine, List<String> where, String... statements)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(Shell.JAVA, "@" + Shell.HOME + "/config/spark-jvm.options"));
         command.add(options.heap.map(heap -> "-Xmx" + heap).orElse("-XX:MaxRAMPercentage=50"));
         if (!engine.isDefaultSpark()) {
@@ -70,7 +85,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
         settings.forEach((key, value) -> command.add("-D" + key + "=" + value));
         command.addAll(List.of("-cp", peers.classPath(engine)));
         command.addAll(engine == Engine.EVENJOIN_SQL ? submitted() : List.of(STATEMENTS));
-        command.add(sql);
+        command.addAll(List.of(statements));
         return command;
     }
 

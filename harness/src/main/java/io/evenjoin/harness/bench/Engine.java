@@ -5,7 +5,7 @@ import java.util.Locale;
 /** Who takes part. Every engine reads the same files and writes zstd Parquet. */
 enum Engine {
     EVENJOIN,
-    /** The same join as a statement of SQL, submitted to a default Spark with our jar and our one setting. */
+    /** The same join in SQL, over two views, submitted to a default Spark with our jar and our one setting. */
     EVENJOIN_SQL,
     /** evenjoin as it is in another checkout. */
     BASELINE,

@@ -70,16 +70,24 @@ final class Results {
                         : "",
                 engine.forcesResult() ? "yes" : "no",
                 Math.round(median(finished, Finished::resultBytes) / 1e6),
-                (statement(finished) + readBack(finished) + " " + mishap).strip());
+                (inSession(finished) + readBack(finished) + " " + mishap).strip());
     }
 
-    private static String statement(List<Finished> finished) {
-        if (finished.get(0).statementSeconds().isEmpty()) {
-            return "";
-        }
-        ToDoubleFunction<Finished> figure = run -> run.statementSeconds().orElseThrow();
+    private static String inSession(List<Finished> finished) {
+        int statements = finished.get(0).statementSeconds().size();
+        return statements < 2
+                ? ""
+                : "in the session %s, the write alone %s "
+                        .formatted(
+                                spread(
+                                        finished,
+                                        run -> run.statementSeconds().stream().reduce(0.0, Double::sum)),
+                                spread(finished, run -> run.statementSeconds().get(statements - 1)));
+    }
+
+    private static String spread(List<Finished> finished, ToDoubleFunction<Finished> figure) {
         double[] seconds = sorted(finished, figure);
-        return "the statement alone: %s s (%s-%s) "
+        return "%s s (%s-%s)"
                 .formatted(tenths(median(finished, figure)), tenths(seconds[0]), tenths(seconds[seconds.length - 1]));
     }
 

@@ -1,17 +1,17 @@
 package io.evenjoin.harness.bench;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalDouble;
 
 /** How one run of one engine ended. */
 sealed interface Run {
     /**
      * With the right answer.
      *
-     * @param statementSeconds of an engine that runs SQL in Spark: the first statement of a session that has started
+     * @param statementSeconds for an engine that runs SQL in Spark, those of each statement; the last is the write
      */
-    record Finished(double seconds, OptionalDouble statementSeconds, long resultBytes, Optional<ReadBack> readBack)
+    record Finished(double seconds, List<Double> statementSeconds, long resultBytes, Optional<ReadBack> readBack)
             implements Run {
         @Override
         public String toString() {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
 
 class ResultsTest {
@@ -35,6 +34,6 @@ class ResultsTest {
     }
 
     private static Run finished(double seconds) {
-        return new Run.Finished(seconds, OptionalDouble.empty(), 7_000_000, Optional.empty());
+        return new Run.Finished(seconds, List.of(), 7_000_000, Optional.empty());
     }
 }

@@ -41,7 +41,8 @@ final case class DirectWrite(
 
   /** The text of a query does not decide its result, so no two writes count as the same job. */
   private def request(spark: SparkSession): WriteRequest = {
-    val options = java.util.Map.of("sql", s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}", "write", s"${UUID.randomUUID}")
+    val text = s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}"
+    val options = java.util.Map.of(WriteRequest.SQL, text, "write", UUID.randomUUID.toString)
     val fields = write.partitionColumns.map { column =>
       new Partitioning.Field(write.outputColumns.indexWhere(_.exprId == column.exprId), column.name)
     }
