@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  *   it has our snapshot           committed after all
  *   other rows than we found      a rival has won, so our swap never can: clean up
- *   the same rows, swap refused   only its properties or history changed: propose again
+ *   the same rows, swap rejected  only its properties or history changed: propose again
  *   anything else, or no answer   unknown, since the swap may still arrive: all stays as it is
  * </pre>
  */
@@ -109,17 +109,17 @@ final class TableCommit implements PendingCommit {
         for (int swaps = 1; ; swaps++) {
             Snapshot snapshot = proposal.fill(listed, summary);
             steps.accept(CommitStep.CHECKED);
-            Optional<Refusal> refusal = swap(snapshot);
-            if (refusal.isEmpty()) {
+            Optional<Rejection> rejection = swap(snapshot);
+            if (rejection.isEmpty()) {
                 steps.accept(CommitStep.PUBLISHED);
                 return new Committed(manifest, false);
             }
-            Optional<Table> found = refusal.get().found();
+            Optional<Table> found = rejection.get().found();
             if (found.isPresent() && !holdsWhatWeFound(found)) {
                 return output.earlierResult(job, found.get(), "was taken during this job by");
             }
             if (found.isEmpty() || swaps == SWAPS) {
-                throw StorageFailure.committing(output, refusal.get().reason());
+                throw StorageFailure.committing(output, rejection.get().reason());
             }
             proposal.discard();
             proposal = output.propose(found);
@@ -157,9 +157,9 @@ final class TableCommit implements PendingCommit {
     }
 
     /** A swap that has certainly not happened, and the table as it was just after. */
-    private record Refusal(RuntimeException reason, Optional<Table> found) {}
+    private record Rejection(RuntimeException reason, Optional<Table> found) {}
 
-    private Optional<Refusal> swap(Snapshot snapshot) {
+    private Optional<Rejection> swap(Snapshot snapshot) {
         mayBeCommitted = true;
         try {
             proposal.swap();
@@ -175,11 +175,11 @@ final class TableCommit implements PendingCommit {
                 throw StorageFailure.unknown(output, failure);
             }
             mayBeCommitted = false;
-            return Optional.of(new Refusal(failure, found));
+            return Optional.of(new Rejection(failure, found));
         }
     }
 
-    /** Even a refusal needs the look: it may answer a client's own repeat of a swap that had succeeded. */
+    /** Even a rejection needs the look: it may answer a client's own repeat of a swap that had succeeded. */
     private Optional<Table> lookAfter(RuntimeException failure) {
         try {
             return output.find();

@@ -38,6 +38,11 @@ public final class PlannedJoin {
         return new PlannedJoin(joined.schema(), ForcedJoin.of(joined.queryExecution()), Packing.NONE);
     }
 
+    /** @param schema has a field for each of the join's columns */
+    public static PlannedJoin of(StructType schema, ForcedJoin join) {
+        return new PlannedJoin(schema, join, Packing.NONE);
+    }
+
     /** The same join, giving its large products to its sinks as chunks. */
     public PlannedJoin packed() {
         return new PlannedJoin(
@@ -49,11 +54,6 @@ public final class PlannedJoin {
 
     public boolean isPacked() {
         return packing.exists();
-    }
-
-    /** @param schema has a field for each of the join's columns */
-    public static PlannedJoin of(StructType schema, ForcedJoin join) {
-        return new PlannedJoin(schema, join, Packing.NONE);
     }
 
     public StructType schema() {

@@ -98,8 +98,7 @@ public final class CommittedJoin {
             SizeLimit limit = request.limit();
             Room room = new Room(output::freeBytes, commit.staging()::writtenBytes);
             BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(output), room, limit.refusal());
-            JoinOutcome<? extends List<DataFile>> outcome =
-                    bounded.run(MergedKeys.before(sinks, join.mergedKeys()), progress);
+            JoinOutcome<? extends List<DataFile>> outcome = bounded.run(MergedKeys.before(sinks, join), progress);
             progress.update("commit", DONE_BEFORE_COMMIT);
             List<DataFile> written =
                     outcome.receipts().stream().flatMap(List::stream).toList();

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
-import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Shape;
 import io.evenjoin.core.result.Pairs;
 import io.evenjoin.core.result.Piece;
@@ -45,8 +44,7 @@ final class IndicatorSink<R> implements PieceSink<R> {
     /** @param leftShapes of the left columns that come before the indicator */
     IndicatorSink(PieceSink<R> sink, List<Shape> leftShapes) {
         this.sink = sink;
-        this.nullRow =
-                new Batch(1, leftShapes.stream().map(IndicatorSink::oneNull).toList());
+        this.nullRow = Batch.ofNulls(leftShapes, 1);
     }
 
     @Override
@@ -89,8 +87,7 @@ final class IndicatorSink<R> implements PieceSink<R> {
     }
 
     private Batch marked(Batch left, Origin origin) {
-        List<Column> columns =
-                new ArrayList<>(left.columns().subList(0, nullRow.columns().size()));
+        List<Column> columns = new ArrayList<>(left.columns());
         columns.add(constants.compute(
                 origin,
                 (same, held) ->
@@ -104,13 +101,6 @@ final class IndicatorSink<R> implements PieceSink<R> {
                 IntStream.rangeClosed(0, rows).map(row -> row * label.length()).toArray(),
                 Arrays.copyOf(label.repeat(rows).getBytes(US_ASCII), rows * label.length() + BytesColumn.SLACK_BYTES),
                 null);
-    }
-
-    private static Column oneNull(Shape shape) {
-        boolean[] nulls = {true};
-        return shape == Shape.LONG
-                ? new LongColumn(new long[1], nulls)
-                : new BytesColumn(new int[2], new byte[BytesColumn.SLACK_BYTES], nulls);
     }
 
     private static int[] pick(int[] positions, int[] rows) {

@@ -1,15 +1,14 @@
 package io.evenjoin.spark.write;
 
 import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
-import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Shape;
 import io.evenjoin.core.result.Pairs;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.run.SinkFactory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -20,19 +19,22 @@ import java.util.Map;
 final class MergedKeys<R> implements PieceSink<R> {
     private final PieceSink<R> sink;
     private final Map<Integer, Integer> rightByLeft;
+    private final List<Shape> leftShapes;
     private Batch right;
     private Batch standIn;
 
-    private MergedKeys(PieceSink<R> sink, Map<Integer, Integer> rightByLeft) {
+    private MergedKeys(PieceSink<R> sink, Map<Integer, Integer> rightByLeft, List<Shape> leftShapes) {
         this.sink = sink;
+        this.leftShapes = leftShapes;
         this.rightByLeft = rightByLeft;
     }
 
-    /** @param rightByLeft for each such left column, the right one */
-    static <R> SinkFactory<R> before(SinkFactory<R> sinks, Map<Integer, Integer> rightByLeft) {
+    static <R> SinkFactory<R> before(SinkFactory<R> sinks, PlannedJoin join) {
+        Map<Integer, Integer> rightByLeft = join.mergedKeys();
+        List<Shape> leftShapes = join.layouts().left().shapes();
         return rightByLeft.isEmpty()
                 ? sinks
-                : (attempt, memoryBytes) -> new MergedKeys<>(sinks.open(attempt, memoryBytes), rightByLeft);
+                : (attempt, memoryBytes) -> new MergedKeys<>(sinks.open(attempt, memoryBytes), rightByLeft, leftShapes);
     }
 
     @Override
@@ -58,19 +60,11 @@ final class MergedKeys<R> implements PieceSink<R> {
     private Batch standIn(Pairs alone) {
         if (right != alone.right()) {
             right = alone.right();
-            standIn = new Batch(right.rows(), nullsLike(alone.left(), right.rows()));
-            rightByLeft.forEach((left, key) -> standIn.columns().set(left, right.column(key)));
+            List<Column> columns =
+                    new ArrayList<>(Batch.ofNulls(leftShapes, right.rows()).columns());
+            rightByLeft.forEach((left, key) -> columns.set(left, right.column(key)));
+            standIn = new Batch(right.rows(), columns);
         }
         return standIn;
-    }
-
-    private static List<Column> nullsLike(Batch batch, int rows) {
-        boolean[] nulls = new boolean[rows];
-        Arrays.fill(nulls, true);
-        Column longs = new LongColumn(new long[rows], nulls);
-        Column bytes = new BytesColumn(new int[rows + 1], new byte[BytesColumn.SLACK_BYTES], nulls);
-        List<Column> columns = new ArrayList<>(batch.columns());
-        columns.replaceAll(column -> column instanceof LongColumn ? longs : bytes);
-        return columns;
     }
 }

@@ -6,7 +6,6 @@ import io.evenjoin.core.result.PieceSink;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
-import io.evenjoin.spark.rows.Encoding;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.packed.PackedLayout;
 import io.evenjoin.storage.packed.PackedWriter;
@@ -16,7 +15,6 @@ import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -69,21 +67,11 @@ interface ResultFormat extends Serializable {
         }
     }
 
-    /** @param leftShapes of the left batches' columns, as far as the last that the result has */
+    /** @param leftShapes of the left batches' columns, after which the indicator comes */
     record Indicated(Plain plain, List<Shape> leftShapes) implements ResultFormat {
         static Indicated of(PlannedJoin join, String name, UnaryOperator<ResultLayout> adopt) {
             List<ResultColumn> columns = new ArrayList<>(join.columns());
-            List<Shape> shapes = new ArrayList<>();
-            for (int field = 0; field < columns.size(); field++) {
-                ResultColumn column = columns.get(field);
-                if (column.side() == Side.LEFT) {
-                    shapes.addAll(Collections.nCopies(Math.max(0, column.index() + 1 - shapes.size()), Shape.LONG));
-                    shapes.set(
-                            column.index(),
-                            Encoding.of(join.schema().fields()[field].dataType())
-                                    .shape());
-                }
-            }
+            List<Shape> shapes = join.layouts().left().shapes();
             columns.add(new ResultColumn(Side.LEFT, shapes.size()));
             return new Indicated(
                     new Plain(adopt.apply(ParquetLayouts.of(join.schema().add(name, DataTypes.StringType), columns))),

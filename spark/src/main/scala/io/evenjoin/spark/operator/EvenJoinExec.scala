@@ -1,6 +1,7 @@
 package io.evenjoin.spark.operator
 
 import scala.jdk.CollectionConverters._
+import scala.util.control.NonFatal
 
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.{JoinProgress, JoinReport}
@@ -38,11 +39,14 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   /** For a caller that runs it without asking for rows: waits for the subqueries of its condition. */
   def whenReady[T](run: => T): T = executeQuery(run)
 
-  /** Puts what a run did in Spark's SQL tab. */
-  def show(report: JoinReport): Unit = {
-    hotKeys = JoinMetrics.ofKeys(sparkContext, conf, report)
-    JoinMetrics.post(sparkContext, metrics, report)
-  }
+  /** Puts what a run did in Spark's SQL tab. Never fails, since the result may already be committed. */
+  def show(report: JoinReport): Unit =
+    try {
+      hotKeys = JoinMetrics.ofKeys(sparkContext, conf, report)
+      JoinMetrics.post(sparkContext, metrics, report)
+    } catch {
+      case NonFatal(failure) => logWarning("The SQL tab will lack this join's figures", failure)
+    }
 
   override protected def doExecute(): RDD[InternalRow] =
     newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output), show)

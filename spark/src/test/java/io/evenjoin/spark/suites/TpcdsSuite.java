@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -88,7 +88,9 @@ class TpcdsSuite {
                 assertThat(run.rows()).as("%s", query).isEqualTo(expected);
                 runs.get(session).add(run);
             }
-            System.out.printf("%s: so far %.1f s without, %.1f s with%n", query.getFileName(), seconds(runs.get(stock)), seconds(runs.get(extended)));
+            System.out.printf(
+                    "%s: so far %.1f s without, %.1f s with%n",
+                    query.getFileName(), seconds(runs.get(stock)), seconds(runs.get(extended)));
         }
         print("without the extension", runs.get(stock), runs.get(extended));
         print("with the extension", runs.get(extended), runs.get(extended));
