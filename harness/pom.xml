@@ -47,7 +47,7 @@
       <version>3.54.1.0</version>
       <scope>runtime</scope>
     </dependency>
-    <!-- For SqlReport, which runs on the jars of the evenjoin under test. -->
+    <!-- For SqlProgram, which runs on the jars of the evenjoin under test. -->
     <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql-api_2.13</artifactId>

@@ -14,7 +14,7 @@ final class Loads {
 
     static Stream<String> uneven(History history) {
         return Ordeal.ofEachJob(history)
-                .filter(ordeal -> ordeal.job().stored())
+                .filter(ordeal -> ordeal.job().stored() && ordeal.job().way().commandLine())
                 .flatMap(ordeal -> miscount(ordeal).or(() -> excess(ordeal)).map(flaw -> ordeal + " " + flaw).stream());
     }
 

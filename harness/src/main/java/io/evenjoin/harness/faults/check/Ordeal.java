@@ -65,9 +65,11 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
         return struck(List.of(job.client())) > 0;
     }
 
+    /** Only the command line promises an exit code after SIGTERM. */
     boolean clientKilled() {
         return faults.stream()
-                .filter(fault -> fault.kind() == FaultKind.KILL)
+                .filter(fault -> fault.kind() == FaultKind.KILL
+                        || (fault.kind() == FaultKind.TERMINATE && !job.way().commandLine()))
                 .anyMatch(fault -> fault.machines().contains(job.client()));
     }
 

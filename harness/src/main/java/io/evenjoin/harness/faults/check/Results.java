@@ -34,10 +34,11 @@ final class Results {
                 wrongReports(history), history.jobs().filter(Job::stored).flatMap(job -> {
                     Fingerprint expected = job.request().expected();
                     long reportedRows = job.reply().summary().path("rows").asLong(-1);
-                    Stream<String> miscounted = reportedRows == expected.rows()
-                            ? Stream.empty()
-                            : Stream.of(
-                                    "%s reported %d rows, not %d".formatted(job.name(), reportedRows, expected.rows()));
+                    Stream<String> miscounted =
+                            reportedRows == expected.rows() || !job.way().commandLine()
+                                    ? Stream.empty()
+                                    : Stream.of("%s reported %d rows, not %d"
+                                            .formatted(job.name(), reportedRows, expected.rows()));
                     return Stream.concat(
                             miscounted,
                             readsAfter(history, job)

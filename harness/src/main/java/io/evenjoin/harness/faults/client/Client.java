@@ -66,7 +66,7 @@ public record Client(
                         "batch",
                         Files.write(batchFile, requests.stream().map(this::line).toList())
                                 .toString());
-            case REPORT -> report(request);
+            case SQL_WRITE, SQL_PARTITIONED_WRITE, REPORT -> sqlProgram(request);
         };
     }
 
@@ -87,13 +87,13 @@ public record Client(
         return arguments.stream();
     }
 
-    private ProcessBuilder report(Request request) {
+    private ProcessBuilder sqlProgram(Request request) throws IOException {
         Path home = launcher.getParent().getParent();
         List<String> command = new ArrayList<>(entrance);
         command.addAll(List.of("java", "@" + home.resolve("conf/spark-jvm.options"), "-Xmx1g"));
         command.addAll(List.of("-cp", home.resolve("jars/*") + ":" + System.getProperty("java.class.path")));
-        command.addAll(List.of(SqlReport.class.getName(), settingsLog().toString(), secretFile.toString()));
-        command.addAll(request.options());
+        command.addAll(List.of(SqlProgram.class.getName(), settingsLog().toString(), secretFile.toString()));
+        command.add(new ObjectMapper().writeValueAsString(request));
         return new ProcessBuilder(command).directory(clusterFolder.toFile());
     }
 

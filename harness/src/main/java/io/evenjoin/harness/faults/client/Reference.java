@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** Makes the two tables, and knows from DuckDB what each query over them must give. */
 public final class Reference {
     private static final int FILES_PER_SCALE = 10;
-    private static final String PLAIN_ROWS = "FROM read_parquet('DIR/*.parquet')";
+    private static final String PLAIN_ROWS = "FROM read_parquet('DIR/**/*.parquet')";
     /** The view of docs/packed.md. */
     private static final String PACKED_ROWS = """
             FROM read_parquet('DIR/_flat-*.packed')
@@ -91,7 +91,7 @@ public final class Reference {
     private static Fingerprint report(Statement statement) throws SQLException {
         statement.execute("CREATE VIEW joined AS " + Query.FULL.referenceSql());
         List<String> rows = new ArrayList<>();
-        try (ResultSet row = statement.executeQuery(SqlReport.QUERY)) {
+        try (ResultSet row = statement.executeQuery(SqlProgram.QUERY)) {
             while (row.next()) {
                 rows.add(row.getString(1));
             }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.apache.hadoop.fs.FileUtil;
 
 /** Reads one result folder as an analyst's tool would, and records what it saw. */
 public record ResultReader(Store store, String out, Recorder recorder) {
@@ -72,15 +73,14 @@ public record ResultReader(Store store, String out, Recorder recorder) {
         try {
             for (String file : files) {
                 try (InputStream bytes = store.open(out, file)) {
-                    Files.copy(bytes, copy.resolve(Path.of(file).getFileName()));
+                    Path local = Path.of(copy + "/" + file);
+                    Files.createDirectories(local.getParent());
+                    Files.copy(bytes, local);
                 }
             }
             return Reference.fingerprint(copy);
         } finally {
-            for (String file : files) {
-                Files.deleteIfExists(copy.resolve(Path.of(file).getFileName()));
-            }
-            Files.delete(copy);
+            FileUtil.fullyDelete(copy.toFile());
         }
     }
 }

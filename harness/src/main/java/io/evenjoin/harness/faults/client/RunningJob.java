@@ -33,8 +33,8 @@ public final class RunningJob {
 
     private static final Pattern PROGRESS = Pattern.compile("^\\W*\\d+%\\W+([a-z]+(?: \\d+|:?(?: [a-z]+)+)?)");
 
-    /** The first words of a batch and of a report, which print no progress. */
-    private static final Pattern BEGINNING = Pattern.compile("Checking \\d+ jobs|" + SqlReport.BEGINNING);
+    /** The first words of a batch and of our Spark program, which print no progress. */
+    private static final Pattern BEGINNING = Pattern.compile("Checking \\d+ jobs|" + SqlProgram.BEGINNING);
 
     private final long startMillis = System.currentTimeMillis();
     private final Map<Moment, CompletableFuture<Void>> moments = new EnumMap<>(Moment.class);

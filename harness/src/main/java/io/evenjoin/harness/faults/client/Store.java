@@ -5,6 +5,7 @@ import static java.util.Map.entry;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -81,11 +82,11 @@ public final class Store implements AutoCloseable {
         }
     }
 
-    /** Whatever lies beside the results, and any folder inside one. */
+    /** Whatever lies beside the results, and any folder inside one that is no partition. */
     public List<String> strays() throws IOException {
         return Stream.of(hdfs.globStatus(new Path(RESULTS + "/{*,result-*/*}")))
                 .filter(file -> file.getPath().getParent().getName().startsWith("result-")
-                        ? file.isDirectory()
+                        ? file.isDirectory() && !isPartition(file)
                         : !file.getPath().getName().startsWith("result-"))
                 .map(file -> file.getPath().toUri().getPath())
                 .toList();
@@ -96,15 +97,20 @@ public final class Store implements AutoCloseable {
         if (Catalog.holds(out)) {
             return catalog.list(out);
         }
+        List<String> files = new ArrayList<>();
         try {
-            return Stream.of(hdfs.listStatus(new Path(RESULTS, out)))
-                    .map(file -> file.getPath().getName())
-                    .filter(Store::isData)
-                    .sorted()
-                    .toList();
+            for (FileStatus file : hdfs.listStatus(new Path(RESULTS, out))) {
+                String name = file.getPath().getName();
+                if (isPartition(file)) {
+                    list(out + "/" + name).forEach(inside -> files.add(name + "/" + inside));
+                } else if (name.endsWith(".parquet") || name.endsWith(".packed")) {
+                    files.add(name);
+                }
+            }
         } catch (FileNotFoundException noFolder) {
             return List.of();
         }
+        return files.stream().sorted().toList();
     }
 
     InputStream open(String out, String file) throws IOException {
@@ -117,8 +123,8 @@ public final class Store implements AutoCloseable {
         hdfs.close();
     }
 
-    private static boolean isData(String name) {
-        return name.endsWith(".parquet") || name.endsWith(".packed");
+    private static boolean isPartition(FileStatus file) {
+        return file.isDirectory() && file.getPath().getName().startsWith("slot=");
     }
 
     private List<FileStatus> inputFiles() throws IOException {

@@ -2,6 +2,7 @@ package io.evenjoin.harness.faults.schedule;
 
 import io.evenjoin.harness.faults.history.Way;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -55,6 +56,7 @@ public enum Query {
             case FOLDER -> true;
             case TABLE -> this != FULL_PACKED;
             case BATCH -> !flags.contains("--conf");
+            case SQL_WRITE, SQL_PARTITIONED_WRITE -> EnumSet.range(INNER, FULL).contains(this);
             case REPORT -> this == FULL || this == FULL_PACKED;
         };
     }

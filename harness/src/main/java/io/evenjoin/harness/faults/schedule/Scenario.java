@@ -35,11 +35,11 @@ public enum Scenario {
         this.cardsInDeck = cardsInDeck;
     }
 
-    /** The docs promise what Spark's own operators do after a fault only where it strikes a few workers. */
+    /** A report is Spark's own query, which is promised to outlive the loss of a few workers and no more. */
     List<Way> ways() {
-        return this == MINORITY || this == STAGGERED
-                ? List.of(Way.FOLDER, Way.FOLDER, Way.FOLDER, Way.TABLE, Way.BATCH, Way.REPORT)
-                : List.of(Way.FOLDER, Way.FOLDER, Way.FOLDER, Way.TABLE, Way.BATCH);
+        return Stream.concat(Collections.nCopies(3, Way.FOLDER).stream(), Stream.of(Way.values()))
+                .filter(way -> way != Way.REPORT || this == MINORITY || this == STAGGERED)
+                .toList();
     }
 
     /** Drawing from a shuffled deck, and not at random, lets even a short run meet every scenario. */

@@ -28,5 +28,6 @@ CREATE TABLE impressions AS
       ELSE 'device-' || ((0.2 + u(i, 12)) * 150000 * ${SCALE})::INTEGER
     END AS device_id,
     at_time(u(i, 13)) AS shown_at,
-    round(u(i, 14) * 2, 2) AS bid
+    round(u(i, 14) * 2, 2) AS bid,
+    i % 3 AS slot
   FROM (SELECT n - (n % 50 = 1)::INTEGER AS i FROM range(150000 * ${SCALE}) t(n));

@@ -287,6 +287,13 @@ class VerdictTest {
     }
 
     @Test
+    void catchesAWriteFromSqlThatLacksAPartition() {
+        story.submitted(Way.SQL_PARTITIONED_WRITE, INNER, new Reply(0, "{}", ""))
+                .audit(11, HALF, "slot=0/a");
+        assertBroken(Promise.EXACT, Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
     void catchesWhatABatchSaysOfEachLine() {
         Reply batch = new Reply(Reply.FAILED, """
                 {"jobs": [{"line": 1, "status": "committed", "rows": 1000000, "load_ratio": 2.1},

@@ -2,15 +2,19 @@ package io.evenjoin.harness.faults.client;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Reply;
+import io.evenjoin.harness.faults.history.Request;
+import io.evenjoin.harness.faults.history.Way;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** An analyst's program: it asks Spark SQL, with the extension, for a report, and replies as the command line would. */
-public final class SqlReport {
+/** An analyst's program: it asks Spark SQL, with the extension, for a report or a write, and replies as the command line would. */
+public final class SqlProgram {
     static final String BEGINNING = "Asking Spark SQL";
 
     /** Groups and aggregates that read both sides, in words that Spark and DuckDB share. */
@@ -20,31 +24,45 @@ public final class SqlReport {
                 count(bid) AS bids, max(click_id) AS newest
               FROM joined GROUP BY ALL)""";
 
-    private static final String JOIN =
-            "SELECT /*+ EVENJOIN */ * FROM parquet.`%s` FULL JOIN parquet.`%s` USING (device_id)"
-                    .formatted(Store.CLICKS, Store.IMPRESSIONS);
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String JOIN = """
+            SELECT /*+ EVENJOIN */ l.*, impression_id, r.device_id AS device_id_right, shown_at, bid, slot
+            FROM parquet.`%s` l %s JOIN parquet.`%s` r ON l.device_id = r.device_id""";
 
-    private SqlReport() {}
+    private SqlProgram() {}
 
-    /** Takes a log in which the command line has listed its Spark settings, the secret's file, and the join's options. */
+    /** Takes a log in which the command line has listed its Spark settings, the secret's file, and the request. */
     public static void main(String[] arguments) throws IOException {
         SparkSession spark = start(Path.of(arguments[0]), Path.of(arguments[1]));
-        spark.sql(
-                List.of(arguments).contains("--packed")
-                        ? "CREATE TEMP VIEW joined USING evenjoin OPTIONS (path '" + Store.PACKED + "')"
-                        : "CREATE TEMP VIEW joined AS " + JOIN);
+        Request request = JSON.readValue(arguments[2], Request.class);
+        String how = request.options().get(request.options().indexOf("--how") + 1);
+        Dataset<Row> joined = request.options().contains("--packed")
+                ? spark.read().format("evenjoin").load(Store.PACKED)
+                : spark.sql(JOIN.formatted(Store.CLICKS, how, Store.IMPRESSIONS));
+        System.err.println(BEGINNING);
         try {
-            spark.sql(QUERY).explain();
-            System.err.println(BEGINNING);
-            List<String> rows = spark.sql(QUERY).collectAsList().stream()
-                    .map(row -> row.getString(0))
-                    .toList();
-            exit(spark, Reply.COMMITTED, Map.of("report", rows));
+            exit(spark, Reply.COMMITTED, request.way() == Way.REPORT ? report(joined) : write(joined, request));
         } catch (Exception failure) { // Scala throws checked exceptions unannounced.
             System.err.println(
                     "error: " + failure.toString().lines().findFirst().orElseThrow());
-            exit(spark, Reply.FAILED, Map.of("error", failure.toString()));
+            exit(spark, Reply.UNKNOWN, Map.of("error", failure.toString()));
         }
+    }
+
+    private static Object report(Dataset<Row> joined) {
+        joined.createOrReplaceTempView("joined");
+        Dataset<Row> report = joined.sparkSession().sql(QUERY);
+        report.explain();
+        return Map.of(
+                "report",
+                report.collectAsList().stream().map(row -> row.getString(0)).toList());
+    }
+
+    private static Object write(Dataset<Row> joined, Request request) {
+        DataFrameWriter<Row> writer = joined.write().mode("ignore");
+        (request.way() == Way.SQL_PARTITIONED_WRITE ? writer.partitionBy("slot") : writer)
+                .parquet(Store.RESULTS + "/" + request.out());
+        return Map.of("status", "written");
     }
 
     /** The docs ask for the command line's settings, for even load and for faults in good time. */
@@ -64,7 +82,7 @@ public final class SqlReport {
     }
 
     private static void exit(SparkSession spark, int exitCode, Object reply) throws IOException {
-        System.out.println(new ObjectMapper().writeValueAsString(reply));
+        System.out.println(JSON.writeValueAsString(reply));
         spark.stop();
         System.exit(exitCode);
     }
