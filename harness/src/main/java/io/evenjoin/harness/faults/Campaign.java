@@ -32,7 +32,7 @@ final class Campaign {
     private long seed = new Random().nextInt(1_000_000);
 
     @Option(names = "--episodes", description = "Stop after this many episodes.")
-    private int episodes = 25;
+    private int episodes = 27;
 
     @Option(names = "--minutes", description = "Begin no episode after this long.")
     private double minutes = 600;

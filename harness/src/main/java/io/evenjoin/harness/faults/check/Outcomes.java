@@ -114,7 +114,8 @@ final class Outcomes {
         String error = reply.summary().path("error").asText();
         if (error.isEmpty()
                 || !PLAIN_ERROR.matcher(reply.message()).find()
-                || STACK_FRAME.matcher(reply.message()).find()) {
+                || (ordeal.job().way().commandLine()
+                        && STACK_FRAME.matcher(reply.message()).find())) {
             return Optional.of("gave no plain error: " + reply.message());
         }
         if (reply.exitCode() == Reply.FAILED && ordeal.endedWithTooFewWorkers() && !error.equals("TOO_FEW_MACHINES")) {

@@ -35,7 +35,7 @@ public final class Reference {
 
     private final Map<Query, Fingerprint> answers = new EnumMap<>(Query.class);
 
-    private final Fingerprint report;
+    private final Map<Query, Fingerprint> reports = new EnumMap<>(Query.class);
 
     /** Writes the tables to {@code folder/clicks} and {@code folder/impressions}. */
     public Reference(Path folder, long seed, int scale) throws IOException, SQLException {
@@ -46,8 +46,10 @@ public final class Reference {
             export(statement, folder.resolve("impressions"), FILES_PER_SCALE * scale);
             for (Query query : Query.values()) {
                 answers.put(query, fingerprint(statement, query.referenceSql()));
+                if (query.suits(Way.REPORT)) {
+                    reports.put(query, report(statement, query));
+                }
             }
-            report = report(statement);
         }
     }
 
@@ -58,7 +60,7 @@ public final class Reference {
                 submission.out(),
                 submission.overwrite(),
                 submission.query().options(answer.rows()),
-                submission.way() == Way.REPORT ? report : answer);
+                submission.way() == Way.REPORT ? reports.get(submission.query()) : answer);
     }
 
     Fingerprint answer(Query query) {
@@ -88,10 +90,10 @@ public final class Reference {
         }
     }
 
-    private static Fingerprint report(Statement statement) throws SQLException {
-        statement.execute("CREATE VIEW joined AS " + Query.FULL.referenceSql());
+    private static Fingerprint report(Statement statement, Query query) throws SQLException {
+        statement.execute("CREATE OR REPLACE VIEW joined AS " + query.referenceSql());
         List<String> rows = new ArrayList<>();
-        try (ResultSet row = statement.executeQuery(SqlProgram.QUERY)) {
+        try (ResultSet row = statement.executeQuery(SqlProgram.reportSql(query.how()))) {
             while (row.next()) {
                 rows.add(row.getString(1));
             }

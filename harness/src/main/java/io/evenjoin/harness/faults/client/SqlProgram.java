@@ -17,13 +17,6 @@ import org.apache.spark.sql.SparkSession;
 public final class SqlProgram {
     static final String BEGINNING = "Asking Spark SQL";
 
-    /** Groups and aggregates that read both sides, in words that Spark and DuckDB share. */
-    static final String QUERY = """
-            SELECT concat_ws(' ', band, minute, pairs, costs, bids, newest) FROM (
-              SELECT minute(clicked_at) % 3 AS minute, impression_id % 2 AS band, count(*) AS pairs, sum(cost) AS costs,
-                count(bid) AS bids, max(click_id) AS newest
-              FROM joined GROUP BY ALL)""";
-
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String JOIN = """
             SELECT /*+ EVENJOIN */ l.*, impression_id, r.device_id AS device_id_right, shown_at, bid, slot
@@ -41,17 +34,26 @@ public final class SqlProgram {
                 : spark.sql(JOIN.formatted(Store.CLICKS, how, Store.IMPRESSIONS));
         System.err.println(BEGINNING);
         try {
-            exit(spark, Reply.COMMITTED, request.way() == Way.REPORT ? report(joined) : write(joined, request));
+            exit(Reply.COMMITTED, request.way() == Way.REPORT ? report(joined, how) : write(joined, request));
         } catch (Exception failure) { // Scala throws checked exceptions unannounced.
             System.err.println(
                     "error: " + failure.toString().lines().findFirst().orElseThrow());
-            exit(spark, Reply.UNKNOWN, Map.of("error", failure.toString()));
+            exit(Reply.UNKNOWN, Map.of("error", failure.toString()));
         }
     }
 
-    private static Object report(Dataset<Row> joined) {
+    /** In words that Spark and DuckDB share. Groups that read one side take another path than those that read both. */
+    static String reportSql(String how) {
+        return """
+                SELECT concat_ws(' ', minute, band, pairs, costs, bids, newest) FROM (
+                  SELECT minute(clicked_at) %% 3 AS minute, %s AS band, count(*) AS pairs, sum(cost) AS costs,
+                    count(bid) AS bids, max(click_id) AS newest
+                  FROM joined GROUP BY ALL)""".formatted(how.equals("full") ? "click_id % 2" : "slot");
+    }
+
+    private static Object report(Dataset<Row> joined, String how) {
         joined.createOrReplaceTempView("joined");
-        Dataset<Row> report = joined.sparkSession().sql(QUERY);
+        Dataset<Row> report = joined.sparkSession().sql(reportSql(how));
         report.explain();
         return Map.of(
                 "report",
@@ -81,9 +83,9 @@ public final class SqlProgram {
                 .getOrCreate();
     }
 
-    private static void exit(SparkSession spark, int exitCode, Object reply) throws IOException {
+    /** Spark's own stop waits half a minute for a silent worker, which is no part of the query's time. */
+    private static void exit(int exitCode, Object reply) throws IOException {
         System.out.println(JSON.writeValueAsString(reply));
-        spark.stop();
-        System.exit(exitCode);
+        Runtime.getRuntime().halt(exitCode);
     }
 }

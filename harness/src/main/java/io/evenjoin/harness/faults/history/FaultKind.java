@@ -15,6 +15,8 @@ public enum FaultKind {
     /** A kill, and a restart with the disk as it was before the first episode. */
     OLD_DISK,
     FILL_DISK,
+    /** Every write to the disk waits, while the processes live. */
+    HANG_DISK,
     /** The machines run for a quarter of each tenth of a second. They are up, and count as up. */
     SLOW,
     /** A freeze of every machine at once, clients too, as when their host stands still. */

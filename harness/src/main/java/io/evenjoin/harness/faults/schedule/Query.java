@@ -51,13 +51,13 @@ public enum Query {
     }
 
     /** A table is never packed, and the lines of a batch have no settings of their own. */
-    boolean suits(Way way) {
+    public boolean suits(Way way) {
         return switch (way) {
             case FOLDER -> true;
             case TABLE -> this != FULL_PACKED;
             case BATCH -> !flags.contains("--conf");
             case SQL_WRITE, SQL_PARTITIONED_WRITE -> EnumSet.range(INNER, FULL).contains(this);
-            case REPORT -> this == FULL || this == FULL_PACKED;
+            case REPORT -> this == INNER || this == FULL || this == FULL_PACKED;
         };
     }
 
@@ -71,6 +71,10 @@ public enum Query {
             options.addAll(List.of(limited.split(" ")));
         }
         return options;
+    }
+
+    public String how() {
+        return how;
     }
 
     public String referenceSql() {

@@ -16,6 +16,7 @@ public enum Scenario {
     /** A worker, or one of three coordinators. */
     RESTORED_DISK(1),
     FULL_DISK(1),
+    HUNG_DISK(1),
     /** Most of the workers are slow, so that the fast ones could take more than their share. */
     SLOW_WORKERS(1),
     STANDSTILL(1),

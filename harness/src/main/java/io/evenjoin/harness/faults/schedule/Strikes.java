@@ -38,6 +38,7 @@ record Strikes(Dice dice, Setup setup, List<String> clients) {
                         .toList();
             case EMPTY_DISK -> List.of(onWorkers(WIPE, workers(1)));
             case FULL_DISK -> List.of(onWorkers(FILL_DISK, workers(dice.between(1, minority))));
+            case HUNG_DISK -> List.of(onWorkers(FaultKind.HANG_DISK, workers(dice.between(1, minority))));
             case RESTORED_DISK ->
                 List.of(
                         setup.coordinators().size() > 1

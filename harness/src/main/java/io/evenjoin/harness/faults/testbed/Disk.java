@@ -16,9 +16,18 @@ record Disk(Path image, Path mountPoint) {
         format();
     }
 
+    void hang() {
+        Shell.run("fsfreeze --freeze " + mountPoint);
+    }
+
+    void answer() {
+        Shell.run("fsfreeze --unfreeze " + mountPoint);
+    }
+
     void backUp(Path copy) {
-        Shell.run(
-                "fsfreeze -f %1$s; cp --sparse=always %2$s %3$s; fsfreeze -u %1$s".formatted(mountPoint, image, copy));
+        hang();
+        Shell.run("cp --sparse=always %s %s".formatted(image, copy));
+        answer();
     }
 
     void restore(Path copy) {

@@ -109,6 +109,10 @@ public final class Testbed implements Machines, AutoCloseable {
                 struck.forEach(node -> node.disk().fill());
                 yield () -> struck.forEach(node -> node.disk().free());
             }
+            case HANG_DISK -> {
+                struck.forEach(node -> node.disk().hang());
+                yield () -> struck.forEach(node -> node.disk().answer());
+            }
             case PARTITION -> cutBothWays(targets, others);
             case DEAFEN -> network.cut(others, targets);
             case MUTE -> network.cut(targets, others);
