@@ -44,6 +44,14 @@ even in a bare loop. Level 3, Spark's default, is slower *and* larger here.
 inner rows get level 3: 900,000 x 20 went from 1.18 to 0.67 bytes a row, in no more time. On pages of ids level 3 was worse,
 0.0108 against 0.0088.
 
+**Look-ups cost too.** The trial weighed bytes and zstd's time, and so gave 50,000 campaigns a dictionary: no smaller than plain, and a cache
+miss for each value. A dictionary that will outgrow 16,384 entries is now charged for that. On `nightly` 5 the dictionaries' CPU time fell from
+about 14 s to 11 (single profiles on a busy machine), and the result from 2,893 MB to 2,853.
+
+**zstd has no cheaper setting.** We kept one page in 500 of `nightly` 5, and compressed them again in seven ways. Longer matches and smaller tables
+changed the time by under a tenth on the columns that cost most. Level -1 made the two key columns 70% larger for 15% of their time. Storing bit-packed pages uncompressed would,
+by the same pages, save about 4% of the job's CPU for 8% more bytes, each of which HDFS writes three times.
+
 **The whole job,** `uniform` at scale 1. Reading is hashing every column, warm, in CPU seconds on a busy machine.
 
 | the result of | MiB | read by Spark | read by DuckDB |
