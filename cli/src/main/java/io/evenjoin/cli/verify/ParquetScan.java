@@ -1,15 +1,21 @@
 package io.evenjoin.cli.verify;
 
+import static io.evenjoin.cli.duckdb.DuckDb.identifier;
 import static io.evenjoin.cli.duckdb.DuckDb.literal;
 
+import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.spec.Names;
 import io.evenjoin.cli.table.Concurrently;
+import io.evenjoin.cli.table.PartitionColumn;
 import io.evenjoin.cli.table.PartitionType;
 import io.evenjoin.cli.table.TableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.hadoop.fs.FileStatus;
 
@@ -33,13 +39,20 @@ record ParquetScan(TableFiles table, List<Path> paths) {
     }
 
     /** Those, and the columns in folder names. */
-    String partitioned() {
-        String types = table.partitionColumns().stream()
-                .map(column -> literal(column.escapedName()) + ": " + literal(typeName(column.type())))
+    String partitioned(DuckDb duckDb) throws SQLException {
+        List<PartitionColumn> columns = table.partitionColumns();
+        if (columns.isEmpty()) {
+            return stored();
+        }
+        Map<String, String> storedTypes = duckDb.describe("FROM " + stored());
+        String names = columns.stream()
+                .map(column -> identifier(column.escapedName()) + " AS " + identifier(column.name()))
                 .collect(Collectors.joining(", "));
-        return types.isEmpty()
-                ? stored()
-                : "read_parquet(" + pathList() + ", union_by_name = true, hive_types = {" + types + "})";
+        String types = columns.stream()
+                .map(column -> literal(column.escapedName()) + ": " + literal(typeOf(column, storedTypes)))
+                .collect(Collectors.joining(", "));
+        return "(SELECT * RENAME (%s) FROM read_parquet(%s, union_by_name = true, hive_types = {%s}))"
+                .formatted(names, pathList(), types);
     }
 
     void deleteCopies() throws IOException {
@@ -56,8 +69,13 @@ record ParquetScan(TableFiles table, List<Path> paths) {
                 .collect(Collectors.joining(", ", "[", "]"));
     }
 
-    private static String typeName(PartitionType type) {
-        return type == PartitionType.TIMESTAMP ? "TIMESTAMPTZ" : type.name();
+    private static String typeOf(PartitionColumn column, Map<String, String> storedTypes) {
+        return Names.find(column.name(), storedTypes.keySet())
+                .map(storedTypes::get)
+                .orElse(
+                        column.type() == PartitionType.TIMESTAMP
+                                ? "TIMESTAMPTZ"
+                                : column.type().name());
     }
 
     private static Path copy(TableFiles table, FileStatus file, Path copies) throws IOException {

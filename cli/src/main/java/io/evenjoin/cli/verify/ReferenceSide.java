@@ -9,7 +9,7 @@ import io.evenjoin.cli.table.PartitionColumn;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.batch.Side;
 import java.sql.SQLException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -22,15 +22,17 @@ import java.util.stream.Collectors;
 record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
     static ReferenceSide create(DuckDb duckDb, Side side, ParquetScan scan) throws SQLException {
         // DuckDB would also make columns of folder names above the table's own.
-        Map<String, String> sources = new LinkedHashMap<>();
-        duckDb.describe("FROM " + scan.stored()).keySet().forEach(name -> sources.put(name, name));
+        List<String> names =
+                new ArrayList<>(duckDb.describe("FROM " + scan.stored()).keySet());
         for (PartitionColumn column : scan.table().partitionColumns()) {
-            sources.put(Names.find(column.name(), sources.keySet()).orElse(column.name()), column.escapedName());
+            if (Names.find(column.name(), names).isEmpty()) {
+                names.add(column.name());
+            }
         }
-        String columns = sources.entrySet().stream()
-                .map(column -> identifier(column.getValue()) + " AS " + identifier(column.getKey()))
+        String columns = names.stream()
+                .map(name -> identifier(name) + " AS " + identifier(name))
                 .collect(Collectors.joining(", "));
-        duckDb.execute("CREATE VIEW " + viewOf(side) + " AS SELECT " + columns + " FROM " + scan.partitioned());
+        duckDb.execute("CREATE VIEW " + viewOf(side) + " AS SELECT " + columns + " FROM " + scan.partitioned(duckDb));
         return new ReferenceSide(side, scan.table(), duckDb.describe("FROM " + viewOf(side)));
     }
 

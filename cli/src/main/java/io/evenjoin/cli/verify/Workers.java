@@ -101,7 +101,7 @@ public final class Workers {
         return files(groups.table()).flatMapToPair(file -> {
             try (DuckDb duckDb = open()) {
                 duckDb.execute("CREATE VIEW " + PORTION + " AS FROM "
-                        + portions.scan(file, duckDb).partitioned());
+                        + portions.scan(file, duckDb).partitioned(duckDb));
                 duckDb.execute(sorted);
                 Path part = duckDb.scratch().resolve("part.parquet");
                 List<Tuple2<Integer, Part>> parts = new ArrayList<>();

@@ -130,10 +130,10 @@ class JoinCommandTest {
     void readsFolderNamesAsTheirWritersMeantThem() throws Exception {
         work.write("left/zip=007/home%20town=Z%C3%BCrich/1.parquet", "SELECT 1 v")
                 .write("left/zip=7/home%20town=Bern/1.parquet", "SELECT 2 v")
-                .write("right/zip=7/1.parquet", "SELECT '7' zip, 3 w");
+                .write("right/zip=7/w=3.50/1.parquet", "SELECT '7' zip, 3.5::DOUBLE w");
 
         work.join("--on", "zip", "--how", "left").succeeded();
-        assertResult("1 007 Zürich null null", "2 7 Bern 7 3");
+        assertResult("1 007 Zürich null null", "2 7 Bern 7 3.5");
     }
 
     @Test
