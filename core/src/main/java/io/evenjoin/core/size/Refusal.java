@@ -5,6 +5,7 @@ import static io.evenjoin.core.report.Units.count;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.spec.JoinSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -24,9 +25,10 @@ public record Refusal(List<String> arguments, List<String> reportArguments) {
             "To write it as it is, make room, or give a high enough --max-output-rows, which replaces any prediction.";
 
     /** @param hotKeys heaviest first */
-    public EvenJoinException error(String breach, List<HotKey> hotKeys) {
+    public EvenJoinException error(String breach, JoinSpec join, List<HotKey> hotKeys) {
+        // A semi or anti join's size owes nothing to pairs.
         List<HotKey> culprits = hotKeys.stream()
-                .filter(key -> key.pairs().signum() > 0)
+                .filter(key -> join.type().emitsPairs() && key.pairs().signum() > 0)
                 .limit(MAX_KEYS)
                 .toList();
         if (culprits.isEmpty()) {
@@ -39,29 +41,36 @@ public record Refusal(List<String> arguments, List<String> reportArguments) {
                 ErrorCode.RESULT_TOO_LARGE,
                 breach + " The heaviest keys:"
                         + culprits.stream().map(Refusal::line).collect(Collectors.joining()),
-                "Nothing was committed. The ways forward:\n- " + String.join("\n- ", waysForward(culprits.get(0))));
+                "Nothing was committed. The ways forward:\n- "
+                        + String.join("\n- ", waysForward(join, culprits.get(0))));
     }
 
-    private List<String> waysForward(HotKey heaviest) {
+    private List<String> waysForward(JoinSpec join, HotKey heaviest) {
         List<String> ways = new ArrayList<>();
-        if (!has("--packed") && !has("--where") && !has("--indicator")) {
+        if (!join.conditional() && !has("--packed") && !has("--indicator") && !has("--out-table")) {
             ways.add("Keep the exact result, with each giant key's rows stored once:" + command("--packed"));
         }
-        // A placeholder is one column's value, and which part of a composite key that is, only the user knows.
-        String placeholder = heaviest.value().contains(", ") ? "VALUE" : quoted(heaviest.value());
-        ways.add("If the key is a placeholder, keep its rows but let it match nothing:"
-                + command("--never-match " + placeholder));
+        ways.add(
+                has("--nulls-equal") && heaviest.value().equals("null")
+                        ? "Leave out --nulls-equal, so that null keys match nothing."
+                        : "If the key is a placeholder, keep its rows but let it match nothing:"
+                                + command("--never-match " + placeholder(heaviest)));
         ways.add(
                 has("--where")
                         ? "Narrow the condition in --where."
                         : "Pair only rows that are close in time, naming your own columns:"
                                 + command("--where 'left.TIME BETWEEN right.TIME AND right.TIME + INTERVAL 1 SECOND'"));
-        if (!has("--where")) {
+        if (!has("--where") && !has("--never-match")) {
             ways.add("Get counts and sums without making the pairs, naming your own column:"
                     + commandLine("sql", reportArguments));
         }
         ways.add(AS_IT_IS);
         return ways;
+    }
+
+    /** Which part of a composite key is the placeholder, or how a shortened value goes on, only the user knows. */
+    private static String placeholder(HotKey key) {
+        return key.value().contains(", ") || key.value().endsWith("...") ? "VALUE" : quoted(key.value());
     }
 
     private boolean has(String option) {

@@ -21,7 +21,6 @@ import io.evenjoin.core.size.Scale;
 import io.evenjoin.core.size.Specimen;
 import io.evenjoin.core.size.Weigher;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.PieceRows;
@@ -138,8 +137,8 @@ public final class JoinRun implements AutoCloseable {
         return folds.rows(spark, output, spec.tuning().cores());
     }
 
-    public JoinType type() {
-        return spec.type();
+    public JoinSpec spec() {
+        return spec;
     }
 
     /** Those whose tiles have been laid out so far, heaviest first. */

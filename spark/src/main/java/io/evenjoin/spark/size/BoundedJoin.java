@@ -52,8 +52,7 @@ public record BoundedJoin(SparkContext spark, PlannedJoin join, Ceiling ceiling,
 
     private void refuseFor(Optional<String> breach, JoinRun run, List<HotKey> hotKeys) {
         if (breach.isPresent()) {
-            // A semi or anti join's size owes nothing to pairs.
-            throw refusal.error(breach.get(), run.type().emitsPairs() ? hotKeys : List.of());
+            throw refusal.error(breach.get(), run.spec(), hotKeys);
         }
     }
 }

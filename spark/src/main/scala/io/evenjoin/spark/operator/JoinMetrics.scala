@@ -17,7 +17,8 @@ object JoinMetrics {
       create: (SparkContext, String) => SQLMetric = SQLMetrics.createMetric)
 
   private val all = Seq(
-    Metric("numOutputRows", "number of output rows", _.counts.result.longValueExact),
+    // A fold may stand for more rows than a metric holds.
+    Metric("numOutputRows", "number of output rows", report => BigInt(report.counts.result).min(Long.MaxValue).toLong),
     Metric("keysHotInBoth", "keys hot in both", _.keysOn(KeyPath.HOT_IN_BOTH)),
     Metric("keysHotInOne", "keys hot in one", _.keysOn(KeyPath.HOT_IN_ONE)),
     Metric("rowsHotInBoth", "rows of keys hot in both", _.counts.hotInBoth),

@@ -110,6 +110,17 @@ class JoinPropertyTest {
     }
 
     @Test
+    void aLimitRefusesJustTheResultsThatAreOverIt() {
+        Dice.check(CASES / 2, THREADS, dice -> {
+            Tables tables =
+                    Tables.of(folder.resolve("case" + dice.seed()), dice).writtenBy(spark);
+            spark.sparkContext().setLocalProperty(Saboteur.ARMED, dice.oneIn(3) ? "yes" : null);
+            Trial.of(spark, tables, dice.pick(JoinType.values()), dice).atItsLimit();
+            spark.sparkContext().setLocalProperty(Saboteur.ARMED, null);
+        });
+    }
+
+    @Test
     void aFoldedReportIsTheTrueOne() {
         int cases = CASES / 2;
         AtomicInteger folded = new AtomicInteger();

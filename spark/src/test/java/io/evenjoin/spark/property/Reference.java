@@ -30,17 +30,31 @@ final class Reference {
     static void check(Tables tables, Query query, String found) {
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement duckDb = connection.createStatement()) {
-            duckDb.execute("SET threads = 1");
-            for (Side side : Side.values()) {
-                duckDb.execute(
-                        "CREATE TABLE %s AS FROM '%s/*.parquet'".formatted(side.of("l", "r"), tables.path(side)));
-            }
+            load(tables, duckDb);
             assertThat(columns(duckDb, found)).isEqualTo(columns(duckDb, query.sql()));
             String expected = query.isReport() ? query.sql() : ofTexts(duckDb, query);
             assertThat(excess(duckDb, expected, found)).as("missing rows").isEmpty();
             assertThat(excess(duckDb, found, expected)).as("extra rows").isEmpty();
         } catch (SQLException e) {
             throw new IllegalStateException(e);
+        }
+    }
+
+    static long rows(Tables tables, Query query) {
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement duckDb = connection.createStatement()) {
+            load(tables, duckDb);
+            return Long.parseLong(
+                    texts(duckDb, "SELECT count(*) FROM (" + query.sql() + ")").get(0));
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static void load(Tables tables, Statement duckDb) throws SQLException {
+        duckDb.execute("SET threads = 1");
+        for (Side side : Side.values()) {
+            duckDb.execute("CREATE TABLE %s AS FROM '%s/*.parquet'".formatted(side.of("l", "r"), tables.path(side)));
         }
     }
 

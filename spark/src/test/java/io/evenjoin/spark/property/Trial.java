@@ -1,17 +1,21 @@
 package io.evenjoin.spark.property;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.size.Refusal;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.run.JoinOutcome;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.Partitioning;
+import io.evenjoin.spark.write.SizeLimit;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.packed.PackedLayout;
@@ -25,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
@@ -72,6 +77,17 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
                 .report();
         check(filesIn(out));
         return report;
+    }
+
+    /** Commits under a limit of just the true number of rows, and is refused under one fewer. */
+    void atItsLimit() {
+        long rows = Reference.rows(tables, query);
+        if (rows > 0) {
+            assertThatThrownBy(() -> limitedTo(rows - 1), "%s", query.sql()).hasMessageContaining("RESULT_TOO_LARGE");
+            assertThat(out).doesNotExist();
+        }
+        limitedTo(rows);
+        check(filesIn(out));
     }
 
     /** Packed, and read back both by the documented view and by Spark. */
@@ -123,6 +139,12 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
 
     boolean isPlannedOnOurOperator() {
         return spark.sql(query.sql()).queryExecution().executedPlan().toString().contains("EvenJoin");
+    }
+
+    private void limitedTo(long rows) {
+        SizeLimit limit = new SizeLimit(Optional.of(rows), Refusal.UNQUOTED);
+        WriteRequest request = new WriteRequest(out.toString(), false, "l", "r", Map.of(), limit, Partitioning.NONE);
+        CommittedJoin.run(spark.sql(query.sql()), request, JoinProgress.NONE);
     }
 
     private void check(List<Path> files) {
