@@ -1,6 +1,6 @@
 package io.evenjoin.spark.aggregate
 
-import org.apache.spark.sql.catalyst.expressions.{Alias, Expression}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, SessionWindow}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.optimizer.DecimalAggregates
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project}
@@ -17,10 +17,15 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE
  */
 object AggregateBeforeJoin extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(AGGREGATE)) {
-    case aggregate: Aggregate if !aggregate.isStreaming && aggregate.expressions.forall(Question.canMove) =>
+    case aggregate: Aggregate if isPlain(aggregate) =>
       // Spark sums and averages short decimals as longs and doubles. To round as it does, start from the same.
       rewritten(DecimalAggregates(aggregate).asInstanceOf[Aggregate]).getOrElse(aggregate)
   }
+
+  /** Grouping by a session window merges the windows that overlap, and only a mark on the column says so. */
+  private def isPlain(aggregate: Aggregate): Boolean =
+    !aggregate.isStreaming && aggregate.expressions.forall(Question.canMove) &&
+      !aggregate.groupingExpressions.flatMap(_.references).exists(_.metadata.contains(SessionWindow.marker))
 
   private def rewritten(aggregate: Aggregate): Option[LogicalPlan] = {
     val calls = aggregate.aggregateExpressions.flatMap(_.collect { case call: AggregateExpression => call }).distinct

@@ -147,6 +147,7 @@ class AggregateBeforeJoinTest {
                 "SELECT lg, rg, sum(li) FROM l JOIN r ON lk = rk GROUP BY ROLLUP (lg, rg)",
                 "SELECT rg, string(z), count(*) FROM (SELECT lk, li * 0D z FROM l) JOIN r ON lk = rk GROUP BY ALL",
                 "SELECT lg, count(*) FROM packed WHERE li < (SELECT max(ri) FROM r WHERE rg = lg) GROUP BY lg",
+                "SELECT count(*) FROM l JOIN r ON lk = rk GROUP BY lg, session_window(lt, '2 hours')",
                 "SELECT DISTINCT lg, rs FROM l FULL JOIN r ON lk = rk",
                 "SELECT lg, sum(lcost) / count(*) x FROM packed GROUP BY lg HAVING max(ri) > 0 ORDER BY x",
                 "SELECT count(*) FROM (SELECT lg, count(*) n FROM packed GROUP BY lg) JOIN packed USING (lg)"
