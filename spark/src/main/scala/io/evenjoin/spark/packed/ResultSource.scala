@@ -1,9 +1,12 @@
 package io.evenjoin.spark.packed
 
+import scala.jdk.CollectionConverters._
+
 import io.evenjoin.core.batch.Both
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.storage.commit.{FileKind, Manifest}
 import io.evenjoin.storage.packed.PackedLayout
+import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SQLContext
 import org.apache.spark.sql.sources.{BaseRelation, DataSourceRegister, RelationProvider}
@@ -20,10 +23,24 @@ class ResultSource extends RelationProvider with DataSourceRegister {
     def table(kind: FileKind) = ListedFiles(hadoop, folder, manifest.files(kind)).relation(spark, hadoop)
     if (manifest.partitioned) {
       throw new EvenJoinException(ErrorCode.BAD_OPTION, s"$folder is partitioned.", "Read it as Parquet.")
-    } else if (manifest.packed) {
+    }
+    requireNothingAdded(hadoop, folder, manifest)
+    if (manifest.packed) {
       PackedRelation(table(FileKind.FLAT), Both.of(side => table(PackedLayout.chunksOf(side))))(manifest.rows)
     } else {
       table(FileKind.PLAIN)
+    }
+  }
+
+  /** The manifest knows nothing of an append, whose rows would go missing without a word. */
+  private def requireNothingAdded(hadoop: Configuration, folder: Path, manifest: Manifest): Unit = {
+    val listed = manifest.files.asScala.map(_.name).toSet
+    val names = folder.getFileSystem(hadoop).listStatus(folder).map(_.getPath.getName)
+    names.find(name => !listed(name) && (FileKind.PLAIN.matches(name) || name.contains("="))).foreach { added =>
+      throw new EvenJoinException(
+        ErrorCode.BAD_OPTION,
+        s"$folder holds $added, which its manifest does not list.",
+        "If rows were appended, read the folder as Parquet; if it is packed, move them to a folder of their own.")
     }
   }
 

@@ -96,6 +96,13 @@ class ResultSourceTest {
         assertThatThrownBy(() -> read(damaged)).hasMessageContaining("lacks the file _right-");
     }
 
+    @Test
+    void neverLeavesOutWhatWasAppended() {
+        Path grown = commit("grown", 10, Map.of());
+        read(grown).write().mode("append").parquet(grown.toString());
+        assertThatThrownBy(() -> read(grown)).hasMessageContaining("its manifest does not list");
+    }
+
     private static Path commit(String name, int rows, Map<String, String> options) {
         Path out = folder.resolve(name);
         WriteRequest request = new WriteRequest(out.toString(), false, "l", "r", options);
