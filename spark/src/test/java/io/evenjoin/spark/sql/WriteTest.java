@@ -104,6 +104,22 @@ class WriteTest {
         assertThat(sorted(written())).isEqualTo(once);
     }
 
+    /** Spark empties the folder before the write's last stage, and by then has shuffled the sides of its own joins. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM %s FULL JOIN r USING (k)",
+                "SELECT b + 1 AS c FROM r WHERE k IN (SELECT k FROM %s)"
+            })
+    void aJoinMayOverwriteItsOwnInputAsInSpark(String query) {
+        spark.table("l").write().parquet(out.toString());
+        written().createOrReplaceTempView("own");
+
+        spark.sql(query.formatted("own")).write().mode("overwrite").parquet(out.toString());
+
+        assertThat(sorted(written())).isEqualTo(analyst.sparksRows(query.formatted("l")));
+    }
+
     @Test
     void aFailedOverwriteKeepsTheOldResult() {
         spark.range(5).write().parquet(out.toString());
