@@ -16,6 +16,11 @@ class ArchitectureTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.evenjoin");
 
+    @Test
+    void noPackagesFormACycle() {
+        slices().matching("io.evenjoin.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
     @ParameterizedTest(name = "{0} knows nothing of {1}")
     @CsvSource(delimiter = '|', textBlock = """
             io.evenjoin.core..       | io.evenjoin.storage.. io.evenjoin.spark.. io.evenjoin.cli.. org.apache.spark.. scala.. org.apache.hadoop.. org.apache.parquet..

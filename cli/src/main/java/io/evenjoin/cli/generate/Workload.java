@@ -32,6 +32,7 @@ public record Workload(String name, String script) implements Serializable {
             "composite",
             "lopsided",
             "mid-products",
+            "nested",
             "placeholder",
             "time-sorted",
             "wide",
