@@ -76,7 +76,7 @@ public final class BatchCommand implements Callable<Integer> {
 
     private List<BatchJob> run(BatchFile batch, Session session, Console console) throws Exception {
         console.tell("Checking " + batch.lines().size() + " jobs");
-        List<BatchJob> jobs = session.prepare(() -> Rehearsal.of(batch, session));
+        List<BatchJob> jobs = session.prepare(() -> Preflight.of(batch, session));
         session.awaitWorkers(console::tell);
         new Night(jobs, console, Clock.system(ZoneId.systemDefault()), deadline)
                 .run(session.spark().sparkContext(), jobsAtOnce);

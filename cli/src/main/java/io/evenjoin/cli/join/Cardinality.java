@@ -2,7 +2,7 @@ package io.evenjoin.cli.join;
 
 import static org.apache.spark.sql.functions.col;
 
-import io.evenjoin.cli.spec.Names;
+import io.evenjoin.cli.definition.Names;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;

@@ -3,9 +3,9 @@ package io.evenjoin.cli.join;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.ProgressDisplay;
+import io.evenjoin.cli.definition.JoinOptions;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
-import io.evenjoin.cli.spec.JoinOptions;
 import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.watch.Watchdog;
@@ -69,7 +69,7 @@ public final class ExplainCommand implements Callable<Integer> {
     private Explanation explain(Session session, Console console) throws Exception {
         try (ProgressDisplay progress = console.progress()) {
             progress.update("profile", 0);
-            Inputs inputs = session.prepare(() -> Inputs.open(session.hadoop(), join.spec()));
+            Inputs inputs = session.prepare(() -> Inputs.open(session.hadoop(), join.definition()));
             PlannedJoin planned = session.prepare(
                     () -> PlannedJoin.of(inputs.query(session.spark()).joined()));
             session.awaitWorkers(console::tell);
@@ -83,7 +83,7 @@ public final class ExplainCommand implements Callable<Integer> {
     }
 
     private Ceiling ceiling(Session session) {
-        SizeLimit given = size.limit(join.spec());
+        SizeLimit given = size.limit(join.definition());
         return out.map(folder -> given.at(Destination.of(session.hadoop(), folder)))
                 .orElseGet(() -> Ceiling.ofRows(given.maxRows().orElse(Long.MAX_VALUE)));
     }

@@ -3,7 +3,7 @@ package io.evenjoin.cli.join;
 import static io.evenjoin.core.report.Units.count;
 
 import io.evenjoin.cli.console.Summary;
-import io.evenjoin.cli.spec.JoinDefinition;
+import io.evenjoin.cli.definition.JoinDefinition;
 import io.evenjoin.cli.table.Source;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.HotKey;
@@ -21,7 +21,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
     private static final int MAX_KEYS_IN_JSON = 100;
 
     String text() {
-        JoinDefinition spec = inputs.spec();
+        JoinDefinition definition = inputs.definition();
         return """
                 Join     %s, on %s = %s%s
                 Left     %s
@@ -31,10 +31,10 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
                 Size     about %s%s
                 Columns  %s
                 %s""".formatted(
-                spec.how(),
-                spec.leftKeys(),
-                spec.rightKeys(),
-                spec.where().map(where -> " and " + where).orElse(""),
+                definition.how(),
+                definition.leftKeys(),
+                definition.rightKeys(),
+                definition.where().map(where -> " and " + where).orElse(""),
                 describe(inputs.left(), forecast().leftRows(), forecast().leftNullKeys()),
                 describe(inputs.right(), forecast().rightRows(), forecast().rightNullKeys()),
                 count(keysOn(KeyPath.HOT_IN_BOTH)),
@@ -83,7 +83,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
         return "about %s rows%s; at least %s"
                 .formatted(
                         count(forecast().estimatedRows()),
-                        inputs.spec().where().isPresent() ? " if the condition held for every pair" : "",
+                        inputs.definition().where().isPresent() ? " if the condition held for every pair" : "",
                         count(forecast().leastRows()));
     }
 

@@ -1,9 +1,9 @@
 package io.evenjoin.cli.join;
 
+import io.evenjoin.cli.definition.JoinDefinition;
+import io.evenjoin.cli.definition.JoinOptions;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
-import io.evenjoin.cli.spec.JoinDefinition;
-import io.evenjoin.cli.spec.JoinOptions;
 import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.error.ErrorCode;
@@ -50,15 +50,15 @@ public final class JobOptions {
     @Mixin
     private SizeOptions size;
 
-    public JoinDefinition spec() {
-        return join.spec();
+    public JoinDefinition definition() {
+        return join.definition();
     }
 
     /** Checks all that can be checked without reading a row. */
     public JoinJob prepare(Session session) throws IOException {
         Cardinality declared = new Cardinality(cardinality);
         String destination = destination(session);
-        Inputs inputs = Inputs.open(session.hadoop(), spec());
+        Inputs inputs = Inputs.open(session.hadoop(), definition());
         SparkSession spark = session.spark();
         WriteRequest request = new WriteRequest(
                 destination,
@@ -66,7 +66,7 @@ public final class JobOptions {
                 inputs.left().location(),
                 inputs.right().location(),
                 manifestOptions(spark),
-                size.limit(spec()),
+                size.limit(definition()),
                 Partitioning.NONE);
         return new JoinJob(inputs, inputs.query(spark), declared, request);
     }
@@ -88,7 +88,7 @@ public final class JobOptions {
     }
 
     private Map<String, String> manifestOptions(SparkSession spark) {
-        Map<String, String> options = spec().options();
+        Map<String, String> options = definition().options();
         String timeZone = spark.conf().get(SparkSettings.TIME_ZONE);
         if (!timeZone.equals("UTC")) {
             options.put(JoinDefinition.TIME_ZONE, timeZone);
@@ -97,11 +97,13 @@ public final class JobOptions {
             options.put(WriteRequest.PACKED, "true");
         }
         if (indicator) {
-            if (size.isPacked() || !spec().how().hasRightColumns()) {
+            if (size.isPacked() || !definition().how().hasRightColumns()) {
                 throw new EvenJoinException(
                         ErrorCode.BAD_OPTION,
                         "--indicator does not go with "
-                                + (size.isPacked() ? "--packed." : "--how " + spec().how() + "."),
+                                + (size.isPacked()
+                                        ? "--packed."
+                                        : "--how " + definition().how() + "."),
                         "Leave it out.");
             }
             options.put(WriteRequest.INDICATOR, INDICATOR_COLUMN);

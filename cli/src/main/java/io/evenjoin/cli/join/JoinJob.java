@@ -1,6 +1,6 @@
 package io.evenjoin.cli.join;
 
-import io.evenjoin.cli.spec.Names;
+import io.evenjoin.cli.definition.Names;
 import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;

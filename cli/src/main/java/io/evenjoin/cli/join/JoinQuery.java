@@ -5,9 +5,9 @@ import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.lit;
 
 import io.evenjoin.cli.console.Suggestions;
-import io.evenjoin.cli.spec.JoinDefinition;
-import io.evenjoin.cli.spec.Names;
-import io.evenjoin.cli.spec.OutputColumn;
+import io.evenjoin.cli.definition.JoinDefinition;
+import io.evenjoin.cli.definition.Names;
+import io.evenjoin.cli.definition.OutputColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -22,21 +22,21 @@ import org.apache.spark.sql.Row;
 
 /** Spells a join as the DataFrame that an analyst would write, and checks on the way all that can be checked. */
 final class JoinQuery {
-    private final JoinDefinition spec;
+    private final JoinDefinition definition;
     private final Dataset<Row> left;
     private final Dataset<Row> right;
 
-    JoinQuery(JoinDefinition spec, Dataset<Row> left, Dataset<Row> right) {
-        this.spec = spec;
+    JoinQuery(JoinDefinition definition, Dataset<Row> left, Dataset<Row> right) {
+        this.definition = definition;
         this.left = left.as(Names.of(Side.LEFT));
         this.right = right.as(Names.of(Side.RIGHT));
     }
 
     Dataset<Row> joined() {
-        Column[] columns = OutputColumn.of(spec, columns(Side.LEFT), columns(Side.RIGHT)).stream()
+        Column[] columns = OutputColumn.of(definition, columns(Side.LEFT), columns(Side.RIGHT)).stream()
                 .map(column -> column(column.side(), column.source()).as(column.name()))
                 .toArray(Column[]::new);
-        Column onKeys = IntStream.range(0, spec.leftKeys().size())
+        Column onKeys = IntStream.range(0, definition.leftKeys().size())
                 .mapToObj(this::equality)
                 .reduce(Column::and)
                 .orElseThrow();
@@ -44,7 +44,7 @@ final class JoinQuery {
                 .flatMap(side -> matchable(side).stream())
                 .reduce(onKeys, Column::and);
         Placeholders.requireUsable(
-                spec.neverMatch(),
+                definition.neverMatch(),
                 Stream.of(Side.values()).flatMap(side -> keys(side).stream()).toList());
         return join(on).select(columns);
     }
@@ -53,7 +53,7 @@ final class JoinQuery {
     Dataset<Row> matchableKeys(Side side) {
         List<Column> keys = keys(side).stream().map(Key::column).toList();
         Stream<Column> notNull =
-                spec.nullsEqual() ? Stream.empty() : keys.stream().map(Column::isNotNull);
+                definition.nullsEqual() ? Stream.empty() : keys.stream().map(Column::isNotNull);
         return table(side)
                 .where(Stream.concat(notNull, matchable(side).stream()).reduce(lit(true), Column::and))
                 .select(keys.toArray(Column[]::new));
@@ -64,7 +64,7 @@ final class JoinQuery {
     }
 
     private List<Key> keys(Side side) {
-        return spec.keys(side).stream()
+        return definition.keys(side).stream()
                 .map(name -> Names.require(name, side, columns(side)))
                 .map(name -> new Key(
                         name,
@@ -76,7 +76,7 @@ final class JoinQuery {
     /** What one side's row must satisfy to match anything. The engine sends the other rows straight to padding. */
     private List<Column> matchable(Side side) {
         return keys(side).stream()
-                .flatMap(key -> Placeholders.excludedFrom(key, spec.neverMatch()))
+                .flatMap(key -> Placeholders.excludedFrom(key, definition.neverMatch()))
                 .toList();
     }
 
@@ -84,7 +84,7 @@ final class JoinQuery {
         Key leftKey = keys(Side.LEFT).get(position);
         Key rightKey = keys(Side.RIGHT).get(position);
         leftKey.requireComparableWith(rightKey);
-        return spec.nullsEqual()
+        return definition.nullsEqual()
                 ? leftKey.column().eqNullSafe(rightKey.column())
                 : leftKey.column().equalTo(rightKey.column());
     }
@@ -93,14 +93,17 @@ final class JoinQuery {
         try {
             return left.join(
                     right,
-                    spec.where().map(where -> on.and(expr(where))).orElse(on),
-                    spec.how().toString());
+                    definition.where().map(where -> on.and(expr(where))).orElse(on),
+                    definition.how().toString());
         } catch (StackOverflowError tooDeep) {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION, "--where is nested too deeply.", "Simplify it.", tooDeep);
         } catch (Exception failure) {
             if (failure instanceof AnalysisException rejection) {
-                throw spec.where().map(where -> badCondition(where, rejection)).orElseGet(() -> badKeys(rejection));
+                throw definition
+                        .where()
+                        .map(where -> badCondition(where, rejection))
+                        .orElseGet(() -> badKeys(rejection));
             }
             throw failure;
         }

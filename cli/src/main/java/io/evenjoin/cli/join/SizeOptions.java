@@ -2,7 +2,7 @@ package io.evenjoin.cli.join;
 
 import static org.apache.spark.sql.catalyst.util.QuotingUtils.quoteIfNeeded;
 
-import io.evenjoin.cli.spec.JoinDefinition;
+import io.evenjoin.cli.definition.JoinDefinition;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.size.Refusal;

@@ -2,7 +2,7 @@ package io.evenjoin.cli.table;
 
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
-import io.evenjoin.cli.spec.Names;
+import io.evenjoin.cli.definition.Names;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.util.ArrayList;

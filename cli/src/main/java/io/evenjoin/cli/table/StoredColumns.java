@@ -1,6 +1,6 @@
 package io.evenjoin.cli.table;
 
-import io.evenjoin.cli.spec.Names;
+import io.evenjoin.cli.definition.Names;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.watch.JobFailures;

@@ -1,7 +1,7 @@
 package io.evenjoin.cli.verify;
 
+import io.evenjoin.cli.definition.Names;
 import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.cli.spec.Names;
 import io.evenjoin.core.batch.Side;
 import java.util.Optional;
 

@@ -51,6 +51,6 @@ record ProductScan(DuckDb duckDb, Both<TableFiles> chunks) {
                         secondHalf("\"#hash\""),
                         PackedLayout.PRODUCT,
                         hash.ofResultRow(),
-                        ParquetScan.of(table, table.files(), duckDb.scratch()).stored());
+                        DuckDbScan.of(table, table.files(), duckDb.scratch()).stored());
     }
 }

@@ -3,9 +3,9 @@ package io.evenjoin.cli.verify;
 import static io.evenjoin.cli.verify.Fingerprint.firstHalf;
 import static io.evenjoin.cli.verify.Fingerprint.secondHalf;
 
+import io.evenjoin.cli.definition.JoinDefinition;
+import io.evenjoin.cli.definition.Names;
 import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.cli.spec.JoinDefinition;
-import io.evenjoin.cli.spec.Names;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import java.sql.SQLException;
@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
  */
 record ReferenceJoin(
         DuckDb duckDb,
-        JoinDefinition spec,
+        JoinDefinition definition,
         Optional<Condition> condition,
         Map<Side, ReferenceSide> sides,
         Map<Side, RowHash> hashes,
@@ -81,7 +81,7 @@ record ReferenceJoin(
     private List<String> keyTypes() throws SQLException {
         List<String> selects = new ArrayList<>();
         for (ReferenceSide side : sides.values()) {
-            List<String> keys = spec.keys(side.side());
+            List<String> keys = definition.keys(side.side());
             selects.add(
                     "SELECT " + eachKey(", ", i -> side.key(keys.get(i)) + " AS " + key(i)) + " FROM " + side.view());
         }
@@ -90,7 +90,7 @@ record ReferenceJoin(
 
     private String groups(Side which, List<String> keyTypes, String rows, String wanted) {
         ReferenceSide side = sides.get(which);
-        List<String> keys = spec.keys(which);
+        List<String> keys = definition.keys(which);
         String tested = condition.stream()
                 .flatMap(where -> where.mentioned(side.columns()).stream())
                 .map(column -> ", " + DuckDb.identifier(column))
@@ -104,7 +104,7 @@ record ReferenceJoin(
                 firstHalf("\"#hash\""),
                 secondHalf("\"#hash\""),
                 eachKey(", ", i -> "CAST(" + side.key(keys.get(i)) + " AS " + keyTypes.get(i) + ") AS " + key(i)),
-                side.matchable(keys, spec.neverMatch()),
+                side.matchable(keys, definition.neverMatch()),
                 tested,
                 hashes.get(which).ofInputRow(),
                 rows,
@@ -118,11 +118,11 @@ record ReferenceJoin(
                         + factors(Side.RIGHT).get(i) + signs.get(i) + ")")
                 .collect(Collectors.joining(", "));
         return new GroupJoin(
-                spec.how().toString(),
-                IntStream.range(0, spec.leftKeys().size())
+                definition.how().toString(),
+                IntStream.range(0, definition.leftKeys().size())
                         .mapToObj(ReferenceJoin::key)
                         .toList(),
-                spec.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ",
+                definition.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ",
                 condition.map(Condition::sql).orElse(""),
                 sums);
     }
@@ -130,7 +130,7 @@ record ReferenceJoin(
     /** What one side contributes to each of the three sums. A missing side counts as one row of nulls. */
     private List<String> factors(Side side) {
         String padding = hashes.get(side).ofPadding();
-        if (side == Side.RIGHT && !spec.how().hasRightColumns()) {
+        if (side == Side.RIGHT && !definition.how().hasRightColumns()) {
             return List.of("1", firstHalf(padding), secondHalf(padding));
         }
         String table = DuckDb.identifier(Names.of(side));
@@ -149,7 +149,7 @@ record ReferenceJoin(
     }
 
     private String eachKey(String separator, IntFunction<String> sql) {
-        return IntStream.range(0, spec.leftKeys().size()).mapToObj(sql).collect(Collectors.joining(separator));
+        return IntStream.range(0, definition.leftKeys().size()).mapToObj(sql).collect(Collectors.joining(separator));
     }
 
     private static String key(int position) {

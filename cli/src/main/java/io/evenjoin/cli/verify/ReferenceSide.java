@@ -3,8 +3,8 @@ package io.evenjoin.cli.verify;
 import static io.evenjoin.cli.duckdb.DuckDb.identifier;
 import static io.evenjoin.cli.duckdb.DuckDb.literal;
 
+import io.evenjoin.cli.definition.Names;
 import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.cli.spec.Names;
 import io.evenjoin.cli.table.PartitionColumn;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.batch.Side;
@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * @param types of its columns, in order
  */
 record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
-    static ReferenceSide create(DuckDb duckDb, Side side, ParquetScan scan) throws SQLException {
+    static ReferenceSide create(DuckDb duckDb, Side side, DuckDbScan scan) throws SQLException {
         // DuckDB would also make columns of folder names above the table's own.
         List<String> names =
                 new ArrayList<>(duckDb.describe("FROM " + scan.stored()).keySet());

@@ -24,7 +24,7 @@ record ResultScan(DuckDb duckDb, TableFiles result, Indicator indicator) {
     private static final int PORTION_FILES = 256;
 
     static ResultScan open(DuckDb duckDb, TableFiles result, Indicator indicator) throws IOException, SQLException {
-        ParquetScan first = ParquetScan.of(result, result.files().subList(0, 1), duckDb.scratch());
+        DuckDbScan first = DuckDbScan.of(result, result.files().subList(0, 1), duckDb.scratch());
         duckDb.execute("CREATE VIEW " + FIRST_FILE + " AS FROM " + first.stored());
         return new ResultScan(duckDb, result, indicator);
     }
@@ -38,7 +38,7 @@ record ResultScan(DuckDb duckDb, TableFiles result, Indicator indicator) {
         Fingerprint total = Fingerprint.EMPTY;
         for (int i = 0; i < portions.size(); i++) {
             progress.accept((double) i / portions.size());
-            ParquetScan scan = ParquetScan.of(result, portions.get(i), duckDb.scratch());
+            DuckDbScan scan = DuckDbScan.of(result, portions.get(i), duckDb.scratch());
             total = total.plus(Fingerprint.of(duckDb.query(sums(scan.stored(), hashes))));
             scan.deleteCopies();
         }

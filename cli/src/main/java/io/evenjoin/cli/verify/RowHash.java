@@ -2,7 +2,7 @@ package io.evenjoin.cli.verify;
 
 import static io.evenjoin.cli.duckdb.DuckDb.identifier;
 
-import io.evenjoin.cli.spec.OutputColumn;
+import io.evenjoin.cli.definition.OutputColumn;
 import io.evenjoin.core.batch.Side;
 import java.util.Map;
 import java.util.function.Function;

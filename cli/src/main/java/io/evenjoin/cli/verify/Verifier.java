@@ -3,9 +3,9 @@ package io.evenjoin.cli.verify;
 import static io.evenjoin.cli.duckdb.DuckDb.identifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenjoin.cli.definition.JoinDefinition;
+import io.evenjoin.cli.definition.OutputColumn;
 import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.cli.spec.JoinDefinition;
-import io.evenjoin.cli.spec.OutputColumn;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
@@ -42,7 +42,7 @@ public final class Verifier {
     private final DuckDb duckDb;
     private final Configuration hadoop;
     private final Manifest manifest;
-    private final JoinDefinition spec;
+    private final JoinDefinition definition;
     private final Indicator indicator;
     private final Optional<Workers> workers;
     private final JoinProgress progress;
@@ -55,7 +55,8 @@ public final class Verifier {
         this.duckDb = duckDb;
         this.hadoop = hadoop;
         this.manifest = manifest;
-        this.spec = JoinDefinition.of(manifest.left().path(), manifest.right().path(), manifest.options());
+        this.definition =
+                JoinDefinition.of(manifest.left().path(), manifest.right().path(), manifest.options());
         this.indicator = new Indicator(Optional.ofNullable(manifest.options().get(WriteRequest.INDICATOR)));
         this.progress = progress;
     }
@@ -65,12 +66,14 @@ public final class Verifier {
         Map<Side, ReferenceSide> sides =
                 new EnumMap<>(Map.of(Side.LEFT, input(Side.LEFT), Side.RIGHT, input(Side.RIGHT)));
         Optional<Condition> condition =
-                restated.map(Condition::ofDuckDb).or(() -> spec.where().map(Condition::ofSpark));
+                restated.map(Condition::ofDuckDb).or(() -> definition.where().map(Condition::ofSpark));
         if (condition.isPresent()) {
             prepare(condition.get());
         }
         List<OutputColumn> columns = OutputColumn.of(
-                spec, sides.get(Side.LEFT).columns(), sides.get(Side.RIGHT).columns());
+                definition,
+                sides.get(Side.LEFT).columns(),
+                sides.get(Side.RIGHT).columns());
         TableFiles flat = manifest.packed() ? ProductScan.files(visible, FileKind.FLAT) : visible;
         ResultScan scan = ResultScan.open(duckDb, flat, indicator);
         requireColumns(columns, scan.columns());
@@ -78,7 +81,7 @@ public final class Verifier {
         for (ReferenceSide side : sides.values()) {
             hashes.put(side.side(), rowHash(side, columns));
         }
-        Fingerprint expected = expected(new ReferenceJoin(duckDb, spec, condition, sides, hashes, indicator));
+        Fingerprint expected = expected(new ReferenceJoin(duckDb, definition, condition, sides, hashes, indicator));
         Fingerprint found = found(scan, hashes);
         if (!manifest.packed()) {
             return judge(Stream.of(visible), found, expected);
@@ -146,7 +149,7 @@ public final class Verifier {
         }
         List<FileStatus> readHere =
                 workers.isEmpty() ? table.files() : table.files().subList(0, 1);
-        return ReferenceSide.create(duckDb, side, ParquetScan.of(table, readHere, duckDb.scratch()));
+        return ReferenceSide.create(duckDb, side, DuckDbScan.of(table, readHere, duckDb.scratch()));
     }
 
     /** Of the time. An input row, which is grouped and joined, takes about as long as ten result rows. */

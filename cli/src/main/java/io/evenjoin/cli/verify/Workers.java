@@ -164,10 +164,10 @@ public final class Workers {
             org.apache.hadoop.fs.Path root,
             Broadcast<List<FileStatus>> files)
             implements Serializable {
-        ParquetScan scan(int file, DuckDb duckDb) throws IOException {
+        DuckDbScan scan(int file, DuckDb duckDb) throws IOException {
             Configuration settings = hadoop.value().value();
             TableFiles table = new TableFiles(root.getFileSystem(settings), root, files.value());
-            return ParquetScan.of(table, List.of(table.files().get(file)), duckDb.scratch());
+            return DuckDbScan.of(table, List.of(table.files().get(file)), duckDb.scratch());
         }
     }
 }

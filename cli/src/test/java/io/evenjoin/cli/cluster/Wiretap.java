@@ -2,7 +2,7 @@ package io.evenjoin.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.evenjoin.storage.commit.Daemons;
+import io.evenjoin.storage.store.Daemons;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;

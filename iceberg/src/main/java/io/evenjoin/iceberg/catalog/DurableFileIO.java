@@ -1,6 +1,6 @@
 package io.evenjoin.iceberg.catalog;
 
-import io.evenjoin.storage.commit.DurableFolder;
+import io.evenjoin.storage.store.DurableFolder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

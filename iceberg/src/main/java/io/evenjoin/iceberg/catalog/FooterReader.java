@@ -1,6 +1,6 @@
 package io.evenjoin.iceberg.catalog;
 
-import io.evenjoin.storage.commit.Daemons;
+import io.evenjoin.storage.store.Daemons;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

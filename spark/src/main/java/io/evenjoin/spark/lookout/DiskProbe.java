@@ -1,6 +1,6 @@
 package io.evenjoin.spark.lookout;
 
-import io.evenjoin.storage.commit.Daemons;
+import io.evenjoin.storage.store.Daemons;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,9 +1,9 @@
 package io.evenjoin.spark.lookout;
 
 import io.evenjoin.spark.lookout.DiskProbe.Health;
-import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.detour.Detours;
+import io.evenjoin.storage.store.Daemons;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.evenjoin.spark.lookout;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
-import io.evenjoin.storage.commit.Daemons;
 import io.evenjoin.storage.detour.Detours;
+import io.evenjoin.storage.store.Daemons;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.run;
 
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.storage.commit.Daemons;
+import io.evenjoin.storage.store.Daemons;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.commit.Daemons;
+import io.evenjoin.storage.store.Daemons;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;

@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;

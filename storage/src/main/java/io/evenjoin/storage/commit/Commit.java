@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toSet;
 
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.Store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,6 +3,8 @@ package io.evenjoin.storage.commit;
 import com.fasterxml.jackson.core.JacksonException;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.store.Location;
+import io.evenjoin.storage.store.Store;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.Collection;
@@ -33,7 +35,7 @@ public final class Destination implements Output {
             Location location = Location.of(new Path(out), hadoop);
             location.requireAtomicRename();
             requireOrdinary(location);
-            return new Destination(hadoop, location, Staging.store(location.parent(), () -> hadoop), false);
+            return new Destination(hadoop, location, Store.at(location.parent(), () -> hadoop), false);
         } catch (IllegalArgumentException e) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION, "'" + out + "' is not a usable path: " + e.getMessage(), CHOOSE_ANOTHER, e);

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.commit;
 
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;

@@ -3,6 +3,7 @@ package io.evenjoin.storage.commit;
 import static java.util.stream.Collectors.toSet;
 
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,7 @@
 package io.evenjoin.storage.commit;
 
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

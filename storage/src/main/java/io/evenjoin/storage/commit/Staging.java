@@ -2,15 +2,14 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 
 /**
@@ -23,7 +22,7 @@ public record Staging(URI root, String folder, String jobId, Map<String, String>
         implements StagingArea {
     static Staging of(URI root, JobFolder folder, Configuration hadoop) {
         Map<String, String> settings = new HashMap<>();
-        if (!isLocal(root)) {
+        if (!Store.isLocal(root)) {
             hadoop.forEach(setting -> settings.put(setting.getKey(), setting.getValue()));
             Defaults.HADOOP.forEach(setting -> settings.remove(setting.getKey(), setting.getValue()));
         }
@@ -41,14 +40,14 @@ public record Staging(URI root, String folder, String jobId, Map<String, String>
         return () -> {
             // With the job's id in every name, a reader that listed an overwritten result can open no file of the new.
             String name = kind.name(attemptName + "-" + files.getAndIncrement() + "-" + jobId);
-            return new NewFile(name, store(root, this::hadoop).create(folder + "/" + name));
+            return new NewFile(name, Store.at(root, this::hadoop).create(folder + "/" + name));
         };
     }
 
     @Override
     public long writtenBytes() {
         try {
-            return store(root, this::hadoop).list(folder).orElse(List.of()).stream()
+            return Store.at(root, this::hadoop).list(folder).orElse(List.of()).stream()
                     .mapToLong(Store.Entry::bytes)
                     .sum();
         } catch (IOException e) {
@@ -58,11 +57,7 @@ public record Staging(URI root, String folder, String jobId, Map<String, String>
 
     @Override
     public boolean isLocal() {
-        return isLocal(root);
-    }
-
-    static Store store(URI root, Supplier<Configuration> hadoop) throws IOException {
-        return isLocal(root) ? new LocalStore(Path.of(root.getPath())) : HdfsStore.at(root, hadoop.get());
+        return Store.isLocal(root);
     }
 
     private Configuration hadoop() {
@@ -70,10 +65,6 @@ public record Staging(URI root, String folder, String jobId, Map<String, String>
         hadoop.setClassLoader(Staging.class.getClassLoader());
         hadoopSettings.forEach(hadoop::set);
         return hadoop;
-    }
-
-    private static boolean isLocal(URI root) {
-        return root.getScheme().equals(Location.LOCAL);
     }
 
     /** Parsed once in a process, and never for a local disk. No machine's own site files count. */

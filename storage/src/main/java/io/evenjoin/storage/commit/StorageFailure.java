@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.store.Copies;
 import java.nio.file.AccessDeniedException;
 import java.util.Optional;
 import java.util.regex.Pattern;

@@ -2,6 +2,8 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.store.Patience;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.storage.detour.DetouringFileSystem;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Copies;
+import io.evenjoin.storage.store.Patience;
+import io.evenjoin.storage.store.Store;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -124,10 +127,14 @@ class HdfsCommitTest extends CommitContract {
         DistributedFileSystem hdfs = cluster.getFileSystem();
         cluster.getNewFileSystemInstance(0).create(lease);
 
-        assertThat(HdfsLease.reap(hdfs, lease)).isFalse();
+        assertThat(Store.at(hdfs.getUri().resolve("/"), hdfs::getConf)
+                        .reap(lease.toUri().getPath()))
+                .isFalse();
         cluster.setLeasePeriod(-1, Long.MAX_VALUE);
         try {
-            assertThat(HdfsLease.reap(hdfs, lease)).isTrue();
+            assertThat(Store.at(hdfs.getUri().resolve("/"), hdfs::getConf)
+                            .reap(lease.toUri().getPath()))
+                    .isTrue();
         } finally {
             cluster.setLeasePeriod(60_000, Long.MAX_VALUE);
         }

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.commit;
 
+import io.evenjoin.storage.store.Store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;

@@ -7,7 +7,7 @@ import io.evenjoin.cli.cluster.layout.Patience;
 import io.evenjoin.cli.cluster.layout.Settings;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.spark.watch.JobFailures;
-import io.evenjoin.storage.commit.Daemons;
+import io.evenjoin.storage.store.Daemons;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.evenjoin.cli.spec;
+package io.evenjoin.cli.definition;
 
 import io.evenjoin.cli.console.Suggestions;
 import io.evenjoin.core.batch.Side;

@@ -3,8 +3,8 @@ package io.evenjoin.cli.verify;
 import static io.evenjoin.cli.duckdb.DuckDb.identifier;
 import static io.evenjoin.cli.duckdb.DuckDb.literal;
 
+import io.evenjoin.cli.definition.Names;
 import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.cli.spec.Names;
 import io.evenjoin.cli.table.Concurrently;
 import io.evenjoin.cli.table.PartitionColumn;
 import io.evenjoin.cli.table.PartitionType;
@@ -20,17 +20,17 @@ import java.util.stream.Collectors;
 import org.apache.hadoop.fs.FileStatus;
 
 /** Some files of a table, where DuckDB can read them: in place, or copied from HDFS. */
-record ParquetScan(TableFiles table, List<Path> paths) {
-    static ParquetScan of(TableFiles table, List<FileStatus> files, Path scratch) throws IOException {
+record DuckDbScan(TableFiles table, List<Path> paths) {
+    static DuckDbScan of(TableFiles table, List<FileStatus> files, Path scratch) throws IOException {
         if (table.isLocal()) {
-            return new ParquetScan(
+            return new DuckDbScan(
                     table,
                     files.stream()
                             .map(file -> Path.of(file.getPath().toUri().getPath()))
                             .toList());
         }
         Path copies = Files.createTempDirectory(scratch, "copies");
-        return new ParquetScan(table, Concurrently.map(files, file -> copy(table, file, copies)));
+        return new DuckDbScan(table, Concurrently.map(files, file -> copy(table, file, copies)));
     }
 
     /** The columns in the files themselves. */

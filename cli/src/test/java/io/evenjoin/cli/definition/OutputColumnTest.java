@@ -1,4 +1,4 @@
-package io.evenjoin.cli.spec;
+package io.evenjoin.cli.definition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 class OutputColumnTest {
     @Test
     void suffixesAClashingNameUntilItIsFree() {
-        JoinDefinition spec = JoinDefinition.of("l", "r", Map.of("how", "full", "left-on", "k", "right-on", "k"));
+        JoinDefinition definition = JoinDefinition.of("l", "r", Map.of("how", "full", "left-on", "k", "right-on", "k"));
 
-        assertThat(OutputColumn.of(spec, List.of("k", "v"), List.of("K", "v", "v_right", "w")))
+        assertThat(OutputColumn.of(definition, List.of("k", "v"), List.of("K", "v", "v_right", "w")))
                 .extracting(OutputColumn::name)
                 .containsExactly("k", "v", "K_right", "v_right_right", "v_right", "w");
     }

@@ -1,4 +1,4 @@
-package io.evenjoin.storage.commit;
+package io.evenjoin.storage.store;
 
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.LoggerFactory;

@@ -1,21 +1,21 @@
-package io.evenjoin.storage.commit;
+package io.evenjoin.storage.store;
 
 import java.io.InterruptedIOException;
 import java.time.Duration;
 
 /** A bounded wait for something that can only be polled: quick at first, then once a second. */
-final class Patience {
+public final class Patience {
     private static final long LONGEST_PAUSE_MILLIS = 1000;
 
     private final long deadlineNanos;
     private long pauseMillis = 5;
 
-    Patience(Duration limit) {
+    public Patience(Duration limit) {
         deadlineNanos = System.nanoTime() + limit.toNanos();
     }
 
     /** False, at once, when the patience has run out. */
-    boolean pause() throws InterruptedIOException {
+    public boolean pause() throws InterruptedIOException {
         if (System.nanoTime() - deadlineNanos >= 0) {
             return false;
         }

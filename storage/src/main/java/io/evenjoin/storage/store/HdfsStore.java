@@ -1,4 +1,4 @@
-package io.evenjoin.storage.commit;
+package io.evenjoin.storage.store;
 
 import java.io.Closeable;
 import java.io.FileNotFoundException;

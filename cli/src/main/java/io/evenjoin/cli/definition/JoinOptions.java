@@ -1,4 +1,4 @@
-package io.evenjoin.cli.spec;
+package io.evenjoin.cli.definition;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -56,7 +56,7 @@ public final class JoinOptions {
             description = "A placeholder in a key column, which like null matches nothing. May be repeated.")
     private List<String> neverMatch = new ArrayList<>();
 
-    public JoinDefinition spec() {
+    public JoinDefinition definition() {
         if (!on.isEmpty() && !(leftOn + rightOn).isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,

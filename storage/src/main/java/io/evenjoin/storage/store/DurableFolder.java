@@ -1,4 +1,4 @@
-package io.evenjoin.storage.commit;
+package io.evenjoin.storage.store;
 
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -22,7 +22,7 @@ public final class DurableFolder {
     public static Optional<DurableFolder> at(Path folder, Configuration hadoop) throws IOException {
         Path path = Location.of(folder, hadoop).path();
         return SCHEMES.contains(path.toUri().getScheme())
-                ? Optional.of(new DurableFolder(Staging.store(path.toUri(), () -> hadoop)))
+                ? Optional.of(new DurableFolder(Store.at(path.toUri(), () -> hadoop)))
                 : Optional.empty();
     }
 

@@ -1,22 +1,34 @@
-package io.evenjoin.storage.commit;
+package io.evenjoin.storage.store;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.hadoop.conf.Configuration;
 
 /**
  * All that the commit needs of a file system. A store is rooted at the folder that holds the output folder, and paths
  * are relative to it.
  */
-interface Store {
+public interface Store {
     record Entry(String name, boolean folder, long bytes) {
-        Entry in(String parent) {
+        public Entry in(String parent) {
             return new Entry(parent + "/" + name, folder, bytes);
         }
+    }
+
+    /** Hadoop's settings are slow to load, and so are asked for only on HDFS. */
+    static Store at(URI root, Supplier<Configuration> hadoop) throws IOException {
+        return isLocal(root) ? new LocalStore(Path.of(root.getPath())) : HdfsStore.at(root, hadoop.get());
+    }
+
+    static boolean isLocal(URI root) {
+        return root.getScheme().equals(Location.LOCAL);
     }
 
     URI root();

@@ -14,25 +14,25 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Checks every job before any starts, so that all mistakes show in the evening, and at once. */
-final class Rehearsal {
+final class Preflight {
     private final List<BatchJob> jobs = new ArrayList<>();
     private final List<String> mistakes = new ArrayList<>();
 
-    private Rehearsal() {}
+    private Preflight() {}
 
     static List<BatchJob> of(BatchFile file, Session session) throws IOException {
-        Rehearsal rehearsal = new Rehearsal();
+        Preflight preflight = new Preflight();
         for (BatchFile.Line line : file.lines()) {
-            rehearsal.check(line, session);
+            preflight.check(line, session);
         }
-        if (!rehearsal.mistakes.isEmpty()) {
+        if (!preflight.mistakes.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "No job was started, because %d of %d cannot run."
-                            .formatted(rehearsal.mistakes.size(), file.lines().size()),
-                    String.join("\n", rehearsal.mistakes));
+                            .formatted(preflight.mistakes.size(), file.lines().size()),
+                    String.join("\n", preflight.mistakes));
         }
-        return rehearsal.jobs;
+        return preflight.jobs;
     }
 
     private void check(BatchFile.Line line, Session session) throws IOException {

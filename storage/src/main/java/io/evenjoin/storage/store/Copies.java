@@ -1,4 +1,4 @@
-package io.evenjoin.storage.commit;
+package io.evenjoin.storage.store;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -29,12 +29,12 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
  * The last check before an HDFS commit: every block is still on enough data nodes that are alive. The name node lists a
  * dead one for up to ten minutes, and only then makes new copies; so a file that is short of them is written again.
  */
-final class Copies {
+public final class Copies {
     /** The Hadoop setting that lowers the promise, for an HDFS of one data node. */
-    static final String SETTING = "evenjoin.commit.copies";
+    public static final String SETTING = "evenjoin.commit.copies";
 
     /** Finds {@link #tooFew} among causes that have come from an executor. */
-    static final Pattern TOO_FEW = Pattern.compile("data nodes that a commit needs");
+    public static final Pattern TOO_FEW = Pattern.compile("data nodes that a commit needs");
 
     private static final int PROMISED = 2;
     private static final int MISSED_HEARTBEATS = 4;

@@ -1,4 +1,4 @@
-package io.evenjoin.storage.commit;
+package io.evenjoin.storage.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package io.evenjoin.storage.commit;
+package io.evenjoin.storage.store;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -12,13 +12,13 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
 /** A path in a form in which two names for one place compare equal: absolute, and with local links resolved. */
-record Location(Path path) {
+public record Location(Path path) {
     static final String LOCAL = "file";
 
     private static final Pattern MOUNTED_BUCKET =
             Pattern.compile("fuse\\.(s3fs|gcsfuse|goofys|rclone|mountpoint-s3|blobfuse2?)");
 
-    static Location of(Path given, Configuration hadoop) throws IOException {
+    public static Location of(Path given, Configuration hadoop) throws IOException {
         String scheme = Objects.requireNonNullElseGet(
                 given.toUri().getScheme(),
                 () -> FileSystem.getDefaultUri(hadoop).getScheme());
@@ -35,11 +35,11 @@ record Location(Path path) {
      * Whether the other is this or lies below it. HDFS authorities are not compared, since one name node goes by many
      * names: a needless refusal is cheaper than an overwritten input.
      */
-    boolean contains(Location other) {
+    public boolean contains(Location other) {
         return scheme().equals(other.scheme()) && local(other.path).startsWith(local(path));
     }
 
-    void requireAtomicRename() {
+    public void requireAtomicRename() {
         String kind = scheme().equals(LOCAL) ? mountType(local(path)) : scheme();
         if (scheme().equals(LOCAL) ? MOUNTED_BUCKET.matcher(kind).matches() : !kind.equals("hdfs")) {
             throw new EvenJoinException(
@@ -49,7 +49,7 @@ record Location(Path path) {
         }
     }
 
-    URI parent() {
+    public URI parent() {
         return path.getParent().toUri();
     }
 

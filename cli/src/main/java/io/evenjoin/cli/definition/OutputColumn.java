@@ -1,4 +1,4 @@
-package io.evenjoin.cli.spec;
+package io.evenjoin.cli.definition;
 
 import io.evenjoin.cli.console.Suggestions;
 import io.evenjoin.core.batch.Side;
@@ -15,13 +15,13 @@ public record OutputColumn(Side side, String source, String name) {
     private static final String SUFFIX = "_right";
 
     /** The result's columns, in order. A column's name does not depend on which others are selected. */
-    public static List<OutputColumn> of(JoinDefinition spec, List<String> left, List<String> right) {
-        List<OutputColumn> all = all(left, spec.how().hasRightColumns() ? right : List.of());
-        if (spec.select().isEmpty()) {
+    public static List<OutputColumn> of(JoinDefinition definition, List<String> left, List<String> right) {
+        List<OutputColumn> all = all(left, definition.how().hasRightColumns() ? right : List.of());
+        if (definition.select().isEmpty()) {
             return all;
         }
-        List<OutputColumn> selected = spec.select().stream()
-                .flatMap(item -> matching(item, all, spec.how()).stream())
+        List<OutputColumn> selected = definition.select().stream()
+                .flatMap(item -> matching(item, all, definition.how()).stream())
                 .toList();
         requireDistinct(selected);
         return selected;

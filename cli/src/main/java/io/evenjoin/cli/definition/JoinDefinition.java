@@ -1,4 +1,4 @@
-package io.evenjoin.cli.spec;
+package io.evenjoin.cli.definition;
 
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
