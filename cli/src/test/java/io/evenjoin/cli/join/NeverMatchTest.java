@@ -3,8 +3,8 @@ package io.evenjoin.cli.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.cli.definition.How;
 import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.cli.spec.How;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
