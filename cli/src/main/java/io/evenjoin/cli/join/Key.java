@@ -9,6 +9,9 @@ import org.apache.spark.sql.catalyst.expressions.RowOrdering;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DatetimeType;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.DecimalType$;
+import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.NumericType;
 import org.apache.spark.sql.types.StringType;
@@ -22,7 +25,7 @@ record Key(String name, Column column, DataType type) {
                     ErrorCode.INCOMPARABLE_KEYS,
                     "The left key '%s' (%s) cannot be compared with the right key '%s' (%s)."
                             .formatted(name, type.simpleString(), right.name, right.type.simpleString()),
-                    "Choose other keys, or convert one of them so that both are text, numbers or times.");
+                    "Choose other keys, or convert one of them to the other's type.");
         }
     }
 
@@ -36,9 +39,26 @@ record Key(String name, Column column, DataType type) {
                     && IntStream.range(0, ones.length())
                             .allMatch(i -> comparable(ones.fields()[i].dataType(), others.fields()[i].dataType()));
         }
+        if (isExactNumber(one) && isExactNumber(other)) {
+            return fitOneDecimal(asDecimal(one), asDecimal(other));
+        }
         return RowOrdering.isOrderable(one)
                 && RowOrdering.isOrderable(other)
                 && (one instanceof NullType || other instanceof NullType || family(one) == family(other));
+    }
+
+    private static boolean isExactNumber(DataType type) {
+        return type instanceof DecimalType || type instanceof IntegralType;
+    }
+
+    private static DecimalType asDecimal(DataType type) {
+        return type instanceof DecimalType decimal ? decimal : DecimalType$.MODULE$.forType(type);
+    }
+
+    /** Where they do not, Spark rounds the finer one, and 0.4 would match 0. */
+    private static boolean fitOneDecimal(DecimalType one, DecimalType other) {
+        int wholeDigits = Math.max(one.precision() - one.scale(), other.precision() - other.scale());
+        return wholeDigits + Math.max(one.scale(), other.scale()) <= DecimalType.MAX_PRECISION();
     }
 
     private static Class<?> family(DataType type) {

@@ -8,6 +8,7 @@ import static scala.jdk.javaapi.CollectionConverters.asScala;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.storage.commit.FileKind;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -125,12 +126,19 @@ public record Table(TableFiles files, List<Footer> footers) implements Source {
             }
             return;
         }
+        if (table.files().stream()
+                .anyMatch(file -> FileKind.NOTICE.matches(file.getPath().getName()))) {
+            throw new EvenJoinException(
+                    ErrorCode.MISSING_INPUT,
+                    root + " is a packed result, and no plain table.",
+                    "Query it with `evenjoin sql --result NAME=DIR`, or as docs/packed.md says.");
+        }
         for (String log : TABLE_LOGS) {
             if (table.fileSystem().exists(new Path(root, log))) {
                 throw new EvenJoinException(
                         ErrorCode.MISSING_INPUT,
                         root + " is no plain folder of Parquet: only its " + log + " knows which files count.",
-                        "Read it in Spark SQL with evenjoin's extension (docs/spark.md), or export it first.");
+                        "Export the table as plain Parquet, or join it in a Spark that can read it.");
             }
         }
     }

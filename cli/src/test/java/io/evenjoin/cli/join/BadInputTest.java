@@ -70,6 +70,13 @@ class BadInputTest {
     }
 
     @Test
+    void refusesKeysThatWouldMatchByRounding() throws Exception {
+        work.tables("SELECT 0::DECIMAL(38, 0) k", "SELECT 0.4::DECIMAL(38, 20) k")
+                .join("--on", "k")
+                .failed(2, "INCOMPARABLE_KEYS", "decimal(38,20)");
+    }
+
+    @Test
     void suggestsACommand() {
         Run.of("jion").failed(2, "BAD_OPTION", "Did you mean 'join'?");
         Run.of().failed(2, "BAD_OPTION", "Choose from: demo, join");

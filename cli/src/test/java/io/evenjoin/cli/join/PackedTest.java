@@ -55,7 +55,7 @@ class PackedTest {
     void failsAPlainReader() {
         assertThatThrownBy(work::rows).hasMessageContaining("this-result-is-packed");
         Run.of("join", work.out(), work.out(), "--on=k", "--out", work.path("again"), "--master=local")
-                .failed(2, "CORRUPT_INPUT", "this-result-is-packed");
+                .failed(2, "MISSING_INPUT", "out is a packed result", "sql --result");
     }
 
     @Test
