@@ -62,9 +62,10 @@ writes that one data node cannot take. Reading the footers, before the queue, wa
 | **One `Quorum` for the command, which also counts workers lost in the minute before** | Chosen. |
 
 The master is its witness until the job has executors. In five episodes without a majority (killed, frozen, cut off), the
-running jobs ended after 64 to 75 s and the queued ones after at most 87 s, of which up to 20 s are the master's own time-out.
+running jobs ended after 65 to 76 s and the queued ones after 61 to 84 s, of which up to 20 s are the master's own time-out
+(`faults run --seed 1201 --scenarios MAJORITY --episodes 6`, with the harness of `4c07d91`).
 
-That run also found a second clock. The roster holds tasks back from a minority, and gave up a few seconds before the
+The first run of that seed found a second clock. The roster holds tasks back from a minority, and gave up a few seconds before the
 watchdog did: in that gap two workers of five finished the job, at 2.76 times the average load. It now outlasts the watchdog.
 
 ## A disk that hangs

@@ -18,7 +18,7 @@ import org.apache.spark.sql.SparkSession;
 /** A Spark application that starts in the background, while its command looks at the inputs. */
 public final class Session implements AutoCloseable {
     private static final Duration LONGEST_START = Duration.ofSeconds(30);
-    /** Spark's start takes a minute to give up a master that is gone. */
+    /** Spark would wait half a minute and more for machines that are gone. The master tidies up after us anyway. */
     private static final long LONGEST_WAIT_TO_STOP_SECONDS = 5;
 
     private static final long ASK_MASTER_SECONDS = 3;
@@ -99,7 +99,10 @@ public final class Session implements AutoCloseable {
     /** From any thread: fails the jobs that are running, and all later ones. */
     public void stop() {
         timer.shutdown();
-        CompletableFuture<Void> stopped = spark.thenAccept(SparkSession::stop).exceptionally(neverStarted -> null);
+        CompletableFuture<Void> stopped = spark.thenAcceptAsync(
+                        SparkSession::stop,
+                        task -> Daemons.named("stop-spark").newThread(task).start())
+                .exceptionally(neverStarted -> null);
         if (cluster.isPresent()) {
             stopped.completeOnTimeout(null, LONGEST_WAIT_TO_STOP_SECONDS, TimeUnit.SECONDS);
         }
