@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.spark.settings.Setting;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,6 +24,9 @@ class OperatorTest {
               CASE WHEN id %% 10 = 0 THEN 'both' WHEN id %% 10 = 1 THEN NULL WHEN id %% 10 < %d THEN '%s'
                    WHEN id = 9 THEN '%s' ELSE string(id * %d %% 700) END AS k
             FROM range(0, 1000, 1, 3)""";
+
+    private static final CountDownLatch BEGUN = new CountDownLatch(1);
+    private static final CountDownLatch ENDED = new CountDownLatch(1);
 
     private static SparkSession spark;
 
@@ -74,6 +81,27 @@ class OperatorTest {
         assertThat(ours.queryExecution().executedPlan().toString()).contains("EvenJoin");
         assertThat(theirs.queryExecution().executedPlan().toString()).doesNotContain("EvenJoin");
         assertThat(sorted(ours)).isNotEmpty().isEqualTo(sorted(theirs));
+    }
+
+    /** Each task has billions of rows to give. */
+    @Test
+    void aCancelledQueryGivesItsCoresBack() throws InterruptedException {
+        SparkSession session = spark.newSession();
+        session.conf().set(Setting.MODE.key(), "always");
+        Dataset<Row> giant = session.sql("SELECT * FROM range(999999) a JOIN range(999999) b ON a.id % 2 = b.id % 2");
+
+        Future<Void> job = giant.queryExecution().toRdd().toJavaRDD().foreachPartitionAsync(rows -> {
+            BEGUN.countDown();
+            try {
+                rows.forEachRemaining(row -> {});
+            } finally {
+                ENDED.countDown();
+            }
+        });
+        assertThat(BEGUN.await(1, TimeUnit.MINUTES)).isTrue();
+        job.cancel(false);
+
+        assertThat(ENDED.await(10, TimeUnit.SECONDS)).isTrue();
     }
 
     private static List<String> sorted(Dataset<Row> rows) {

@@ -9,17 +9,19 @@ import io.evenjoin.core.result.Tile;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 
-/** Expands pieces into rows, for the operators above ours. */
+/** Expands pieces into rows, for the operators above ours. For use in one task. */
 public final class PieceRows implements Iterator<InternalRow> {
     private final Pieces pieces;
     private final Both<RowView> views;
     private final UnsafeProjection projection;
     private final JoinedRow joined = new JoinedRow();
+    private final TaskContext task = TaskContext.get();
     private Piece piece;
     private long rowsDone;
     private int leftShown;
@@ -59,6 +61,8 @@ public final class PieceRows implements Iterator<InternalRow> {
 
     private void show(int leftRow, int rightRow) {
         if (rowsDone == 0 || leftRow != leftShown) {
+            // One tile may have more rows than anyone will wait for.
+            task.killTaskIfInterrupted();
             leftShown = leftRow;
             joined.withLeft(views.left().at(piece.batch(Side.LEFT), leftRow));
         }
