@@ -36,10 +36,15 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
     }
     val settings = OurFormat.filter { case (key, ours) => conf.getAllConfs.get(key).exists(!_.equalsIgnoreCase(ours)) }
     if (write.fileFormat.getClass != classOf[ParquetFileFormat]) Some("it is not plain Parquet")
+    else if (mayBeEncrypted) Some("it may be encrypted")
     else if (write.bucketSpec.nonEmpty) Some("it is bucketed")
     else if (write.catalogTable.nonEmpty || write.staticPartitions.nonEmpty) Some("it goes into an existing table")
     else (options.keys ++ settings.keys).headOption.map(key => s"it has its own $key")
   }
+
+  /** A site can encrypt all that Spark writes by Hadoop's settings alone. */
+  private def mayBeEncrypted: Boolean =
+    SparkSession.active.sessionState.newHadoopConf().get("parquet.crypto.factory.class") != null
 
   /**
    * Looks down through what Spark puts under a partitioned write for its own writer's sake: a sort by the partition

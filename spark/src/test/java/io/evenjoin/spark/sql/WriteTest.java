@@ -85,6 +85,19 @@ class WriteTest {
         assertThat(isOurs()).isFalse();
     }
 
+    /** Spark's writer then misses the keys, where ours would write in the clear. */
+    @Test
+    void aSessionThatEncryptsKeepsSparksWriter() {
+        spark.conf()
+                .set(
+                        "parquet.crypto.factory.class",
+                        "org.apache.parquet.crypto.keytools.PropertiesDrivenCryptoFactory");
+        spark.conf().set("parquet.encryption.uniform.key", "secret");
+
+        assertThatThrownBy(() -> spark.sql(JOIN).write().parquet(out.toString()))
+                .hasStackTraceContaining("parquet.encryption.kms.client.class");
+    }
+
     @Test
     void saveModesMeanWhatTheyDoInSpark() {
         List<String> once = analyst.sparksRows(JOIN);
