@@ -1,7 +1,7 @@
 package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, FoldStrategy}
-import io.evenjoin.spark.operator.DoomedInputs
+import io.evenjoin.spark.operator.Surroundings
 import io.evenjoin.spark.sql.{EvenJoinStrategy, ResolvePreferences}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
@@ -11,7 +11,7 @@ import org.apache.spark.sql.SparkSessionExtensions
 class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolvePreferences)
-    extensions.injectPreCBORule(_ => DoomedInputs)
+    extensions.injectPreCBORule(_ => Surroundings)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => FoldStrategy)

@@ -211,6 +211,19 @@ class StrategyTest {
         assertThat(shownOnOurNode().keySet()).isNotEmpty().noneMatch(label -> label.startsWith("hot key"));
     }
 
+    @Test
+    void aJoinUnderARandomSplitIsSparks() {
+        Dataset<Row> joined = spark.sql("SELECT * FROM l JOIN r USING (k)");
+        Dataset<Row> half = joined.randomSplit(new double[] {1, 1})[0];
+
+        assertThat(half.select("a").queryExecution().simpleString())
+                .contains("randomSplit")
+                .doesNotContain("EvenJoin ");
+        assertThat(half.join(spark.table("r"), "b").queryExecution().simpleString())
+                .containsOnlyOnce("EvenJoin ");
+        assertThat(joined.queryExecution().simpleString()).contains("EvenJoin ");
+    }
+
     private Map<String, String> shownOnOurNode() throws TimeoutException {
         SQLExecutionUIData execution = lastExecution();
         var values = spark.sharedState().statusStore().executionMetrics(execution.executionId());
