@@ -11,9 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,6 +28,7 @@ import org.junit.jupiter.api.Test;
 /** All TPC-DS queries at scale 1, against a session without the extension. {@code -Dquery=q72} picks one. */
 class TpcdsSuite {
     private static final int QUERIES_AT_ONCE = 4;
+    private static final int WARM_UP_QUERIES = 3;
 
     private static SparkSession stock;
     private static SparkSession extended;
@@ -74,26 +73,33 @@ class TpcdsSuite {
         assertThat(ours).isGreaterThan(9L * runs.size() / 10);
     }
 
-    /** Prints the times, which only a quiet machine can judge. Each session runs each query twice: A B B A, or B A A B. */
+    /**
+     * Prints the times, which only a quiet machine can judge. Each session runs each query once, and they take turns to go
+     * first; {@code -Drounds=2} adds a round in the other order. Spark compiles a query anew in each session.
+     */
     @Test
     void byDefaultItGivesSparksAnswers() {
-        Map<SparkSession, List<Run>> runs = Map.of(stock, new ArrayList<>(), extended, new ArrayList<>());
-        List<SparkSession> order = new ArrayList<>(List.of(stock, extended, extended, stock));
-        for (Path query : queries) {
-            // The first run pays for compiling what both share.
-            List<String> expected = run(stock, query).rows();
-            Collections.rotate(order, 2);
-            for (SparkSession session : order) {
-                Run run = run(session, query);
-                assertThat(run.rows()).as("%s", query).isEqualTo(expected);
-                runs.get(session).add(run);
+        List<Run> without = new ArrayList<>();
+        List<Run> with = new ArrayList<>();
+        // Whoever came first would else pay for starting up.
+        List.of(stock, extended)
+                .forEach(session -> queries.stream().limit(WARM_UP_QUERIES).forEach(query -> run(session, query)));
+        for (int round = 0; round < Integer.getInteger("rounds", 1); round++) {
+            for (int i = 0; i < queries.size(); i++) {
+                Path query = queries.get(i);
+                boolean stockFirst = (round + i) % 2 == 0;
+                Run first = run(stockFirst ? stock : extended, query);
+                Run second = run(stockFirst ? extended : stock, query);
+                assertThat(second.rows()).as("%s", query).isEqualTo(first.rows());
+                without.add(stockFirst ? first : second);
+                with.add(stockFirst ? second : first);
+                System.out.printf(
+                        "%s: so far %.2f s without, %.2f s with%n",
+                        query.getFileName(), seconds(without), seconds(with));
             }
-            System.out.printf(
-                    "%s: so far %.1f s without, %.1f s with%n",
-                    query.getFileName(), seconds(runs.get(stock)), seconds(runs.get(extended)));
         }
-        print("without the extension", runs.get(stock), runs.get(extended));
-        print("with the extension", runs.get(extended), runs.get(extended));
+        print("without the extension", without, with);
+        print("with the extension", with, with);
     }
 
     private static Run forced(Path query) {

@@ -24,16 +24,17 @@ final class TpcdsTables {
 
     private TpcdsTables() {}
 
+    /** All tables at once, since the generator makes most of them on one core. */
     static void register(SparkSession spark) {
-        for (Table table : Table.getBaseTables()) {
-            Path path = FOLDER.resolve(table.getName());
-            if (table != Table.DBGEN_VERSION) {
-                if (!Files.exists(path.resolve("_SUCCESS"))) {
-                    generate(spark, table).write().mode("overwrite").parquet(path.toString());
-                }
-                spark.read().parquet(path.toString()).createOrReplaceTempView(table.getName());
-            }
-        }
+        Table.getBaseTables().parallelStream()
+                .filter(table -> table != Table.DBGEN_VERSION)
+                .forEach(table -> {
+                    Path path = FOLDER.resolve(table.getName());
+                    if (!Files.exists(path.resolve("_SUCCESS"))) {
+                        generate(spark, table).write().mode("overwrite").parquet(path.toString());
+                    }
+                    spark.read().parquet(path.toString()).createOrReplaceTempView(table.getName());
+                });
     }
 
     private static Dataset<Row> generate(SparkSession spark, Table table) {
