@@ -35,4 +35,5 @@ filter becomes a band join.
 
 **A wrong guess.** The full-size test first asked for a load ratio of 1.25, as for the flat plan, and got 1.34. Its workers
 differ twofold in speed. In the flat plan the products, which never move, dwarf the rows that fast workers take over; here
-nothing does. The test now holds placement's cap of 1.6. The worst of 240 random small jobs was 1.79.
+nothing does. Loosening the test to 1.6 was the second mistake: [placement](placement.md#one-stand-in) could do better at no
+cost. It is 1.23 now, and the test asks for 1.25 again. The worst of 240 random small jobs went from 1.79 to 1.53.

@@ -14,7 +14,7 @@ times the average. The promise is 2, with slow and fast workers mixed.
 | **List several workers for each task** | Chosen. |
 
 Spark lets a task name several executors, and under a long `spark.locality.wait.process` runs it on no other. So the cap
-holds by construction: the tasks that name a worker add up to at most 1.6 times the average, whatever its speed. Within
+holds by construction: the tasks that name a worker add up to at most 1.25 times the average, whatever its speed. Within
 that, Spark's ordinary first-come scheduling lets a fast worker take over the tail of a slow one. We write no scheduler.
 
 - Each task has a home, heaviest first to the least loaded. Products and plain rows are evened out separately: a pair in
@@ -37,6 +37,23 @@ along, that falls to 0.8-1.0. But such a task is a product, and has no stand-ins
 
 **Not measured.** Executors connect to each other while they route, because a first fetch opens its connections one after
 another. That is reasoning about 400 workers, and has run only on small clusters.
+
+## One stand-in
+
+The cap began as 1.6, with three stand-ins for each late task, and workers that differ twofold ended at a ratio of 1.34. We took
+that for the price of speed. A model of two stages (4 and 8 tasks a worker, of sizes within 10%) said otherwise. It gives the load
+ratio, and the time over that of a perfect split, on 16 workers, as means of 30 runs:
+
+| cap, stand-ins | equal workers | speeds from 0.5 to 1 | one at a quarter |
+| --- | --- | --- | --- |
+| 1.6, three | 1.09, 1.13 | 1.26, 1.29 | 1.10, 3.13 |
+| 1.6, one | 1.13, 1.17 | 1.29, 1.20 | 1.16, 1.92 |
+| **1.25, one** | 1.13, 1.16 | 1.20, 1.31 | 1.14, 2.85 |
+| none | 1.00, 1.02 | 1.00, 1.41 | 1.00, 3.81 |
+
+Three stand-ins spend the cap on a third as many tasks, and a slow worker can shed only tasks that have one. So one stand-in under
+1.25 is about as fast as what we had, and the worst of `LoadBoundTest`'s flat jobs fell from 1.76 to 1.32. The real trade-off is
+the second row: it is the fastest, but misses the aim of 1.25. The old rule is in `83cc573`. The model is no measurement of machines.
 
 ## When most workers are replaced
 

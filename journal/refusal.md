@@ -32,4 +32,16 @@ made. Letting each task watch its own rows is not enough: every core may then ma
 up running tasks from their heartbeats, taking the most of any attempt so that a rerun is not counted twice. A join of 108
 billion candidate pairs under a limit of 500 million stopped 37 s after its start, on 8 cores.
 
-**Not done.** Without a row limit, a conditional join that is too large fills the disk and fails with `DISK_FULL`.
+**A condition, and no row limit.** Such a join used to fill the disk and end with `DISK_FULL`, which says to try again.
+
+| way | |
+| --- | --- |
+| Extrapolate from the tasks that have ended | An estimate. Tiles differ in what a condition leaves of them by any factor. |
+| Stop when the bytes written pass the free space at the start | Never happens if the shuffle or a third copy shares the disks, and wrong if another job has freed some since. |
+| Let the disk fill, and then ask whose fault it was | Chosen: it is the only one that is a fact. |
+
+The result is to blame if its files hold over half of what was free once the input had been routed. On a disk of 315 MB it
+held all of it. On three data nodes of 5.5 GiB it held 4.4 of 8.3 GB: HDFS keeps three copies where we count the two that a
+commit needs, and a data node takes no block into its last GiB, which the name node nevertheless reports as free. So with under
+about 4 GiB free on each node, the error stays `TOO_FEW_MACHINES`, as it did in a try with 1.8. The price of never guessing is a
+disk that is full for a moment; `--max-output-rows` stops such a join sooner.

@@ -3,16 +3,15 @@ package io.evenjoin.spark.aggregate
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.fold.{Fold, Total}
 import io.evenjoin.core.report.JoinProgress
-import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.operator.EvenJoinExec
-import io.evenjoin.spark.rows.Expressions
+import io.evenjoin.spark.rows.{Encoding, Expressions}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{BinaryNode, LogicalPlan}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
-import org.apache.spark.sql.types.{DataType, DoubleType, NullType}
+import org.apache.spark.sql.types.{DataType, NullType}
 
 /**
  * A join whose rows leave the operator summed up by group, as a [[Fold]] says.
@@ -39,6 +38,8 @@ final case class FoldedJoin(
 
 /** A [[Total]] as an expression, so that Spark's rules see its column. */
 final case class TotalOf(kind: Total.Kind, child: Expression) extends UnaryExpression with Unevaluable {
+  def isReal: Boolean = Encoding.of(child.dataType) == Encoding.DOUBLE
+
   override def dataType: DataType = NullType
   override def toString: String = s"$kind($child)"
   override protected def withNewChildInternal(newChild: Expression): TotalOf = copy(child = newChild)
@@ -47,13 +48,19 @@ final case class TotalOf(kind: Total.Kind, child: Expression) extends UnaryExpre
 object FoldStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case FoldedJoin(joinType, condition, groups, totals, narrow, output, left, right) =>
-      Seq(FoldExec(groups, totals, narrow, output, EvenJoinExec(joinType, condition, planLater(left), planLater(right))))
+      val operator = EvenJoinExec(joinType, condition, planLater(left), planLater(right))
+      Seq(FoldExec(groups, totals, narrow, output, operator))
     case _ => Nil
   }
 }
 
 /** Runs the [[EvenJoinExec]] under it, and takes its pieces in place of its rows. */
-final case class FoldExec(groups: Seq[Attribute], totals: Seq[TotalOf], narrow: Side, output: Seq[Attribute], child: SparkPlan)
+final case class FoldExec(
+    groups: Seq[Attribute],
+    totals: Seq[TotalOf],
+    narrow: Side,
+    output: Seq[Attribute],
+    child: SparkPlan)
     extends UnaryExecNode {
 
   override def producedAttributes: AttributeSet = outputSet
@@ -66,15 +73,13 @@ final case class FoldExec(groups: Seq[Attribute], totals: Seq[TotalOf], narrow: 
 
   private def operator = child.asInstanceOf[EvenJoinExec]
 
-  private def fold: Fold = new Fold(
-    Both.of(side => Expressions.list(groups.map(locate).filter(_.side == side).map(column => Int.box(column.index)))),
-    Expressions.list(totals.map(total => new Total(total.kind, locate(total.child), total.child.dataType == DoubleType))),
-    narrow)
-
-  private def locate(column: Expression): ResultColumn = Side.values
-    .map(side => new ResultColumn(side, side.of(operator.left, operator.right).output.indexWhere(_.semanticEquals(column))))
-    .find(_.index >= 0)
-    .get
+  private def fold: Fold = {
+    val columns = groups.map(operator.locate)
+    new Fold(
+      Both.of(side => Expressions.list(columns.filter(_.side == side).map(column => Int.box(column.index)))),
+      Expressions.list(totals.map(total => new Total(total.kind, operator.locate(total.references.head), total.isReal))),
+      narrow)
+  }
 
   override protected def withNewChildInternal(newChild: SparkPlan): FoldExec = copy(child = newChild)
 }

@@ -2,11 +2,10 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.batch.{Shape, Side}
 import io.evenjoin.core.fold.Total
-import io.evenjoin.core.spec.JoinType
 import io.evenjoin.spark.aggregate.Parts.Term
 import io.evenjoin.spark.rows.Encoding
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Join, Project}
+import org.apache.spark.sql.catalyst.plans.logical.Project
 import org.apache.spark.sql.types.{DoubleType, LongType}
 
 /**
@@ -21,7 +20,9 @@ import org.apache.spark.sql.types.{DoubleType, LongType}
  *   after    by day(at):  sum(sum(cost)), max(name), sum(100 / n x rows)
  * }}}
  */
-private final class Folding(question: Question, join: Join, joinType: JoinType, sides: Seq[JoinSide]) {
+private final class Folding(asked: JoinQuestion) {
+  import asked.{join, joinType, question, sides}
+
   private val totals = question.measures.flatMap(measure => totalOf(measure).map(measure -> _))
 
   private val groups = {
@@ -66,9 +67,8 @@ private final class Folding(question: Question, join: Join, joinType: JoinType, 
       case other => other
     }
     val encoding = Encoding.of(column.dataType)
-    val kind = measure.kind.folded
-    Option.when(isColumn(column) && (kind == Total.Kind.COUNT || encoding.shape == Shape.LONG && encoding != Encoding.FLOAT))(
-      TotalOf(kind, column))
+    val isNumber = encoding.shape == Shape.LONG && encoding != Encoding.FLOAT
+    Option.when(isColumn(column) && (isNumber || measure.kind == Measure.Present))(TotalOf(measure.kind.folded, column))
   }
 
   private def stateColumns(measure: Measure, total: TotalOf): Seq[Attribute] = {
@@ -77,7 +77,9 @@ private final class Folding(question: Question, join: Join, joinType: JoinType, 
       case Total.Kind.REAL_SUM => DoubleType
       case _ => LongType
     }
-    Seq(AttributeReference("count", LongType)(), AttributeReference("value", valueType)(), AttributeReference("high", LongType)())
+    Seq("count" -> LongType, "value" -> valueType, "high" -> LongType).map { case (name, dataType) =>
+      AttributeReference(name, dataType)()
+    }
   }
 
   private def termOf(measure: Measure, state: Seq[Attribute]): Term =

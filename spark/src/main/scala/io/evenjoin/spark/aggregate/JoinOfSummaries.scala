@@ -1,6 +1,6 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.operator.{EvenJoinNode, JoinPolicy}
+import io.evenjoin.spark.operator.JoinPolicy
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 
@@ -18,37 +18,23 @@ import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
  *
  * A side that no group reads shrinks to a row a key. Then there is no product left, and the other side stays as it is.
  */
-private object JoinOfSummaries extends PredicateHelper {
+private object JoinOfSummaries {
   /** Two tables of this size can make a product that takes minutes, however little there is to shuffle. */
   private val MinTableBytes = 4L << 20
 
-  def parts(question: Question, join: Join): Option[Parts] = for {
-    joinType <- EvenJoinNode.typeOf(join.joinType).filter(_.emitsPairs)
-    conjuncts <- join.condition.map(splitConjunctivePredicates)
-    sides = JoinSide.both(join, joinType, conjuncts, question)
-    if conjuncts.exists(isKey(_, sides))
-    // Rows that a test or a measure takes in pairs seldom agree, so summarising them would only cost time.
-    if (conjuncts.filterNot(isKey(_, sides)) ++ question.filters ++ question.measures.map(_.argument))
-      .forall(expression => sides.exists(_.computes(expression)))
-    folds = JoinPolicy.objection(join).isEmpty && !sides.exists(_.hidesProduct)
-    parts <- Option.when(folds)(new Folding(question, join, joinType, sides).parts).flatten.orElse(bySummaries(question, join, sides))
-  } yield parts
-
-  private def bySummaries(question: Question, join: Join, sides: Seq[JoinSide]): Option[Parts] =
-    Some(worthSummarising(sides, mayBeLarge(join, question)))
-      .filter(summarised => summarised.nonEmpty && summarised.forall(_.canBeSummarised))
-      .map(summarised => partsOf(question, join, summarised.map(_.summarised)))
-
-  private def isKey(conjunct: Expression, sides: Seq[JoinSide]): Boolean = sides.forall(_.keyIn(conjunct).nonEmpty)
+  def parts(asked: JoinQuestion): Option[Parts] =
+    Some(worthSummarising(asked.sides, mayBeLarge(asked)))
+      .filter(sides => sides.nonEmpty && sides.forall(_.canBeSummarised))
+      .map(sides => partsOf(asked.question, asked.join, sides.map(_.summarised)))
 
   /** A join that we take, or a report over just two tables. The many small joins of a star query pay nothing. */
-  private def mayBeLarge(join: Join, question: Question): Boolean = {
+  private def mayBeLarge(asked: JoinQuestion): Boolean = {
     def isSizeableTable(side: LogicalPlan) = side.collectLeaves() match {
       case Seq(table) => table.stats.sizeInBytes >= MinTableBytes
       case _ => false
     }
-    JoinPolicy.objection(join).isEmpty ||
-      !question.isOfSide && JoinPolicy.permits(join) && join.children.forall(isSizeableTable)
+    asked.isOurs ||
+      !asked.question.isOfSide && JoinPolicy.permits(asked.join) && asked.join.children.forall(isSizeableTable)
   }
 
   /** A side that has a product further down always is. */

@@ -1,14 +1,19 @@
 package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.batch.Side
-import io.evenjoin.core.spec.JoinType
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.types._
 
 /** One side of a join, and what a summary of it must keep so that a question can still be answered. */
-private final class JoinSide(val side: Side, val plan: LogicalPlan, isPadded: Boolean, conjuncts: Seq[Expression], question: Question) {
+private final class JoinSide(
+    val side: Side,
+    val plan: LogicalPlan,
+    isPadded: Boolean,
+    conjuncts: Seq[Expression],
+    question: Question) {
+
   private val keys = conjuncts.flatMap(keyIn)
   private val (measured, unmeasured) = question.measures.partition(measure => canComputeEarly(measure.argument))
 
@@ -68,11 +73,4 @@ private final class JoinSide(val side: Side, val plan: LogicalPlan, isPadded: Bo
     case FloatType | DoubleType | _: StructType | _: ArrayType | _: UserDefinedType[_] => false
     case other => UnsafeRowUtils.isBinaryStable(other)
   }
-}
-
-private object JoinSide {
-  def both(join: Join, joinType: JoinType, conjuncts: Seq[Expression], question: Question): Seq[JoinSide] =
-    Side.values.toSeq.map { side =>
-      new JoinSide(side, side.of(join.left, join.right), joinType.keepsUnmatched(side.other), conjuncts, question)
-    }
 }

@@ -27,7 +27,7 @@ private final case class Question(
     case project: Project => map(replaceAlias(_, getAliasMap(project))).withoutProducts(project.child)
     case Filter(condition, child) =>
       copy(filters = splitConjunctivePredicates(condition) ++ filters).withoutProducts(child)
-    case join: Join => JoinOfSummaries.parts(this, join)
+    case join: Join => JoinQuestion.parts(this, join)
     case table: LogicalRelation => ofPacked(table)
     case _ => None
   }

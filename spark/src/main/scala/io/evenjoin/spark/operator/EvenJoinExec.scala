@@ -5,6 +5,7 @@ import scala.util.control.NonFatal
 
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.{JoinProgress, JoinReport}
+import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.rows.{Expressions, Operands}
 import io.evenjoin.spark.run.{JoinRun, Table}
@@ -34,6 +35,12 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   def newRun(packing: Packing, progress: JoinProgress): JoinRun = {
     val tables = new Both(table(left, Side.LEFT), table(right, Side.RIGHT))
     new JoinRun(sparkContext, conf, operands, tables, packing, progress)
+  }
+
+  /** Where one of its columns is in the sides' batches. */
+  def locate(column: Attribute): ResultColumn = left.output.indexWhere(_.exprId == column.exprId) match {
+    case -1 => new ResultColumn(Side.RIGHT, right.output.indexWhere(_.exprId == column.exprId))
+    case index => new ResultColumn(Side.LEFT, index)
   }
 
   /** For a caller that runs it without asking for rows: waits for the subqueries of its condition. */

@@ -45,9 +45,9 @@ object ForcedJoin {
   }
 
   def of(operator: EvenJoinExec, selection: Selection): ForcedJoin = {
-    def index(column: Attribute) = Int.box(locate(column, operator).index)
+    def index(column: Attribute) = Int.box(operator.locate(column).index)
     val mergedKeys = selection.mergedKeys.map { case (left, right) => index(left) -> index(right) }.toMap
-    new ForcedJoin(operator, Expressions.list(selection.columns.map(locate(_, operator))), java.util.Map.copyOf(mergedKeys.asJava))
+    new ForcedJoin(operator, Expressions.list(selection.columns.map(operator.locate)), java.util.Map.copyOf(mergedKeys.asJava))
   }
 
   @tailrec
@@ -64,10 +64,4 @@ object ForcedJoin {
     case Alias(renamed: NamedExpression, _) => source(renamed)
     case other => throw new IllegalArgumentException(s"Expected a plain column, found ${other.sql}")
   }
-
-  private def locate(column: Attribute, operator: EvenJoinExec): ResultColumn =
-    operator.left.output.indexWhere(_.exprId == column.exprId) match {
-      case -1 => new ResultColumn(Side.RIGHT, operator.right.output.indexWhere(_.exprId == column.exprId))
-      case index => new ResultColumn(Side.LEFT, index)
-    }
 }
