@@ -19,6 +19,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,18 +96,15 @@ class AggregateBeforeJoinTest {
         spark.stop();
     }
 
+    /** Not on the common pool, which Hadoop needs to complete the tasks' reads. */
     @Test
     void randomReportsAreSparksAndDuckDbs() {
-        IntStream.range(0, Integer.getInteger("cases", 42)).parallel().forEach(seed -> {
-            Random random = new Random(new Random(seed).nextLong());
-            boolean portable = seed % 2 == 0;
-            String query = report(JOINS.get(seed % JOINS.size()), portable, random);
-            List<String> ours = assertSameAsSpark(query, random.nextBoolean());
-            assertThat(isRewritten(spark, query)).as(query).isTrue();
-            if (portable) {
-                assertThat(ours).as(query).isEqualTo(inDuckDb(query));
-            }
-        });
+        ExecutorService pool = Executors.newFixedThreadPool(16);
+        List<CompletableFuture<Void>> runs = IntStream.range(0, Integer.getInteger("cases", 42))
+                .mapToObj(seed -> CompletableFuture.runAsync(() -> checkReport(seed), pool))
+                .toList();
+        pool.shutdown();
+        runs.forEach(CompletableFuture::join);
     }
 
     /** Key 0 has 100 rows a side. Rows of keys under 9 have no partner, and nothing about them may fail a query. */
@@ -224,6 +224,17 @@ class AggregateBeforeJoinTest {
         String query = "SELECT count(*) FROM %s JOIN %s ON a = b JOIN %s ON a = c JOIN %s ON a = d"
                 .formatted(Stream.of("a", "b", "c", "d").map(table::formatted).toArray());
         assertThat(outcome(session(false), query)).containsExactly("ArithmeticException");
+    }
+
+    private static void checkReport(int seed) {
+        Random random = new Random(new Random(seed).nextLong());
+        boolean portable = seed % 2 == 0;
+        String query = report(JOINS.get(seed % JOINS.size()), portable, random);
+        List<String> ours = assertSameAsSpark(query, random.nextBoolean());
+        assertThat(isRewritten(spark, query)).as(query).isTrue();
+        if (portable) {
+            assertThat(ours).as(query).isEqualTo(inDuckDb(query));
+        }
     }
 
     private static String report(String from, boolean portable, Random random) {
