@@ -3,9 +3,9 @@ package io.evenjoin.spark.aggregate
 import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, SessionWindow}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.optimizer.DecimalAggregates
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, DomainJoin, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE
+import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, OUTER_REFERENCE}
 
 /**
  * Computes COUNT, SUM, AVG, MIN and MAX over a large join or a packed result without making its pairs. Any other
@@ -17,7 +17,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.AGGREGATE
  */
 object AggregateBeforeJoin extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(AGGREGATE)) {
-    case aggregate: Aggregate if isPlain(aggregate) =>
+    case aggregate: Aggregate if isPlain(aggregate) && !isCorrelated(aggregate) =>
       // Spark sums and averages short decimals as longs and doubles. To round as it does, start from the same.
       rewritten(DecimalAggregates(aggregate).asInstanceOf[Aggregate]).getOrElse(aggregate)
   }
@@ -26,6 +26,10 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
   private def isPlain(aggregate: Aggregate): Boolean =
     !aggregate.isStreaming && aggregate.expressions.forall(Question.canMove) &&
       !aggregate.groupingExpressions.flatMap(_.references).exists(_.metadata.contains(SessionWindow.marker))
+
+  /** Spark has yet to tie such a subquery to its outer query, and could not follow its columns through our nodes. */
+  private def isCorrelated(plan: LogicalPlan): Boolean =
+    plan.containsPattern(OUTER_REFERENCE) || plan.exists(_.isInstanceOf[DomainJoin])
 
   private def rewritten(aggregate: Aggregate): Option[LogicalPlan] = {
     val calls = aggregate.aggregateExpressions.flatMap(_.collect { case call: AggregateExpression => call }).distinct
