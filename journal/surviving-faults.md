@@ -78,6 +78,10 @@ Its worker answers knocks and sends reports, and its tasks never end. We chose w
   silent, which the driver already knows how to treat. With one of three workers' file systems frozen in mid-stage, a 13 s job
   took 36 s and 34 s, and the result verified.
 
+That saved only the job that was running. The next had no executor there and so no verdict, while the data node's heartbeats
+went on: each file waited out a time-out, and a 9 s job was not done after 300 s. So the node itself runs the same probe, and
+ends its daemons (`HungDisk`). Having each job avoid workers without an executor would have left every other writer to crawl.
+
 A worker that cannot even make an executor's folder was asked by the master 7,834 times during one 17 s job, and each job
 waited 30 s for it. A job now asks the missing workers whether they are on their first try, and such a worker leaves until it can.
 
@@ -90,6 +94,8 @@ waited 30 s for it. A job now asks the missing workers whether they are on their
   see. The first answer to a lookout dropped the executor's connection, and every executor died within a second.
 - *Each job can time its own patience.* Jobs in a queue then found out one after another that a majority was gone: the
   second took 184 s. Letting the clock run in the queue was only half of the answer; see above.
+- *One new attempt is enough for full disks.* With two of five full, the second showed only in the second attempt, and failed the
+  job. There is now one more attempt for each worker that has been set aside.
 - *An executor's id is its own.* A master that has restarted counts on from the highest survivor. The lookouts would have knocked
   at the new executor's former address, so they now forget an id with its executor.
 

@@ -15,12 +15,11 @@ import java.util.concurrent.Executors;
  * Finds out whether a worker's own disks still work, by forcing a byte to each. A busy disk takes long over that too,
  * and should not be asked to; so only the looks count at which the worker has been idle, as it is once its tasks are stuck.
  */
-final class DiskProbe implements AutoCloseable {
+public final class DiskProbe implements AutoCloseable {
     static final String FILE = "evenjoin-probe";
     static final int IDLE_LOOKS_BETWEEN_PROBES = 3;
-    static final int IDLE_LOOKS_UNTIL_HUNG = 12;
 
-    enum Health {
+    public enum Health {
         SOUND,
         BROKEN,
         HUNG
@@ -28,15 +27,17 @@ final class DiskProbe implements AutoCloseable {
 
     private final ExecutorService writer = Executors.newSingleThreadExecutor(Daemons.named("evenjoin-disk-probe"));
     private final List<Path> folders;
+    private final int idleLooksUntilHung;
     private CompletableFuture<Health> probe;
     private int idleLooks;
 
-    DiskProbe(List<Path> folders) {
+    public DiskProbe(List<Path> folders, int idleLooksUntilHung) {
+        this.idleLooksUntilHung = idleLooksUntilHung;
         this.folders = folders;
     }
 
     /** Never blocks. */
-    synchronized Health look(boolean idle) {
+    public synchronized Health look(boolean idle) {
         idleLooks += idle ? 1 : 0;
         if (probe == null) {
             if (idleLooks >= IDLE_LOOKS_BETWEEN_PROBES) {
@@ -45,7 +46,7 @@ final class DiskProbe implements AutoCloseable {
             return Health.SOUND;
         }
         if (!probe.isDone()) {
-            return idleLooks >= IDLE_LOOKS_UNTIL_HUNG ? Health.HUNG : Health.SOUND;
+            return idleLooks >= idleLooksUntilHung ? Health.HUNG : Health.SOUND;
         }
         Health found = probe.join();
         probe = null;

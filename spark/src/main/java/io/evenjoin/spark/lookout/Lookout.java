@@ -6,7 +6,6 @@ import io.evenjoin.storage.detour.Detours;
 import io.evenjoin.storage.store.Daemons;
 import java.net.InetAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -24,22 +23,23 @@ import org.slf4j.LoggerFactory;
 
 /** An executor's part of {@link LookoutPlugin}. */
 final class Lookout implements ExecutorPlugin {
-    /** A worker that has had less of the processor since the last look is idle. */
-    private static final Duration IDLE = Reachability.TICK.dividedBy(10);
+    private static final int IDLE_LOOKS_UNTIL_HUNG = 12;
 
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-lookout"));
     private final AtomicBoolean diskFailed = new AtomicBoolean();
+    private final Idleness idleness = new Idleness();
     private DiskProbe disk;
     private Set<String> unreachable = Set.of();
-    private Duration processorTime = Duration.ZERO;
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // Should it die, the driver finds this worker silent.
     public void init(PluginContext context, Map<String, String> fromDriver) {
-        disk = new DiskProbe(Stream.of(SparkEnv.get().blockManager().getLocalDiskDirs())
-                .map(Path::of)
-                .toList());
+        disk = new DiskProbe(
+                Stream.of(SparkEnv.get().blockManager().getLocalDiskDirs())
+                        .map(Path::of)
+                        .toList(),
+                IDLE_LOOKS_UNTIL_HUNG);
         timer.scheduleWithFixedDelay(() -> look(context), 0, Reachability.TICK.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -63,7 +63,7 @@ final class Lookout implements ExecutorPlugin {
     /** A worker whose disk hangs is as good as frozen, so it falls silent like one. */
     private void look(PluginContext context) {
         try {
-            Health health = disk.look(wasIdle());
+            Health health = disk.look(idleness.sinceLastLook(Stream.of(ProcessHandle.current())));
             if (health != Health.HUNG) {
                 report(context, diskFailed.getAndSet(false) || health == Health.BROKEN);
             }
@@ -80,11 +80,5 @@ final class Lookout implements ExecutorPlugin {
         Orders orders = Wire.unpack(context.ask(Wire.pack(new Sighting(self, unreachable, badDisk))), Orders.class);
         Detours.avoid(orders.addressesToAvoid());
         unreachable = Knocks.unanswered(orders.peersToTry());
-    }
-
-    private boolean wasIdle() {
-        Duration before = processorTime;
-        processorTime = ProcessHandle.current().info().totalCpuDuration().orElse(before);
-        return processorTime.minus(before).compareTo(IDLE) < 0;
     }
 }

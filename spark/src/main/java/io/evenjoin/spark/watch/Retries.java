@@ -3,6 +3,7 @@ package io.evenjoin.spark.watch;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.spark.lookout.Reachability;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
@@ -50,8 +51,8 @@ final class Retries {
     private boolean isWorthRetrying(EvenJoinException failure, int attempt, boolean patient) {
         return switch (failure.code()) {
             case INPUT_CHANGED -> attempt < ATTEMPTS;
-            // If it was a few workers' disks, the lookouts have set those workers aside by now.
-            case DISK_FULL -> attempt == 1 && !spark.isLocal();
+            // If it is a few workers' disks, the lookouts set them aside; but each may show in an attempt of its own.
+            case DISK_FULL -> attempt <= 1 + Reachability.cutOff().size() && !spark.isLocal();
             case TOO_FEW_MACHINES -> attempt < ATTEMPTS || patient;
             case JOB_FAILED, COUNTS_DISAGREE ->
                 (attempt < ATTEMPTS && !spark.isLocal()) || (patient && JobFailures.pointsAtMachines(failure));

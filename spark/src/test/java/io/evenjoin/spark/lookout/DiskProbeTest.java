@@ -1,7 +1,6 @@
 package io.evenjoin.spark.lookout;
 
 import static io.evenjoin.spark.lookout.DiskProbe.IDLE_LOOKS_BETWEEN_PROBES;
-import static io.evenjoin.spark.lookout.DiskProbe.IDLE_LOOKS_UNTIL_HUNG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.lookout.DiskProbe.Health;
@@ -15,6 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DiskProbeTest {
+    private static final int IDLE_LOOKS_UNTIL_HUNG = 5;
+
     @TempDir
     private Path folder;
 
@@ -24,7 +25,7 @@ class DiskProbeTest {
         Path pipe = folder.resolve(DiskProbe.FILE);
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
-        try (DiskProbe disk = new DiskProbe(List.of(folder))) {
+        try (DiskProbe disk = new DiskProbe(List.of(folder), IDLE_LOOKS_UNTIL_HUNG)) {
             assertThat(looks(disk, true).limit(IDLE_LOOKS_BETWEEN_PROBES + IDLE_LOOKS_UNTIL_HUNG - 1))
                     .containsOnly(Health.SOUND);
             assertThat(looks(disk, false).limit(100)).containsOnly(Health.SOUND);
@@ -39,7 +40,7 @@ class DiskProbeTest {
 
     @Test
     void anyOneDiskThatRefusesAWriteIsBroken() {
-        try (DiskProbe disk = new DiskProbe(List.of(folder, folder.resolve("gone")))) {
+        try (DiskProbe disk = new DiskProbe(List.of(folder, folder.resolve("gone")), IDLE_LOOKS_UNTIL_HUNG)) {
             disk.begin();
 
             assertThat(looks(disk, false)

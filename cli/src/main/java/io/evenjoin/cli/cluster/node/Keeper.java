@@ -52,7 +52,7 @@ final class Keeper {
         }
     }
 
-    private static void killDescendants() {
+    static void killDescendants() {
         ProcessHandle.current().descendants().toList().forEach(ProcessHandle::destroyForcibly);
     }
 }

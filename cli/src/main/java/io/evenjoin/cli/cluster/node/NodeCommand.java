@@ -89,7 +89,9 @@ public final class NodeCommand {
         NodeFolder folder = options.folder();
         WorkerSize size = WorkerSize.ofThisMachine().overriddenBy(cores, memory);
         try (Closeable claim = folder.claim()) {
-            new Keeper(moveIn(node, folder)).run(new WorkerDaemons(node, folder, size).configure());
+            Consumer<String> log = moveIn(node, folder);
+            HungDisk.watchFor(folder, log);
+            new Keeper(log).run(new WorkerDaemons(node, folder, size).configure());
         }
     }
 
