@@ -35,6 +35,9 @@ final class Retries {
                 firstFailureNanos = attempt == 1 ? System.nanoTime() : firstFailureNanos;
                 EvenJoinException failure = JobFailures.of(thrown);
                 boolean patient = System.nanoTime() - firstFailureNanos < patience.toNanos();
+                // A library may leave the flag set after a time-out. A job that is really stopped has its gate shut
+                // first.
+                Thread.interrupted();
                 if (spark.isStopped() || gate.isShut() || !isWorthRetrying(failure, attempt, patient)) {
                     throw failure;
                 }

@@ -124,6 +124,17 @@ class CommittedJoinTest {
     }
 
     @Test
+    void anInterruptionThatNobodyAskedForDoesNotEndTheRetries() {
+        run(join("inner"), at("commit", () -> {
+            Thread.currentThread().interrupt();
+            throw new EvenJoinException(ErrorCode.INPUT_CHANGED, "Changed.", "");
+        }));
+
+        assertThat(spark.read().parquet(path("out")).count())
+                .isEqualTo(join("inner").count());
+    }
+
+    @Test
     void failsWithTooFewWorkers() throws IOException {
         spark.conf().set(Setting.MIN_WORKERS.key(), 2);
 
