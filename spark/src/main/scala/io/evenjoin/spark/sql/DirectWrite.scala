@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.spark.operator.{EvenJoinExec, ForcedJoin, PlannedJoin, Selection}
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, Partitioning, SizeLimit, WriteRequest}
@@ -23,7 +24,12 @@ final case class DirectWrite(
 
   def run(spark: SparkSession, operator: EvenJoinExec): Committed = {
     val schema = DataTypeUtils.fromAttributes(write.outputColumns)
-    job(spark).run(() => PlannedJoin.of(schema, ForcedJoin.of(operator, selection)), JoinProgress.NONE)
+    try job(spark).run(() => PlannedJoin.of(schema, ForcedJoin.of(operator, selection)), JoinProgress.NONE)
+    catch {
+      // The usual remedy, to run it again, would add rows twice.
+      case unknown: EvenJoinException if effect == DirectWrite.Append && unknown.code == ErrorCode.COMMIT_UNKNOWN =>
+        throw Appendix.unfinished(write.outputPath, unknown)
+    }
   }
 
   override def toString: String = {

@@ -41,6 +41,14 @@ public final class Appendix implements Output {
         return new Appendix(Destination.of(hadoop, out), Destination.of(hadoop, out + "/" + HIDDEN));
     }
 
+    public static EvenJoinException unfinished(Object out, Exception failure) {
+        return new EvenJoinException(
+                ErrorCode.COMMIT_UNKNOWN,
+                "Only part of the result may have been appended to " + out + ".",
+                "Do not just run it again. Move any Parquet files in its " + HIDDEN + "-* folder up to the same paths.",
+                failure);
+    }
+
     @Override
     public void requireApartFrom(Collection<Path> inputs) {
         whole.requireApartFrom(inputs);
@@ -93,7 +101,7 @@ public final class Appendix implements Output {
                 hidden.store().delete(hidden.name());
             } catch (IOException
                     | RuntimeException e) { // Any other error would start the job over, and add rows twice.
-                throw unfinished(e);
+                throw unfinished(whole, e);
             }
             return committed;
         }
@@ -113,15 +121,6 @@ public final class Appendix implements Output {
                 }
             }
             store.force(folder);
-        }
-
-        private EvenJoinException unfinished(Exception failure) {
-            return new EvenJoinException(
-                    ErrorCode.COMMIT_UNKNOWN,
-                    "Only part of the result may have been appended to %s (%s).".formatted(whole, failure.getMessage()),
-                    "Do not run it again. The rest is in %s: move any Parquet files there to the same paths in %s."
-                            .formatted(hidden, whole),
-                    failure);
         }
 
         private Committed publishHidden(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
