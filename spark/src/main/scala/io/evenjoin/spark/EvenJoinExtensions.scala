@@ -1,8 +1,8 @@
 package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, FoldStrategy}
-import io.evenjoin.spark.operator.Surroundings
-import io.evenjoin.spark.sql.{EvenJoinStrategy, ResolvePreferences}
+import io.evenjoin.spark.operator.RandomSplits
+import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinFirst, ResolvePreferences}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
 import org.apache.spark.sql.SparkSessionExtensions
@@ -11,10 +11,11 @@ import org.apache.spark.sql.SparkSessionExtensions
 class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolvePreferences)
-    extensions.injectPreCBORule(_ => Surroundings)
+    extensions.injectPreCBORule(_ => RandomSplits)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => FoldStrategy)
+    extensions.injectColumnar(_ => JoinFirst)
     // Spark spends seconds on one core before a session's first join. On a cluster, the tasks run elsewhere.
     if (Option(SparkEnv.get).exists(_.conf.get("spark.master", "").matches("local\\[.*"))) WarmUp.begin()
   }

@@ -33,7 +33,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else if (!join.condition.exists(new OnClause(_, inputs).hasKeys)) Some("it has no equality between its sides")
     else if (mustKeepMatchesTogether(join)) Some("a row's matches must stay in one task")
     else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin would read it twice")
-    else Surroundings.objection(join)
+    else if (RandomSplits.lieAbove(join)) Some("randomSplit needs the same partitions from each run")
+    else None
   }
 
   /** MERGE looks within each task for a target row that matched twice, and would miss one that is in two tiles. */

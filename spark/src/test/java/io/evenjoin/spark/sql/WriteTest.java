@@ -122,7 +122,8 @@ class WriteTest {
     @ValueSource(
             strings = {
                 "SELECT * FROM %s FULL JOIN r USING (k)",
-                "SELECT b + 1 AS c FROM r WHERE k IN (SELECT k FROM %s)"
+                "SELECT b + 1 AS c FROM r WHERE k IN (SELECT k FROM %s)",
+                "SELECT a + b AS c FROM l JOIN r USING (k) WHERE a < (SELECT avg(a) FROM %s)"
             })
     void aJoinMayOverwriteItsOwnInputAsInSpark(String query) {
         spark.table("l").write().parquet(out.toString());
@@ -131,6 +132,16 @@ class WriteTest {
         spark.sql(query.formatted("own")).write().mode("overwrite").parquet(out.toString());
 
         assertThat(sorted(written())).isEqualTo(analyst.sparksRows(query.formatted("l")));
+    }
+
+    @Test
+    void aCachedJoinMayOverwriteItsOwnInputToo() {
+        spark.table("l").write().parquet(out.toString());
+        Dataset<Row> cached = written().join(spark.table("r"), "k", "full").cache();
+
+        cached.write().mode("overwrite").parquet(out.toString());
+
+        assertThat(sorted(written())).isEqualTo(analyst.sparksRows(JOIN));
     }
 
     @Test

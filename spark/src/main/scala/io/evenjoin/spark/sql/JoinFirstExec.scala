@@ -1,0 +1,47 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.spark.operator.EvenJoinExec
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.SaveMode
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan, UnaryExecNode}
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
+import org.apache.spark.sql.execution.command.DataWritingCommandExec
+import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, WriteFilesExec}
+
+/**
+ * Runs our joins before Spark's own overwrite empties its folder. Adaptive execution shuffles the sides of Spark's joins
+ * that early, so people overwrite a table that they read, and expect a query that fails on its input to leave the old
+ * files. Our operator shuffles when it is asked for its RDD, and the write is then given that same RDD.
+ */
+final case class JoinFirstExec(child: SparkPlan) extends UnaryExecNode {
+  override def output: Seq[Attribute] = child.output
+
+  override def executeCollect(): Array[InternalRow] = afterJoins(child.executeCollect())
+
+  override protected def doExecute(): RDD[InternalRow] = afterJoins(child.execute())
+
+  private def afterJoins[T](write: => T): T = {
+    child.collectFirst { case files: WriteFilesExec => files.child }.foreach(_.execute())
+    write
+  }
+
+  override protected def withNewChildInternal(newChild: SparkPlan): JoinFirstExec = copy(child = newChild)
+}
+
+/** A columnar rule, since no other kind sees the last stage's plan both with adaptive execution and without. */
+object JoinFirst extends ColumnarRule {
+  override def postColumnarTransitions: Rule[SparkPlan] = {
+    case plan @ DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, files: WriteFilesExec)
+        if write.mode == SaveMode.Overwrite && runsOurJoin(files) =>
+      JoinFirstExec(plan)
+    case other => other
+  }
+
+  private def runsOurJoin(plan: SparkPlan): Boolean = plan.exists {
+    case cached: InMemoryTableScanExec => runsOurJoin(cached.relation.cachedPlan)
+    case node => node.isInstanceOf[EvenJoinExec]
+  }
+}
