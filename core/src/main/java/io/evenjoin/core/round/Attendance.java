@@ -1,13 +1,13 @@
 package io.evenjoin.core.round;
 
 import io.evenjoin.core.plan.Worker;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Which workers a job has had, and which of them all along. An executor that replaces a lost one on the same host is the
@@ -17,29 +17,28 @@ public final class Attendance {
     private final Set<Worker> workers = new LinkedHashSet<>();
     private final Map<String, Worker> byExecutor = new HashMap<>();
     private final Set<Worker> throughout;
+    private final List<Worker> newcomers = new ArrayList<>();
 
     public Attendance(List<Worker> atStart) {
         throughout = new HashSet<>(atStart);
-        note(atStart);
+        atStart.forEach(this::enrol);
     }
 
-    /** Takes the executors that are up now. */
+    /** Takes the executors that are up now. A replacement may be seen before its predecessor is missed. */
     public void note(List<Worker> executors) {
         throughout.retainAll(new HashSet<>(executors));
-        Set<Worker> present = executors.stream()
-                .map(each -> byExecutor.get(each.name()))
-                .collect(Collectors.toCollection(HashSet::new));
         for (Worker executor : executors) {
             if (!byExecutor.containsKey(executor.name())) {
-                Worker worker = workers.stream()
-                        .filter(each -> each.host().equals(executor.host()) && !present.contains(each))
-                        .findFirst()
-                        .orElse(executor);
-                workers.add(worker);
-                present.add(worker);
-                byExecutor.put(executor.name(), worker);
+                enrol(executor);
+                newcomers.add(executor);
             }
         }
+        Set<Worker> absent = new LinkedHashSet<>(workers);
+        executors.forEach(executor -> absent.remove(workerOf(executor.name())));
+        absent.forEach(lost -> newcomers.stream()
+                .filter(each -> each.host().equals(lost.host()) && !absent.contains(each))
+                .findFirst()
+                .ifPresent(successor -> merge(successor, lost)));
     }
 
     List<Worker> workers() {
@@ -53,5 +52,16 @@ public final class Attendance {
 
     boolean wasUpThroughout(Worker worker) {
         return throughout.contains(worker);
+    }
+
+    private void enrol(Worker executor) {
+        workers.add(executor);
+        byExecutor.put(executor.name(), executor);
+    }
+
+    private void merge(Worker successor, Worker lost) {
+        newcomers.remove(successor);
+        workers.remove(successor);
+        byExecutor.replaceAll((name, worker) -> worker.equals(successor) ? lost : worker);
     }
 }

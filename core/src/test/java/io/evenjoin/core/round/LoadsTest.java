@@ -50,6 +50,15 @@ class LoadsTest {
         assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 200L, 100L);
     }
 
+    @Test
+    void aReplacementMayArriveBeforeItsPredecessorIsMissed() {
+        attendance.note(executors("0@a", "1@b", "2@c", "3@c"));
+        attendance.note(executors("0@a", "1@b", "3@c"));
+        read("3@c", 100);
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 0L, 100L);
+    }
+
     private void read(String executor, long rows) {
         loads.add(executor, new Loads.Load(rows, 0, 0, 0));
     }
