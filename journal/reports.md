@@ -8,7 +8,7 @@
   column costs the right rows times the left groups: 4.5e10 at scale 5.
 - Over the operator's packed output. The one result would feed three branches of a plan, and Spark may run it once for each,
   with other product numbers each time.
-- Chosen: a logical rewrite that summarises a side by its key and groups before the join. It needs nothing of the operator,
+- Chosen first: a logical rewrite that summarises a side by its key and groups before the join. It needs nothing of the operator,
   and the same code serves packed results and chains of joins. If one side's summary has a row a key, only that side is
   summarised, since no product is left.
 
@@ -45,3 +45,40 @@ The guess was that summarising the cold keys is the waste, and that only frequen
 and gained too little for the extra passes. The report costs about what the query costs without any skew; and most of that
 is Spark's hash aggregate, a row at a time, which alone is dearer than our whole join. Only an aggregate of our own on
 column batches would change that.
+
+## Folding: that aggregate of our own
+
+At scale 5 the report took 2.6 times as long as the `uniform` join. Spark summarised 30 million rows by key, our lazy result
+joined every bucket twice, and Spark aggregated 100 million rows. The first of the three places above had been rejected too
+soon: `sum(bid)` need not be weighted row by row. A tile's right chunk is summed once, and that one state is added to the group
+of each left row. `Folder` does so, and the join is planned as a packed one, by rows and not by pairs.
+
+**It does not replace the summaries.** With groups on both sides, every tile would make the product of its two sets of groups,
+where summaries make it once a key. And a join that Spark would broadcast should not be shuffled just to be folded. Both ways end
+in the same `Parts`, so nulls, rounding and overflow are still decided in one place. The fold itself knows five totals over
+plain columns; any other value is merely one more grouping column.
+
+**Getting the groups out of a task**, given that the join's rounds must end before Spark may read anything:
+
+| | |
+| --- | --- |
+| In the receipt of a `PieceSink` | Unbounded on the driver: tasks times groups. |
+| Fold in the lazy second pass | Joins every bucket twice. |
+| Spark's cache, on the worker's disk | Chosen. It streams, and Spark recomputes what is lost. |
+
+A recomputed task must give the same rows, but which keys a bucket passes on depends on its memory. So a fold's buckets pass on
+none; a missed key costs its rows there, not its pairs. Spark's aggregate merges the tasks' groups, a core's share at a time.
+
+**Measured** at scale 5 on 32 idle cores, in seconds, three runs each:
+
+| | summaries, `83cc573` | folded, `ad9f21b` | the `uniform` join |
+| --- | --- | --- | --- |
+| Spark with its default settings | 32.5 (32.2-44.3) | 18.2 (18.2-18.4) | 18.3 (17.2-18.7) |
+| the command line | | 9.3 (9.2-10.9) | 9.5 (9.3-10.4) |
+
+The same work takes twice as long in the first row, by Spark's start and defaults, and the old figure had set Spark SQL against
+our launcher. `evenjoin sql` gives both the same start, and gives the refusal a command to name. Of one run's 8.5 s: profile
+0.4, route 1.2, join and fold 1.6, Spark's merge of the tasks' groups 1.9, and 3.4 to start, plan and print.
+
+**Not done.** That merge is in cold, generated code, and could be another fold. So could the flat rows of a packed result, which
+still go through Spark's aggregate: the report over it takes 14.7 s.
