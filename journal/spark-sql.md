@@ -4,7 +4,7 @@
 "whatever Spark would not broadcast, above 32 MB", with a side's size the least of Spark's estimate and what it reads.
 TPC-DS q14a then ran on it in 64 s of CPU against Spark's 24: its sides are joins and aggregates that read much and keep
 little. Such a side now counts for a sixteenth of what it reads, which is a guess and no more. By default one of the 103
-queries is then planned differently at all: q72, with a real product of two fact tables, at 56 s of CPU against 47.
+queries was then planned differently at all: q72, with a real product of two fact tables, at 56 s of CPU against 47.
 
 Waiting for adaptive execution's exact sizes was rejected on paper: it learns them by shuffling both sides by key, and
 so has already built the skewed partition that we exist to avoid. The reverse is kept. If a side proves tiny, the plan
