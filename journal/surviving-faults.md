@@ -80,7 +80,7 @@ Its worker answers knocks and sends reports, and its tasks never end. We chose w
 
 That saved only the job that was running. The next had no executor there and so no verdict, while the data node's heartbeats
 went on: each file waited out a time-out, and a 9 s job was not done after 300 s. So the node itself runs the same probe, and
-ends its daemons (`HungDisk`). Having each job avoid workers without an executor would have left every other writer to crawl.
+ends its daemons (`HungDisk`); the same job then took 60 s, its wait for its turn included. Having each job avoid workers without an executor would have left every other writer to crawl.
 
 A worker that cannot even make an executor's folder was asked by the master 7,834 times during one 17 s job, and each job
 waited 30 s for it. A job now asks the missing workers whether they are on their first try, and such a worker leaves until it can.
@@ -96,6 +96,8 @@ waited 30 s for it. A job now asks the missing workers whether they are on their
   second took 184 s. Letting the clock run in the queue was only half of the answer; see above.
 - *One new attempt is enough for full disks.* With two of five full, the second showed only in the second attempt, and failed the
   job. There is now one more attempt for each worker that has been set aside.
+- *An interrupted thread was asked to stop.* When two disks hung under an Iceberg commit, the job ended as "interrupted", though nobody
+  had. We never found which library set the flag. Now only the gate says whether a job is stopped.
 - *An executor's id is its own.* A master that has restarted counts on from the highest survivor. The lookouts would have knocked
   at the new executor's former address, so they now forget an id with its executor.
 
