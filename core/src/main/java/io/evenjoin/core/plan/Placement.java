@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +28,9 @@ public final class Placement {
 
     /** How uneven homes may get for the sake of reading from a local disk. */
     private static final double LOCALITY_SLACK = 1.05;
+
+    /** A task counts as at least this part of an average one, or one worker would get all the light ones, and their waits. */
+    private static final double LEAST_TURN = 0.25;
 
     private final List<Demand> tasks;
     private final List<Worker> workers;
@@ -73,19 +77,24 @@ public final class Placement {
 
     /** Heaviest first, each to the least loaded. Returns each worker's load in this class. */
     private double[] findHomes(int[] ofClass) {
-        double[] loads = new double[workers.size()];
-        double share = share(ofClass);
+        double leastTurn = LEAST_TURN
+                * Arrays.stream(ofClass).mapToDouble(this::load).average().orElse(0);
+        IntToDoubleFunction turn = task -> Math.max(load(task), leastTurn);
+        double share = Arrays.stream(ofClass).mapToDouble(turn).sum() / workers.size();
+        double[] turns = new double[workers.size()];
         List<Integer> homeless = new ArrayList<>();
         for (int task : heaviestFirst(ofClass)) {
-            int holder = leastLoaded(holdersOf(task), loads);
-            if (holder >= 0 && loads[holder] + load(task) <= LOCALITY_SLACK * share) {
-                settle(task, holder, loads);
+            int holder = leastLoaded(holdersOf(task), turns);
+            if (holder >= 0 && turns[holder] + turn.applyAsDouble(task) <= LOCALITY_SLACK * share) {
+                settle(task, holder, turn, turns);
             } else {
                 homeless.add(task);
             }
         }
         int[] everyone = IntStream.range(0, workers.size()).toArray();
-        homeless.forEach(task -> settle(task, leastLoaded(everyone, loads), loads));
+        homeless.forEach(task -> settle(task, leastLoaded(everyone, turns), turn, turns));
+        double[] loads = new double[workers.size()];
+        Arrays.stream(ofClass).forEach(task -> loads[homes[task]] += load(task));
         return loads;
     }
 
@@ -115,8 +124,8 @@ public final class Placement {
         }
     }
 
-    private void settle(int task, int worker, double[] loads) {
-        loads[worker] += load(task);
+    private void settle(int task, int worker, IntToDoubleFunction turn, double[] turns) {
+        turns[worker] += turn.applyAsDouble(task);
         totalLoads[worker] += load(task);
         homes[task] = worker;
         allowed.get(task).add(workers.get(worker));

@@ -26,19 +26,18 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     private static final int MIN_HOT_KEY_LIMIT = 1024;
     private static final int MIN_BUCKET_LIMIT = 4096;
     private static final long BUCKET_BYTES = 24 << 20;
+    /** Each bucket costs every mapper's worker a block to serve. Beyond this many, that outweighs small buckets' gain. */
+    private static final int CHEAP_BUCKETS = 1000;
 
     public Routes firstRound(Profile profile) {
         int buckets = buckets(profile);
         double pairs = profile.keys().stream().mapToDouble(this::pairs).sum();
         Limits limits = Limits.of(
                 spec.tuning(), buckets, profile.rows().left() + profile.rows().right(), pairs);
-        // A key that is frequent on one side may have partners that the sample missed. Calling it hot costs little.
+        Both<Long> unseen = profile.unseenRows();
         List<KeyCount> hot = profile.keys().stream()
-                .map(key -> key.plus(new KeyCount(
-                        key.hash(),
-                        profile.unseenRows().left(),
-                        profile.unseenRows().right())))
-                .filter(key -> limits.isHot((double) key.leftRows() + (double) key.rightRows(), pairs(key)))
+                .filter(key -> mayBeHot(key, unseen, limits))
+                .map(key -> key.plus(new KeyCount(key.hash(), unseen.left(), unseen.right())))
                 .sorted(heaviestFirst())
                 .limit(Math.max(MIN_HOT_KEY_LIMIT, 2L * spec.tuning().cores()))
                 .toList();
@@ -66,6 +65,19 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         }
         Both<Grid.Size> sizes = Both.of(side -> new Grid.Size(key.rows(side), key.rows(side) * rowBytes.on(side)));
         return Grid.of(sizes.left(), sizes.right(), pairs(key), limits);
+    }
+
+    /**
+     * A key that is frequent on one side may have partners that the sample missed. Unseen rows on both sides at once are not
+     * assumed: they grow with the mappers, and on a large cluster their product would make every key hot that was seen at all.
+     */
+    private boolean mayBeHot(KeyCount key, Both<Long> unseen, Limits limits) {
+        double pairs = Math.max(
+                spec.pairs(key.leftRows(), key.rightRows() + unseen.right()),
+                spec.pairs(key.leftRows() + unseen.left(), key.rightRows()));
+        return limits.isHot(
+                (double) key.leftRows() + (double) key.rightRows() + (double) unseen.left() + (double) unseen.right(),
+                pairs);
     }
 
     private Routes routes(int round, int buckets, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, Limits limits) {
@@ -101,10 +113,13 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         int cores = spec.tuning().cores();
         long rows = profile.rows().left() + profile.rows().right();
         double bytes = profile.rows().left() * rowBytes.left() + profile.rows().right() * rowBytes.right();
-        double forMemory = bytes / (double) Math.min(BUCKET_BYTES, spec.tuning().taskMemoryBytes() / 4 + 1);
-        int forBalance = Math.max(4 * cores, Math.min(8 * cores, 1024));
-        double wanted = Math.min(Math.max(forMemory, forBalance), Math.max(MIN_BUCKET_LIMIT, 4 * cores));
-        long worthwhile = Math.max(rows / spec.tuning().minTaskRows(), (long) Math.ceil(forMemory));
+        double forMemory = bytes / (double) (spec.tuning().taskMemoryBytes() / 4 + 1);
+        double forSpeed = Math.min(Math.max(bytes / BUCKET_BYTES, 8 * cores), CHEAP_BUCKETS);
+        int forBalance = Math.max(2 * cores, Math.min(4 * cores, 2 * CHEAP_BUCKETS));
+        double wanted =
+                Math.max(Math.max(forSpeed, forBalance), Math.min(forMemory, Math.max(MIN_BUCKET_LIMIT, 4 * cores)));
+        long worthwhile = Math.max(
+                rows / spec.tuning().minTaskRows(), (long) Math.ceil(Math.max(forMemory, bytes / BUCKET_BYTES)));
         return (int) Math.max(1, Math.min((long) Math.ceil(wanted / cores) * cores, worthwhile));
     }
 

@@ -9,6 +9,9 @@ import java.util.Map;
 
 /** Tiles that one worker joins one after another. */
 public record Task(List<TilePlan> tiles, Demand demand) {
+    /** A parcel from another machine takes about a millisecond, however few rows it has. */
+    private static final int MAX_PACKED_PARCELS = 1024;
+
     public static Task of(TilePlan tile, double pairs, List<String> holders) {
         return new Task(List.of(tile), new Demand(tile.fetch().rows(), pairs, holders));
     }
@@ -22,7 +25,9 @@ public record Task(List<TilePlan> tiles, Demand demand) {
                 .toList()) {
             Task earlier = open.remove(task.demand().holders());
             Task merged = earlier == null ? task : earlier.plus(task);
-            boolean fits = merged.demand.rows() <= limits.taskRows() && merged.demand.pairs() <= limits.taskPairs();
+            boolean fits = merged.demand.rows() <= limits.taskRows()
+                    && merged.demand.pairs() <= limits.taskPairs()
+                    && merged.parcels() <= MAX_PACKED_PARCELS;
             if (earlier != null && !fits) {
                 packed.add(earlier);
             }
@@ -46,6 +51,10 @@ public record Task(List<TilePlan> tiles, Demand demand) {
         }
         rest.forEachRemaining(blended::add);
         return blended;
+    }
+
+    private int parcels() {
+        return tiles.stream().mapToInt(tile -> tile.fetch().parcels()).sum();
     }
 
     private Task plus(Task other) {

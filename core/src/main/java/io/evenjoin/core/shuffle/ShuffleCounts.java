@@ -105,7 +105,10 @@ public final class ShuffleCounts {
 
     public Fetch bucket(int slot) {
         return new Fetch(
-                routes.round(), List.of(new Span(slot, 0, readings.length)), buckets.map(tallies -> tallies[slot]));
+                routes.round(),
+                List.of(new Span(slot, 0, readings.length)),
+                readings.length,
+                buckets.map(tallies -> tallies[slot]));
     }
 
     public List<Parcel> parcels(int slot) {
@@ -123,7 +126,11 @@ public final class ShuffleCounts {
     public Fetch fetch(Both<List<Parcel>> parcels) {
         List<Span> spans = new ArrayList<>(spans(parcels.left()));
         spans.addAll(spans(parcels.right()));
-        return new Fetch(routes.round(), spans, parcels.map(ShuffleCounts::total));
+        return new Fetch(
+                routes.round(),
+                spans,
+                parcels.left().size() + parcels.right().size(),
+                parcels.map(ShuffleCounts::total));
     }
 
     public Fetch fetch(Side side, List<Parcel> parcels) {

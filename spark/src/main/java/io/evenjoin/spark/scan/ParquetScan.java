@@ -43,6 +43,8 @@ public final class ParquetScan {
 
     private static final int FOOTERS_PER_TASK = 16;
     private static final int MIN_TASKS_PER_CORE = 2;
+    /** Every bucket fetches a block from every task, so beyond this a second task for each core costs more than it evens out. */
+    private static final int FEW_CORES = 64;
     /** Bounds what a failure repeats, and how long the last task keeps the others waiting. */
     private static final long MAX_TASK_ROWS = 16_000_000;
 
@@ -138,7 +140,8 @@ public final class ParquetScan {
                 .max()
                 .orElse(0);
         // All tasks within a giant row group may have to decompress the same giant pages, so the fewer the better.
-        int fewestPerCore = largestGroupRows > rows / tuning.cores() ? 1 : MIN_TASKS_PER_CORE;
+        int fewestPerCore =
+                largestGroupRows > rows / tuning.cores() || tuning.cores() > FEW_CORES ? 1 : MIN_TASKS_PER_CORE;
         long perCore = Math.max(fewestPerCore, 1 + rows / tuning.cores() / MAX_TASK_ROWS);
         return (int) Math.min(perCore * tuning.cores(), 1 + rows / tuning.minTaskRows());
     }
