@@ -60,7 +60,7 @@ two in step. It decodes and drops the rows of a row group that lie before the sl
 as load. Assembling nested values ourselves would avoid that only where a file has a page index, and DuckDB's have none.
 
 **Tasks parse the footer again** instead of receiving their column chunks' positions, which for 300,000 row groups of 100 columns would
-take the driver about a gigabyte. The driver keeps one number for each row group. Above 256 files, executors read the footers.
+take the driver about a gigabyte. The driver keeps one number for each row group. It reads all footers itself ([why](scale.md)).
 
 ## What the tests found
 

@@ -8,7 +8,6 @@ import io.evenjoin.storage.scan.ParquetFile;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
-import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,8 +27,7 @@ import org.apache.spark.sql.types.StructField;
 import scala.Function1;
 
 /** What must hold of a scan, and of a column in each of its files, for our reader to give exactly Spark's values. */
-record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String int96RebaseMode)
-        implements Serializable {
+record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String int96RebaseMode) {
     private static final Map<DataType, Kind> KINDS = Map.ofEntries(
             Map.entry(DataTypes.BooleanType, Kind.BOOLEAN),
             Map.entry(DataTypes.ByteType, Kind.TINYINT),
@@ -44,7 +42,7 @@ record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String i
             Map.entry(DataTypes.BinaryType, Kind.BINARY));
 
     /** A file, with the columns that must be left to Spark in it. */
-    record Checked(FileRows rows, List<String> declined) implements Serializable {}
+    record Checked(FileRows rows, List<String> declined) {}
 
     static Optional<Eligibility> of(FileSourceScanExec scan) {
         // Table formats such as Delta extend Spark's format, and read more into a file than it says.

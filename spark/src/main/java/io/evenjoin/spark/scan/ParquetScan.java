@@ -1,6 +1,8 @@
 package io.evenjoin.spark.scan;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Frozen;
@@ -13,12 +15,17 @@ import io.evenjoin.storage.scan.Slice;
 import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.scan.Thinning;
+import io.evenjoin.storage.store.Daemons;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
@@ -38,10 +45,9 @@ import scala.reflect.ClassTag;
  * Spark's scan only where the two are sure to give the same rows, and leaves it any column that is in doubt.
  */
 public final class ParquetScan {
-    /** The driver reads up to this many footers itself. Past that, a job is quicker. */
-    static final int MAX_DRIVER_FOOTERS = 256;
+    /** They mostly wait for the store. */
+    private static final int FOOTER_THREADS = 64;
 
-    private static final int FOOTERS_PER_TASK = 16;
     private static final int MIN_TASKS_PER_CORE = 2;
     /** Every bucket fetches a block from every task, so beyond this a second task for each core costs more than it evens out. */
     private static final int FEW_CORES = 64;
@@ -65,7 +71,7 @@ public final class ParquetScan {
                 .sessionState()
                 .newHadoopConfWithOptions(scan.relation().options());
         hadoop = context.broadcast(new SerializableConfiguration(settings));
-        List<Checked> checked = check(listing.files(), eligibility, context, hadoop);
+        List<Checked> checked = check(listing.files(), eligibility, settings);
         readableFiles = checked.stream().map(Checked::rows).toList();
         eligibility.columns().forEach(column -> flatByName.put(column.name(), column));
         checked.forEach(file -> file.declined().forEach(flatByName::remove));
@@ -146,25 +152,25 @@ public final class ParquetScan {
         return (int) Math.min(perCore * tuning.cores(), 1 + rows / tuning.minTaskRows());
     }
 
-    private static List<Checked> check(
-            List<InputFile> files,
-            Eligibility eligibility,
-            JavaSparkContext context,
-            Broadcast<SerializableConfiguration> hadoop) {
-        if (files.size() <= MAX_DRIVER_FOOTERS) {
-            return files.parallelStream()
-                    .flatMap(file -> eligibility.check(file, hadoop.value().value()).stream())
+    /** On the driver: a job would run without our placement, and so also on workers that are cut off. */
+    private static List<Checked> check(List<InputFile> files, Eligibility eligibility, Configuration hadoop) {
+        ExecutorService threads = Executors.newFixedThreadPool(FOOTER_THREADS, Daemons.named("evenjoin-footers"));
+        try {
+            List<Future<Optional<Checked>>> footers = files.stream()
+                    .map(file -> threads.submit(() -> eligibility.check(file, hadoop)))
                     .toList();
+            List<Checked> checked = new ArrayList<>();
+            for (Future<Optional<Checked>> footer : footers) {
+                footer.get().ifPresent(checked::add);
+            }
+            return checked;
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
+        } finally {
+            threads.shutdownNow();
         }
-        return context
-                .parallelize(
-                        files.stream().map(Frozen::new).toList(),
-                        Math.min(files.size() / FOOTERS_PER_TASK, context.defaultParallelism()))
-                .flatMap(file -> eligibility.check(file.thaw(), hadoop.value().value()).map(Frozen::new).stream()
-                        .iterator())
-                .collect()
-                .stream()
-                .map(Frozen::thaw)
-                .toList();
     }
 }

@@ -211,8 +211,8 @@ class ParquetScanTest {
     }
 
     @Test
-    void readsManyFootersInAJob() throws SQLException {
-        int files = ParquetScan.MAX_DRIVER_FOOTERS + 1;
+    void readsManyFootersAtOnce() throws SQLException {
+        int files = 100;
         writeInDuckDb("SELECT id % " + files + " AS part, id FROM range(600) t(id)", "PARTITION_BY part");
         assertSameRows(spark.read().option("recursiveFileLookup", true).parquet(table()));
     }
