@@ -33,6 +33,10 @@ final class Verdicts {
 
     private static final int FIRST_PATIENCE_TICKS = 3;
     private static final int MOST_PATIENCE_TICKS = 24;
+    /** The more workers, the more often one of them stalls for a while, and cutting it off costs every other its task. */
+    private static final int WORKERS_PER_EXTRA_TICK = 32;
+
+    private static final int MAX_SUSPECTS = 8;
 
     private static final int BAD_DISK_TICKS = 600;
 
@@ -76,7 +80,11 @@ final class Verdicts {
         workers.keySet().retainAll(registered);
         registered.forEach(worker -> workers.computeIfAbsent(worker, first -> new Standing()).silentTicks++);
         Set<String> doubted = coverBrokenLinks();
+        int leastPatienceTicks = Math.min(FIRST_PATIENCE_TICKS + workers.size() / WORKERS_PER_EXTRA_TICK, MOST_PATIENCE_TICKS);
         workers.forEach((worker, standing) -> {
+            if (!standing.isCutOff()) {
+                standing.patienceTicks = Math.max(standing.patienceTicks, leastPatienceTicks);
+            }
             standing.badDiskTicks = Math.max(0, standing.badDiskTicks - 1);
             if (standing.isSilent() || doubted.contains(worker)) {
                 standing.doubtedTicks++;
@@ -94,9 +102,16 @@ final class Verdicts {
         return whereOrBadDisk(standing -> standing.doubtedTicks > 0);
     }
 
-    /** Both ends of every broken link. Everyone tries them next, which shows the end that is at fault. */
+    /**
+     * The ends of broken links. Everyone tries them next, which shows the end that is at fault. Only those with the most
+     * links are named: one bad machine makes an end of every other, and all would then try all, every second.
+     */
     Set<String> suspects() {
-        return brokenLinks().keySet();
+        Map<String, Set<String>> links = brokenLinks();
+        return links.keySet().stream()
+                .sorted(Comparator.comparingInt(worker -> -links.get(worker).size()))
+                .limit(MAX_SUSPECTS)
+                .collect(toSet());
     }
 
     private Set<String> coverBrokenLinks() {
