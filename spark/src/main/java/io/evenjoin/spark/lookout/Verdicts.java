@@ -80,7 +80,8 @@ final class Verdicts {
         workers.keySet().retainAll(registered);
         registered.forEach(worker -> workers.computeIfAbsent(worker, first -> new Standing()).silentTicks++);
         Set<String> doubted = coverBrokenLinks();
-        int leastPatienceTicks = Math.min(FIRST_PATIENCE_TICKS + workers.size() / WORKERS_PER_EXTRA_TICK, MOST_PATIENCE_TICKS);
+        int leastPatienceTicks =
+                Math.min(FIRST_PATIENCE_TICKS + workers.size() / WORKERS_PER_EXTRA_TICK, MOST_PATIENCE_TICKS);
         workers.forEach((worker, standing) -> {
             if (!standing.isCutOff()) {
                 standing.patienceTicks = Math.max(standing.patienceTicks, leastPatienceTicks);

@@ -23,7 +23,9 @@ public enum Setting {
     MIN_WORKERS(
             "minWorkers", "0", "The fewest workers that a committed join goes on with; 0 is a majority of its own."),
     PATIENCE_SECONDS(
-            "patienceSeconds", "60", "How long a committed join waits for missing workers, input or name node."),
+            "patienceSeconds",
+            "60",
+            "How long a committed join waits for missing workers, input or name node; for input, once more for every 100 workers."),
     CORES("cores", "0", "How many tasks at once to plan for; 0 asks the cluster."),
     TASK_MEMORY_BYTES(
             "taskMemoryBytes", "0", "The memory that one task may use; 0 is its core's share of the executor's.");

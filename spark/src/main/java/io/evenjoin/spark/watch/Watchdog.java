@@ -25,9 +25,15 @@ import org.apache.spark.sql.SparkSession;
  */
 public final class Watchdog implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(200);
+    /**
+     * With a tenth of hundreds of workers away, some block has all its copies on them. That is no rare loss, but what any
+     * such outage looks like, so the job waits for as long as machines take to restart.
+     */
+    private static final int WORKERS_PER_EXTRA_PATIENCE = 100;
 
     private final SparkContext spark;
     private final Duration patience;
+    private final Duration patienceWithData;
     private final TooFewWorkers workers;
     private final List<Alarm> alarms;
 
@@ -35,8 +41,9 @@ public final class Watchdog implements AutoCloseable {
         spark = session.sparkContext();
         patience = Duration.ofSeconds(
                 Setting.PATIENCE_SECONDS.number(session.sessionState().conf()));
+        patienceWithData = patience.multipliedBy(1L + spark.getExecutorIds().size() / WORKERS_PER_EXTRA_PATIENCE);
         workers = new TooFewWorkers(spark, Quorum.governing(session));
-        alarms = new ArrayList<>(List.of(workers, new MissingInput(spark, patience)));
+        alarms = new ArrayList<>(List.of(workers, new MissingInput(spark, patienceWithData)));
     }
 
     public static Watchdog forWriting(SparkSession session, Output output) {
@@ -62,7 +69,7 @@ public final class Watchdog implements AutoCloseable {
 
     /** Runs the work, again if that may help, and returns its result, which must not be null. */
     public <T> T watch(JoinProgress progress, Function<Gate<T>, T> work) {
-        Retries retries = new Retries(spark, patience, workers, progress);
+        Retries retries = new Retries(spark, patienceWithData, workers, progress);
         JobThread<T> job = new JobThread<>(gate -> retries.run(gate, () -> work.apply(gate)));
         try {
             while (true) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class VerdictsTest {
@@ -73,6 +74,19 @@ class VerdictsTest {
         pass(15, Set.of("A"));
 
         assertThat(verdicts.cutOff()).isEmpty();
+    }
+
+    @Test
+    void namesFewSuspectsAndWaitsLongerAmongHundreds() {
+        Set<String> many = IntStream.range(0, 400).mapToObj(String::valueOf).collect(toSet());
+        for (int tick = 1; tick <= 16; tick++) {
+            assertThat(verdicts.cutOff()).isEmpty();
+            many.forEach(worker -> verdicts.hear(worker, worker.equals("7") ? Set.of() : Set.of("7")));
+            verdicts.tick(many);
+            assertThat(verdicts.suspects()).contains("7").hasSizeLessThan(10);
+        }
+
+        assertThat(verdicts.cutOff()).containsExactly("7");
     }
 
     private void pass(int ticks, Set<String> silent) {
