@@ -83,3 +83,19 @@ a whole rival, or takes the job for dead, at each call that the job makes to the
 - The fault harness found the other two. A data node that froze under the manifest cost the whole job; the manifest now
   gets a second try. And on 2 GB disks, the 128 MB that HDFS reserves for each open file of a killed task left no room
   for the reruns, so that one job started over five times; blocks are now at most 1/512 of the free space.
+
+## Two winners, found late
+
+Six jobs overwriting one folder at once had passed hundreds of times, and then two of them committed. B saw the old result; A replaced it; B's
+rename took *A's* result aside. We had foreseen that, and B puts it straight back. But C published in that moment, and A's result was gone
+after A had reported it. The test with one rival at every call could not find this: it takes three, and it looked only at the end state.
+
+| option | |
+| --- | --- |
+| A lock around the two renames | A frozen holder would stop everyone for a lease's length. |
+| The winner fences its rivals | Two could fence each other, and neither commit. |
+| **The winner calls off their renames** | Chosen. |
+
+A job makes an empty folder `aside` before it looks, and renames the old result into that. Whoever is about to publish, the old result being gone,
+first deletes every rival's `aside` if it is empty, which is atomic. A rename that rests on an old look then fails, and its job looks again.
+Calling one off needlessly costs only that look.

@@ -63,10 +63,10 @@ class HostilePathsTest {
 
     @Test
     void aForgedStagingFolderLeadsNowhereElse() throws Exception {
-        work.write("theirs/previous/1.parquet", "SELECT 2 k").write("theirs/result/1.parquet", "SELECT 2 k");
+        work.write("theirs/aside/previous/1.parquet", "SELECT 2 k").write("theirs/result/1.parquet", "SELECT 2 k");
         Files.createSymbolicLink(work.path(".x.evenjoin-0123456789abcdef.staging"), work.path("theirs"));
         work.join("--on=k").succeeded();
-        assertThat(work.path("theirs/previous/1.parquet")).exists();
+        assertThat(work.path("theirs/aside/previous/1.parquet")).exists();
     }
 
     @Test

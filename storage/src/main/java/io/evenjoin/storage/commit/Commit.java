@@ -142,24 +142,34 @@ public final class Commit implements PendingCommit {
         }
     }
 
-    /** False if another job has committed here since this one began. */
+    /**
+     * False if another job has committed here since this one began. No file system renames a folder only if it is still
+     * the one that was seen, so a rival that saw the old result could take the new one. It prepares before it looks, and
+     * that is called off between the old result's leaving and the new one's coming.
+     */
     private boolean makeRoom(Consumer<CommitStep> steps) throws IOException {
-        if (replaced.isEmpty()) {
-            return true;
+        while (true) {
+            if (replaced.isPresent()) {
+                folder.prepareToSetAside();
+            }
+            Optional<Occupant> occupant = destination.occupant();
+            if (occupant.isPresent() && !occupant.equals(replaced)) {
+                return false;
+            }
+            if (occupant.isEmpty()) {
+                break;
+            }
+            if (store.rename(destination.name(), folder.previous())) {
+                steps.accept(CommitStep.SET_ASIDE);
+                // Another program may have written there since the look. Its files then go straight back.
+                if (!Occupant.of(store, folder.previous()).equals(replaced)) {
+                    return false;
+                }
+                break;
+            }
         }
-        // The old result must not move into a folder that a power loss could undo.
-        store.force(folder.staging());
-        store.force("");
-        Optional<Occupant> occupant = destination.occupant();
-        if (occupant.isPresent() && !occupant.equals(replaced)) {
-            return false;
-        }
-        if (!store.rename(destination.name(), folder.previous())) {
-            return true;
-        }
-        steps.accept(CommitStep.SET_ASIDE);
-        // A rival may have published between the look and the rename. Its result then goes straight back.
-        return Occupant.of(store, folder.previous()).equals(replaced);
+        new Sweeper(store).callOffRivals(folder);
+        return true;
     }
 
     private boolean moveIntoPlace() {

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  *   .OUT.evenjoin-JOB.lease      held while the job lives
  *   .OUT.evenjoin-JOB.staging/   attempts/   what tasks write
  *              |                 result/     the winners' files and the manifest; becomes OUT
- *              |                 previous/   the OUT that is being overwritten
+ *              |                 aside/      takes the OUT that is being overwritten, as previous/
  *              v
  *            .fenced/            nothing can enter or be published; previous/ goes back to OUT if result/ never left
  *              v
@@ -29,7 +29,8 @@ record JobFolder(Store store, String out, String jobId) {
     private static final Pattern NAME =
             Pattern.compile("\\.(.+)\\.evenjoin-([0-9a-f]{16})\\.(lease|staging|fenced|trash)", Pattern.DOTALL);
     private static final String RESULT = "/result";
-    private static final String PREVIOUS = "/previous";
+    private static final String ASIDE = "/aside";
+    private static final String PREVIOUS = ASIDE + "/previous";
 
     static JobFolder forNewJob(Store store, String out) {
         return new JobFolder(
@@ -63,6 +64,20 @@ record JobFolder(Store store, String out, String jobId) {
 
     String previous() {
         return staging() + PREVIOUS;
+    }
+
+    /** Durably: the old result must not move into a folder that a power loss could undo. */
+    void prepareToSetAside() throws IOException {
+        if (!store.exists(staging() + ASIDE)) {
+            store.makeFolder(staging() + ASIDE);
+        }
+        store.force(staging());
+        store.force("");
+    }
+
+    /** Fails any rename to {@link #previous} that the job has yet to make, until it prepares again. */
+    void callOffSettingAside() throws IOException {
+        store.deleteIfEmpty(staging() + ASIDE);
     }
 
     boolean holdsPrevious() throws IOException {

@@ -15,6 +15,7 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /** HDFS. A flat commit makes a dozen calls to the name node, and two more per thousand files; a partitioned one, one a file. */
@@ -130,6 +131,15 @@ final class HdfsStore implements Store {
     @Override
     public void delete(String path) throws IOException {
         hdfs.delete(resolve(path), true);
+    }
+
+    @Override
+    public void deleteIfEmpty(String folder) throws IOException {
+        try {
+            hdfs.delete(resolve(folder), false);
+        } catch (PathIsNotEmptyDirectoryException kept) {
+            // As asked.
+        }
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -150,6 +151,15 @@ final class LocalStore implements Store {
     @Override
     public void delete(String path) throws IOException {
         delete(root.resolve(path));
+    }
+
+    @Override
+    public void deleteIfEmpty(String folder) throws IOException {
+        try {
+            Files.deleteIfExists(root.resolve(folder));
+        } catch (DirectoryNotEmptyException kept) {
+            // As asked.
+        }
     }
 
     @Override

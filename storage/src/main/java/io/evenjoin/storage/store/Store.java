@@ -69,6 +69,9 @@ public interface Store {
     /** Deletes a whole tree, if it exists. */
     void delete(String path) throws IOException;
 
+    /** One atomic step, which leaves a folder that holds anything as it is. */
+    void deleteIfEmpty(String folder) throws IOException;
+
     /** Creates a file that shows this job to be alive, until it is closed or the process dies. */
     Closeable lease(String file) throws IOException;
 

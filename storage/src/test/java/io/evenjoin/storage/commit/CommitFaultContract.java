@@ -124,6 +124,19 @@ abstract class CommitFaultContract {
         assertThat(winners).hasSize(2);
     }
 
+    /** Even for a moment: a reader would find nothing, and a third job would take the gap for its turn. */
+    @Test
+    void aJobThatSawTheOldResultNeverMovesItsRivals() throws IOException {
+        int setAside = indexOfCall("rename\\[out, .*");
+        Site site = siteFor(OVERWRITE);
+        Tripwire wire = Tripwire.pausing(setAside, () -> site.run("rival", OVERWRITE));
+
+        assertThat(run(site, wire, "new", OVERWRITE)).isEqualTo(Outcome.NOT_COMMITTED);
+        assertThat(wire.calls().get(setAside)).startsWith("rename[out, ");
+        assertThat(wire.calls()).as("nothing had to be put back").noneMatch(call -> call.endsWith("/previous, out]"));
+        assertThat(site.read()).isEqualTo("rival");
+    }
+
     @Test
     void aPausedJobThatIsTakenForDeadCanDoNoHarmWhenItWakes() throws IOException {
         for (int call = 0; ; call++) {
