@@ -29,8 +29,8 @@ what remained was the sort, running before it was compiled (6-17 s), so repeats 
 step was not timed by itself. The stride now starts at 4, and doubles whenever 32,768 samples are held.
 
 **What a sample cannot see** is a hot key's few partners. So each frequent key is assumed to have as many partners as the
-sample could have missed. Calling a key hot by mistake costs two slots, because its tiles are laid out later from exact
-counts ([tiles-from-exact-counts](tiles-from-exact-counts.md)).
+sample could have missed. Calling a key hot by mistake makes no wrong tiles, because those are laid out later from exact
+counts ([tiles-from-exact-counts](tiles-from-exact-counts.md)); but on a large cluster it [is not free](scale.md).
 
 **Where the bars are.** A key is hot above 1/32 of a core's share of the load, or half a task's rows. A bucket passes a key
 on at twice that load, so that an estimate which is off by less than a factor of two does not cost a round.

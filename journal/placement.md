@@ -36,7 +36,7 @@ along, that falls to 0.8-1.0. But such a task is a product, and has no stand-ins
 1.29-1.37. So tasks are blended only where there is one worker.
 
 **Not measured.** Executors connect to each other while they route, because a first fetch opens its connections one after
-another. That is reasoning about 400 workers, and has run only on small clusters.
+another. It has run on 400 workers, but never beside a run without it.
 
 ## One stand-in
 
