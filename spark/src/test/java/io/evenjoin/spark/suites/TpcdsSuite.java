@@ -103,11 +103,22 @@ class TpcdsSuite {
     }
 
     private static Run forced(Path query) {
-        SparkSession session = ((org.apache.spark.sql.classic.SparkSession) extended).cloneSession();
+        SparkSession session = withFewTasks(extended);
         session.conf().set(Setting.MODE.key(), "always");
         Run run = run(session, query);
-        assertThat(run.rows()).as("%s", query).isEqualTo(run(stock, query).rows());
+        assertThat(run.rows())
+                .as("%s", query)
+                .isEqualTo(run(withFewTasks(stock), query).rows());
+        System.out.println(query.getFileName() + " agrees");
         return run;
+    }
+
+    /** Several queries run at once, and only their answers count. */
+    private static SparkSession withFewTasks(SparkSession original) {
+        SparkSession session = ((org.apache.spark.sql.classic.SparkSession) original).cloneSession();
+        session.conf().set("spark.sql.shuffle.partitions", Suites.THREADS);
+        session.conf().set(Setting.CORES.key(), Suites.THREADS);
+        return session;
     }
 
     private static Run run(SparkSession session, Path query) {
