@@ -99,3 +99,24 @@ after A had reported it. The test with one rival at every call could not find th
 A job makes an empty folder `aside` before it looks, and renames the old result into that. Whoever is about to publish, the old result being gone,
 first deletes every rival's `aside` if it is empty, which is atomic. A rename that rests on an old look then fails, and its job looks again.
 Calling one off needlessly costs only that look.
+
+### The gap, again
+
+The six-job test missed a second case, since all its jobs begin together. We raced six overwriters with random delays between their calls, both
+together and begun at random times. A job that began *after* A's commit sets A aside, as it may. But a loser of A's race that is still alive takes
+that gap for its own: it publishes, or puts back the result from before A. The newcomer then loses, and deletes A's result.
+
+| races with two winners | before `aside` | with `aside` | with `gap` too |
+| --- | --- | --- | --- |
+| together, local disk | 1,147 of 3,000 | 0 of 3,000 | 0 of 3,000 |
+| together, HDFS | 218 of 300 | 0 of 300 | 0 of 300 |
+| at random times, local disk | | 19 of 1,987 | 0 of 4,000 |
+| at random times, HDFS | | 0 of 300 | 0 of 300 |
+| at random times, with crashes, lost answers and lost leases, local disk | | 16 of 2,000 | 0 of 4,000 |
+
+Once in each of the middle column's failing rows, a committed result also gave way to an older one. The loop was not kept;
+`aJobThatHasLostPutsNothingIntoALaterJobsGap` tries the case at every call.
+
+Now a job that finds no `OUT` says so with a folder `gap`, and gives up if anyone has set aside a result that it did not begin with. An overwriter
+first removes those who are still at an earlier gap (`Rivals.java`). Fencing every job that began before A would be simpler, but those in
+mid-join would start over and then overwrite A. None of this reaches into another user's staging folder, if its permissions forbid it.

@@ -142,34 +142,31 @@ public final class Commit implements PendingCommit {
         }
     }
 
-    /**
-     * False if another job has committed here since this one began. No file system renames a folder only if it is still
-     * the one that was seen, so a rival that saw the old result could take the new one. It prepares before it looks, and
-     * that is called off between the old result's leaving and the new one's coming.
-     */
+    /** False if another job has committed here since this one began. {@link Rivals} explains the order of the steps. */
     private boolean makeRoom(Consumer<CommitStep> steps) throws IOException {
+        Rivals rivals = new Rivals(folder);
         while (true) {
             if (replaced.isPresent()) {
                 folder.prepareToSetAside();
             }
+            List<JobFolder> fromEarlierGaps = rivals.atGap();
             Optional<Occupant> occupant = destination.occupant();
-            if (occupant.isPresent() && !occupant.equals(replaced)) {
+            if (occupant.isEmpty()) {
+                folder.enterGap();
+                rivals.callOff();
+                return !rivals.holdOtherThan(replaced);
+            }
+            if (!occupant.equals(replaced)) {
                 return false;
             }
-            if (occupant.isEmpty()) {
-                break;
-            }
+            rivals.remove(fromEarlierGaps);
             if (store.rename(destination.name(), folder.previous())) {
                 steps.accept(CommitStep.SET_ASIDE);
+                rivals.callOff();
                 // Another program may have written there since the look. Its files then go straight back.
-                if (!Occupant.of(store, folder.previous()).equals(replaced)) {
-                    return false;
-                }
-                break;
+                return Occupant.of(store, folder.previous()).equals(replaced);
             }
         }
-        new Sweeper(store).callOffRivals(folder);
-        return true;
     }
 
     private boolean moveIntoPlace() {

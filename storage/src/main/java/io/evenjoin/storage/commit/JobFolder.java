@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  *   .OUT.evenjoin-JOB.staging/   attempts/   what tasks write
  *              |                 result/     the winners' files and the manifest; becomes OUT
  *              |                 aside/      takes the OUT that is being overwritten, as previous/
+ *              |                 gap/        empty; says that the job found no OUT, and is about to publish
  *              v
  *            .fenced/            nothing can enter or be published; previous/ goes back to OUT if result/ never left
  *              v
@@ -31,6 +32,7 @@ record JobFolder(Store store, String out, String jobId) {
     private static final String RESULT = "/result";
     private static final String ASIDE = "/aside";
     private static final String PREVIOUS = ASIDE + "/previous";
+    private static final String GAP = "/gap";
 
     static JobFolder forNewJob(Store store, String out) {
         return new JobFolder(
@@ -78,6 +80,21 @@ record JobFolder(Store store, String out, String jobId) {
     /** Fails any rename to {@link #previous} that the job has yet to make, until it prepares again. */
     void callOffSettingAside() throws IOException {
         store.deleteIfEmpty(staging() + ASIDE);
+    }
+
+    void enterGap() throws IOException {
+        store.makeFolder(staging() + GAP);
+    }
+
+    /** Whether its result or its old result may yet be renamed to OUT without another look. */
+    boolean isAtGap() throws IOException {
+        return (store.exists(staging() + GAP) || holdsPrevious())
+                && (store.exists(result()) || store.exists(fenced() + RESULT));
+    }
+
+    Optional<Occupant> setAside() throws IOException {
+        Optional<Occupant> staged = Occupant.of(store, previous());
+        return staged.isPresent() ? staged : Occupant.of(store, fenced() + PREVIOUS);
     }
 
     boolean holdsPrevious() throws IOException {

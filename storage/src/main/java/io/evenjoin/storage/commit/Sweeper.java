@@ -5,11 +5,9 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.store.Patience;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.hadoop.security.AccessControlException;
 import org.slf4j.LoggerFactory;
 
 /** Removes what dead jobs left beside an output folder, those of its siblings too: last night's has another name. */
@@ -47,20 +45,7 @@ final class Sweeper {
         return remaining;
     }
 
-    /** Makes all others that are about to overwrite the same output folder look at it again first. */
-    void callOffRivals(JobFolder own) throws IOException {
-        for (JobFolder folder : folders()) {
-            try {
-                if (folder.out().equals(own.out()) && !folder.equals(own)) {
-                    folder.callOffSettingAside();
-                }
-            } catch (AccessDeniedException | AccessControlException anotherUsers) {
-                // If that job takes the wrong result, it puts it back.
-            }
-        }
-    }
-
-    private List<JobFolder> folders() throws IOException {
+    List<JobFolder> folders() throws IOException {
         return store.names().stream()
                 .flatMap(name -> JobFolder.owning(store, name).stream())
                 .distinct()

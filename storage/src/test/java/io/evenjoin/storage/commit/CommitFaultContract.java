@@ -4,11 +4,14 @@ import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
 import static io.evenjoin.storage.commit.Site.NOTHING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.Tripwire.Fault;
+import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -137,6 +140,31 @@ abstract class CommitFaultContract {
         assertThat(site.read()).isEqualTo("rival");
     }
 
+    /** While a job pauses, a rival commits, and a third job sets the rival's result aside and dies. */
+    @ParameterizedTest
+    @EnumSource
+    void aJobThatHasLostPutsNothingIntoALaterJobsGap(IfExists ifExists) throws IOException {
+        int raced = 0;
+        for (int call = indexOfCall("makeRoot"); ; call++) {
+            Site site = siteFor(ifExists);
+            List<Outcome> rivals = new ArrayList<>();
+            Commit rival = site.begin("rival", ifExists);
+            Tripwire wire = Tripwire.pausing(call, () -> {
+                rivals.add(finish(site, rival));
+                dieInTheGap(site);
+            });
+            Outcome outcome = run(site, wire, "new", ifExists);
+            if (!rivals.equals(List.of(Outcome.COMMITTED))) {
+                rival.close();
+                break;
+            }
+            assertThat(outcome).as("%s", wire.calls()).isEqualTo(Outcome.NOT_COMMITTED);
+            assertThat(settle(site)).as("%s", wire.calls()).isEqualTo("rival");
+            raced++;
+        }
+        assertThat(raced).isGreaterThan(10);
+    }
+
     @Test
     void aPausedJobThatIsTakenForDeadCanDoNoHarmWhenItWakes() throws IOException {
         for (int call = 0; ; call++) {
@@ -219,6 +247,19 @@ abstract class CommitFaultContract {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static void dieInTheGap(Site site) {
+        Tripwire wire = Tripwire.failing(Integer.MAX_VALUE, Fault.NONE);
+        Commit commit = (Commit) site.destination().through(wire::around).admit(Site.job("third"), OVERWRITE);
+        List<DataFile> files = List.of(site.write(commit, "a", "third"));
+        assertThatThrownBy(() -> commit.publish(files, Site.report(1), step -> {
+                    if (step == CommitStep.SET_ASIDE) {
+                        throw new Tripwire.Crash();
+                    }
+                }))
+                .isInstanceOf(Tripwire.Crash.class);
+        assertThatCode(wire::dropLeases).doesNotThrowAnyException();
     }
 
     private static Outcome run(Site site, Tripwire wire, String word, IfExists ifExists) throws IOException {
