@@ -32,5 +32,14 @@ step was not timed by itself. The stride now starts at 4, and doubles whenever 3
 sample could have missed. Calling a key hot by mistake makes no wrong tiles, because those are laid out later from exact
 counts ([tiles-from-exact-counts](tiles-from-exact-counts.md)); but on a large cluster it [is not free](scale.md).
 
+So only the 64 heaviest keys get that benefit of the doubt. Two runs each, on one machine that was nearly idle:
+
+| | hot keys at first | seconds | user CPU |
+| --- | --- | --- | --- |
+| `lopsided` 1, where no key has two partners: before | 907 | 5.4, 4.5 | 53, 57 |
+| after | 73 | 4.4, 3.7 | 42, 42 |
+| 500 keys of 10,000 x 48 rows, made to suffer from it: before | 500 | 4.3, 4.6 | 45, 52 |
+| after | fewer; the rest take a second round of 0.3 s | 4.3, 4.3 | 48, 46 |
+
 **Where the bars are.** A key is hot above 1/32 of a core's share of the load, or half a task's rows. A bucket passes a key
 on at twice that load, so that an estimate which is off by less than a factor of two does not cost a round.

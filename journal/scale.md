@@ -54,9 +54,8 @@ The data nodes had just been restarted for both, which may have hidden a small g
   of: a join stage that lost no running task took 100 s, and those that did 108 to 151 s. Only tasks that need the lost worker should go.
 - **A hidden input block starts the job over,** instead of holding up the one task that needs it.
 - **Many keys that are hot in one table are slow on a cluster.** `lopsided` 0.25 has 1,024, and took 62 s on 32 workers where other
-  jobs of its size took 23 s. We think that each holder fetches each key's partners in turn. Most of those keys are hot only by
-  assumption: each has at most one partner, and is credited with all that the sample could have missed. Giving that benefit of the doubt to the
-  heaviest few alone would cure it, and might cost many mid-sized keys a second round; we have not measured the trade.
+  jobs of its size took 23 s. We think that each holder fetches each key's partners in turn. Most were hot only by
+  assumption, and [are no longer](hot-key-detection.md); it has not been timed on a cluster since.
 - **`verify` and `generate` run without our placement,** and so also on workers that are cut off. Both finished, `verify` after
   several attempts at its shuffle.
 - Whether it helps that executors connect to each other while they route is still not measured.

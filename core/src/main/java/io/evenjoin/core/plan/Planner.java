@@ -1,5 +1,7 @@
 package io.evenjoin.core.plan;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeyCount;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Decides the routes of a round: how many buckets, which keys are hot, and how finely the mappers cut them. That is all
@@ -24,6 +27,9 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     private static final int PARCELS_PER_CHUNK = 4;
 
     private static final int MIN_HOT_KEY_LIMIT = 1024;
+    /** Keys that are hot only if the sample missed their partners. Most have none, and each costs a block from every mapper. */
+    private static final int MAX_DOUBTFUL_KEYS = 64;
+
     private static final int MIN_BUCKET_LIMIT = 4096;
     private static final long BUCKET_BYTES = 24 << 20;
     /** Each bucket costs every mapper's worker a block to serve. Beyond this many, that outweighs small buckets' gain. */
@@ -35,8 +41,13 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         Limits limits = Limits.of(
                 spec.tuning(), buckets, profile.rows().left() + profile.rows().right(), pairs);
         Both<Long> unseen = profile.unseenRows();
-        List<KeyCount> hot = profile.keys().stream()
+        Map<Boolean, List<KeyCount>> isSurelyHot = profile.keys().stream()
                 .filter(key -> mayBeHot(key, unseen, limits))
+                .sorted(heaviestFirst())
+                .collect(partitioningBy(key -> mayBeHot(key, Both.of(side -> 0L), limits)));
+        List<KeyCount> hot = Stream.concat(
+                        isSurelyHot.get(true).stream(),
+                        isSurelyHot.get(false).stream().limit(MAX_DOUBTFUL_KEYS))
                 .map(key -> key.plus(new KeyCount(key.hash(), unseen.left(), unseen.right())))
                 .sorted(heaviestFirst())
                 .limit(Math.max(MIN_HOT_KEY_LIMIT, 2L * spec.tuning().cores()))
