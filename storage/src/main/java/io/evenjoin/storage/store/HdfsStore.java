@@ -13,6 +13,7 @@ import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
@@ -53,7 +54,9 @@ final class HdfsStore implements Store {
 
     @Override
     public long freeBytes() throws IOException {
-        return hdfs.getStatus().getRemaining() / copies.required();
+        FsStatus disks = hdfs.getStatus();
+        // A name node that has just restarted answers before it knows of any disk, and no job is refused for that.
+        return disks.getCapacity() == 0 ? Long.MAX_VALUE : disks.getRemaining() / copies.required();
     }
 
     @Override
