@@ -82,7 +82,9 @@ final class SparkStages<R extends Serializable> implements Stages {
             replay.add(
                     frozen(tasks.get(task).tiles(), winners.get(task).finished().outcomes()));
         }
-        return winners.stream().map(Attempt::finished).toList();
+        List<Finished> finished = winners.stream().map(Attempt::finished).toList();
+        setup.outlet().settle(finished);
+        return finished;
     }
 
     List<R> receipts() {
