@@ -30,7 +30,6 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     /** Keys that are hot only if the sample missed their partners. Most have none, and each costs a block from every mapper. */
     private static final int MAX_DOUBTFUL_KEYS = 64;
 
-    private static final int MIN_BUCKET_LIMIT = 4096;
     private static final long BUCKET_BYTES = 24 << 20;
     /** Each bucket costs every mapper's worker a block to serve. Beyond this many, that outweighs small buckets' gain. */
     private static final int CHEAP_BUCKETS = 1000;
@@ -127,8 +126,9 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         double forMemory = bytes / (double) (spec.tuning().taskMemoryBytes() / 4 + 1);
         double forSpeed = Math.min(Math.max(bytes / BUCKET_BYTES, 8 * cores), CHEAP_BUCKETS);
         int forBalance = Math.max(2 * cores, Math.min(4 * cores, 2 * CHEAP_BUCKETS));
-        double wanted =
-                Math.max(Math.max(forSpeed, forBalance), Math.min(forMemory, Math.max(MIN_BUCKET_LIMIT, 4 * cores)));
+        double wanted = Math.min(
+                Math.max(Math.max(forSpeed, forBalance), forMemory),
+                spec.tuning().maxBuckets());
         long worthwhile = Math.max(
                 rows / spec.tuning().minTaskRows(), (long) Math.ceil(Math.max(forMemory, bytes / BUCKET_BYTES)));
         return (int) Math.max(1, Math.min((long) Math.ceil(wanted / cores) * cores, worthwhile));

@@ -25,15 +25,20 @@ final class Tunings {
         double poolBytes =
                 (heapBytes - RESERVED_BYTES) * spark.conf().getDouble("spark.memory.fraction", DEFAULT_MEMORY_FRACTION);
         long coreShareBytes = (long) (poolBytes / Math.max(1, cores / Math.max(1, workers)));
+        int plannedCores =
+                Setting.CORES.number(conf) == 0 ? cores : (int) within(1, MAX_ALLOCATED_FOR, Setting.CORES, conf);
         return new Tuning(
-                Setting.CORES.number(conf) == 0 ? cores : (int) within(1, MAX_ALLOCATED_FOR, Setting.CORES, conf),
+                plannedCores,
                 Setting.TASK_MEMORY_BYTES.number(conf) == 0
                         ? coreShareBytes
                         : within(1024, Long.MAX_VALUE, Setting.TASK_MEMORY_BYTES, conf),
                 (int) within(1, MAX_ALLOCATED_FOR, Setting.BATCH_ROWS, conf),
                 (int) within(1, Integer.MAX_VALUE, Setting.MIN_TASK_ROWS, conf),
                 (int) within(2, MAX_ALLOCATED_FOR, Setting.MAX_FAN_OUT, conf),
-                (int) within(1, Integer.MAX_VALUE, Setting.SAMPLE_STRIDE, conf));
+                (int) within(1, Integer.MAX_VALUE, Setting.SAMPLE_STRIDE, conf),
+                Setting.MAX_BUCKETS.number(conf) == 0
+                        ? Tuning.usualMaxBuckets(plannedCores)
+                        : (int) within(1, MAX_ALLOCATED_FOR, Setting.MAX_BUCKETS, conf));
     }
 
     private static long within(long least, long most, Setting setting, SQLConf conf) {

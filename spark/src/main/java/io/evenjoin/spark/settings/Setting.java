@@ -18,6 +18,10 @@ public enum Setting {
     BATCH_ROWS("batchRows", "4096", "The most rows in a scanned batch, a shuffle block or a list of pairs."),
     MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
     MAX_FAN_OUT("maxFanOut", "64", "The most lanes that one task deals a hot key's side into in one round."),
+    MAX_BUCKETS(
+            "maxBuckets",
+            "0",
+            "The most buckets, rounded up to as many for each core; 0 is 4,096, or 4 a core if that is more."),
     SAMPLE_STRIDE("sampleStride", "4", "The profile looks at one row in this many, or fewer in a large task."),
     MIN_PACKED_PAIRS("minPackedPairs", "1048576", "A packed result stores a smaller product as its pairs."),
     MIN_WORKERS(
