@@ -3,6 +3,7 @@ package io.evenjoin.cli.session;
 import static java.util.Map.entry;
 
 import io.evenjoin.cli.cluster.client.ClusterClient;
+import io.evenjoin.cli.cluster.client.StrayCheck;
 import io.evenjoin.cli.cluster.layout.Installation;
 import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.core.error.ErrorCode;
@@ -120,6 +121,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     private SparkConf sparkConf() {
         SparkConf conf = new SparkConf();
         cluster.ifPresent(client -> conf.set("spark.executor.memory", client.awaitExecutorHeapMebibytes() + "m"));
+        cluster.ifPresent(client -> StrayCheck.ofNewApplication().forEach(conf::set));
         values.forEach(conf::set);
         return conf;
     }

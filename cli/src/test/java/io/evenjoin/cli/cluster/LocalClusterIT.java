@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +88,24 @@ class LocalClusterIT {
     }
 
     @Test
+    void anExecutorOfAnEarlierJobCannotJoinTheNext() throws Exception {
+        Started join = startJoin("/undisturbed");
+        eventually("an executor", () -> executorOf("worker-0").isPresent());
+        Path executor = executorOf("worker-0").orElseThrow();
+        List<String> command = new ArrayList<>(List.of(commandOf(executor).split("\0")));
+        command.set(command.indexOf("--executor-id") + 1, "9");
+        command.set(command.indexOf("--app-id") + 1, "app-earlier");
+        ProcessBuilder late = new ProcessBuilder(command)
+                .directory(executor.resolve("cwd").toRealPath().toFile());
+        late.environment().put("EVENJOIN_APPLICATION", "earlier");
+        Started stray = cluster.launch(late);
+
+        assertThat(join.finish().succeeded().get("workers")).hasSize(3);
+        stray.finish();
+        assertThat(stray.errSoFar()).contains("This executor's application has ended");
+    }
+
+    @Test
     void aJobDoesNotWaitForAWorkerThatCannotStartAnExecutorButNeedsAMajorityThatCan() throws Exception {
         spoilExecutors("worker-0");
         Started join = startJoin("/by-two");
@@ -115,5 +135,23 @@ class LocalClusterIT {
     private static Started startJoin(String out, String... options) throws IOException {
         return cluster.startOnCluster(
                 "join", "/tables/left", "/tables/right", "--on=k", "--out", out, List.of(options));
+    }
+
+    /** Its folder in /proc. */
+    private static Optional<Path> executorOf(String worker) {
+        return cluster.node(worker)
+                .get("pids")
+                .valueStream()
+                .map(pid -> Path.of("/proc", pid.asText()))
+                .filter(process -> commandOf(process).contains("--executor-id"))
+                .findFirst();
+    }
+
+    private static String commandOf(Path process) {
+        try {
+            return Files.readString(process.resolve("cmdline"));
+        } catch (IOException ended) {
+            return "";
+        }
     }
 }
