@@ -71,10 +71,10 @@ public final class TableOutput implements Output {
     }
 
     @Override
-    public long freeBytes() {
+    public long freeBytes(long wantedBytes) {
         try {
             Optional<DurableFolder> folder = durable(propose(find()).table().location());
-            return folder.isPresent() ? folder.get().freeBytes() : Long.MAX_VALUE;
+            return folder.isPresent() ? folder.get().freeBytes(wantedBytes) : Long.MAX_VALUE;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -46,7 +46,10 @@ public record BoundedJoin(SparkContext spark, PlannedJoin join, Ceiling ceiling,
         Scale scale = join.scale();
         if (ceiling.isThreatenedBy(run.planner(profile), profile, scale.blockRows())) {
             Prediction prediction = run.predict(profile, scale);
-            refuseFor(ceiling.breachIn(prediction), run, prediction.forecast().hotKeys());
+            refuseFor(
+                    room.confirm(ceiling, prediction).breachIn(prediction),
+                    run,
+                    prediction.forecast().hotKeys());
         }
     }
 

@@ -14,6 +14,6 @@ public record SizeLimit(Optional<Long> maxRows, Refusal refusal) {
     public static final SizeLimit FREE_SPACE = new SizeLimit(Optional.empty(), Refusal.UNQUOTED);
 
     public Ceiling at(Output output) {
-        return maxRows.map(Ceiling::ofRows).orElseGet(() -> Ceiling.ofFreeSpace(output.freeBytes()));
+        return maxRows.map(Ceiling::ofRows).orElseGet(() -> Ceiling.ofFreeSpace(output.freeBytes(0)));
     }
 }

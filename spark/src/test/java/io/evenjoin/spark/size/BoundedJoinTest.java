@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import org.apache.commons.io.output.ProxyOutputStream;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -100,18 +101,34 @@ class BoundedJoinTest {
                 .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.DISK_FULL));
     }
 
-    private long write(String sql, Ceiling ceiling) {
-        return write(sql, ceiling, Long.MAX_VALUE, Long.MAX_VALUE);
+    @Test
+    void tooLowAGlanceAtTheFreeSpaceIsNoRefusal() {
+        LongUnaryOperator restarted = wanted -> wanted == 0 ? 100 : 1 << 30;
+        String sql = JOIN.formatted("xxhash64(id)", 2000);
+
+        assertThat(write(sql, Ceiling.ofFreeSpace(100), restarted, Long.MAX_VALUE))
+                .isGreaterThan(100);
+        assertThatThrownBy(() -> write(sql, Ceiling.ofFreeSpace(1 << 30), restarted, 1000))
+                .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.DISK_FULL));
     }
 
-    /** Returns the bytes written, on a disk that says what is free and is full after so many bytes. */
+    private long write(String sql, Ceiling ceiling) {
+        return write(sql, ceiling, ceiling.maxBytes(), Long.MAX_VALUE);
+    }
+
     private long write(String sql, Ceiling ceiling, long freeBytes, long fullAfterBytes) {
+        return write(sql, ceiling, wanted -> freeBytes, fullAfterBytes);
+    }
+
+    /** Returns the bytes written, on a disk that says what was free and is full after so many bytes. */
+    private long write(String sql, Ceiling ceiling, LongUnaryOperator freeBytes, long fullAfterBytes) {
         PlannedJoin join = PlannedJoin.of(spark.sql(sql));
         ResultLayout layout = ParquetLayouts.of(join.schema(), join.columns());
         AtomicLong written = new AtomicLong();
         String disk = UUID.randomUUID().toString();
         WRITTEN.put(disk, written);
-        new BoundedJoin(spark.sparkContext(), join, ceiling, new Room(() -> freeBytes, written::get), Refusal.UNQUOTED)
+        Room room = new Room(wanted -> Math.max(0, freeBytes.applyAsLong(wanted) - written.get()), written::get);
+        new BoundedJoin(spark.sparkContext(), join, ceiling, room, Refusal.UNQUOTED)
                 .run(
                         (attempt, memoryBytes) ->
                                 new ResultWriter(layout, () -> new NewFile(attempt, fileOn(disk, fullAfterBytes))),

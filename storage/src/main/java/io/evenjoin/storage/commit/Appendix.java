@@ -69,8 +69,8 @@ public final class Appendix implements Output {
     }
 
     @Override
-    public long freeBytes() {
-        return inside.freeBytes();
+    public long freeBytes(long wantedBytes) {
+        return inside.freeBytes(wantedBytes);
     }
 
     @Override

@@ -108,9 +108,9 @@ public final class Destination implements Output {
     }
 
     @Override
-    public long freeBytes() {
+    public long freeBytes(long wantedBytes) {
         try {
-            return store.freeBytes();
+            return store.freeBytes(wantedBytes);
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }

@@ -17,5 +17,6 @@ public interface Output {
     /** Whether it answers at all. May block for as long as its client retries. */
     boolean answers();
 
-    long freeBytes();
+    /** As {@link io.evenjoin.storage.store.Store#freeBytes}. */
+    long freeBytes(long wantedBytes);
 }

@@ -55,7 +55,7 @@ public final class DurableFolder {
         store.listDurable(".");
     }
 
-    public long freeBytes() throws IOException {
-        return store.freeBytes();
+    public long freeBytes(long wantedBytes) throws IOException {
+        return store.freeBytes(wantedBytes);
     }
 }

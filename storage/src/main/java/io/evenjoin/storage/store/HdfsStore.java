@@ -13,7 +13,6 @@ import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
-import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
@@ -53,10 +52,8 @@ final class HdfsStore implements Store {
     }
 
     @Override
-    public long freeBytes() throws IOException {
-        FsStatus disks = hdfs.getStatus();
-        // A name node that has just restarted answers before it knows of any disk, and no job is refused for that.
-        return disks.getCapacity() == 0 ? Long.MAX_VALUE : disks.getRemaining() / copies.required();
+    public long freeBytes(long wantedBytes) throws IOException {
+        return new FreeSpace(hdfs, copies.required()).bytes(wantedBytes);
     }
 
     @Override

@@ -57,7 +57,7 @@ final class LocalStore implements Store {
     }
 
     @Override
-    public long freeBytes() throws IOException {
+    public long freeBytes(long wantedBytes) throws IOException {
         Path existing = root;
         while (!Files.exists(existing)) {
             existing = existing.getParent();

@@ -39,8 +39,12 @@ public interface Store {
     /** The names in the root; none if it does not exist. */
     List<String> names() throws IOException;
 
-    /** How many more bytes of files fit, their copies allowed for. The root need not exist. */
-    long freeBytes() throws IOException;
+    /**
+     * How many more bytes of files fit, their copies allowed for. The root need not exist.
+     *
+     * @param wantedBytes an answer below this is certain, and may take half a minute; any other may be too low
+     */
+    long freeBytes(long wantedBytes) throws IOException;
 
     boolean exists(String path) throws IOException;
 

@@ -73,19 +73,6 @@ class HdfsCommitTest extends CommitContract {
     }
 
     @Test
-    void aNameNodeThatKnowsNoDiskYetSetsNoLimit(@TempDir File scratch) throws IOException {
-        try (MiniDFSCluster alone = new MiniDFSCluster.Builder(new Configuration(), scratch)
-                .numDataNodes(0)
-                .build()) {
-            assertThat(new Site(hadoop, new Path(alone.getURI() + "/out"))
-                            .destination()
-                            .freeBytes())
-                    .isEqualTo(Long.MAX_VALUE);
-        }
-        assertThat(site.destination().freeBytes()).isBetween(1L, Long.MAX_VALUE - 1);
-    }
-
-    @Test
     void aWriteFailsOnTooFewDataNodes() {
         Configuration demanding = new Configuration(hadoop);
         demanding.setInt(Copies.SETTING, DATA_NODES + 1);
