@@ -31,6 +31,7 @@ public record Workload(String name, String script) implements Serializable {
             "attribution",
             "composite",
             "lopsided",
+            "mid-keys",
             "mid-products",
             "nested",
             "placeholder",

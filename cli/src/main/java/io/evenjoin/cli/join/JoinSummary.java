@@ -32,6 +32,8 @@ public record JoinSummary(Committed committed, String out) {
     public Summary json() {
         JoinReport report = committed.manifest().report();
         return brief().withUptime()
+                .withRounded("sent_ratio", report.sentRatio())
+                .with("rounds", report.rounds())
                 .with(
                         "workers",
                         report.workers().stream().map(JoinSummary::json).toList())

@@ -39,6 +39,9 @@ final class BandTiler {
     /** Tiles may read each row this many times, beyond what their pairs justify. */
     private static final int TOLERATED_COPIES = 3;
 
+    /** A square tile whose pairs all match reads two edges of rows. One that reads this many is too sparse to justify them. */
+    private static final int TOLERATED_EDGES = 8;
+
     private static final int TOLERATED_OVERLOAD = 2;
 
     /** Cutting cannot separate long intervals, so from this round on the tiles are taken as they come. */
@@ -71,10 +74,15 @@ final class BandTiler {
     }
 
     Tiling tile(KeyCount key, Both<List<Parcel>> unsorted) {
-        Both<List<Parcel>> parcels = unsorted.map(each -> each.stream()
-                .sorted(Comparator.comparingLong(parcel -> parcel.spread().least()[0]))
-                .toList());
-        rowsAffordable = TOLERATED_COPIES * (double) rows(parcels) + pairs(spec, parcels) / 2;
+        // Lanes by range are in order already, and within each the mappers' order lets a part be fetched in one span.
+        Both<List<Parcel>> parcels = counts.routes().cutsByRange(key.hash())
+                ? unsorted
+                : unsorted.map(each -> each.stream()
+                        .sorted(Comparator.comparingLong(
+                                parcel -> parcel.spread().least()[0]))
+                        .toList());
+        rowsAffordable = TOLERATED_COPIES * (double) rows(parcels)
+                + TOLERATED_EDGES * pairs(spec, parcels) / Math.sqrt(limits.taskPairs());
         halve(parcels);
         if (givesUp()) {
             Both<BandSample> samples = Both.of(side -> BandSample.of(band, side, parcels.on(side), CUT_SAMPLE));

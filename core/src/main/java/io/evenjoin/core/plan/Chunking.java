@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 /** One side of a key, with its parcels grouped into chunks. No chunk is empty. */
 public record Chunking(List<List<Parcel>> chunks) {
     /** At most {@code count} chunks, as even as the parcels allow. */
-    static Chunking even(List<Parcel> parcels, long count) {
+    public static Chunking even(List<Parcel> parcels, long count) {
         double total = (double) ShuffleCounts.total(parcels).rows();
         Map<Long, List<Parcel>> chunks = new TreeMap<>();
         double before = 0;

@@ -85,7 +85,9 @@ public final class Placement {
         List<Integer> homeless = new ArrayList<>();
         for (int task : heaviestFirst(ofClass)) {
             int holder = leastLoaded(holdersOf(task), turns);
-            if (holder >= 0 && turns[holder] + turn.applyAsDouble(task) <= LOCALITY_SLACK * share) {
+            // An idle holder is as good as any worker, even where there are too few tasks to go round.
+            if (holder >= 0
+                    && (turns[holder] == 0 || turns[holder] + turn.applyAsDouble(task) <= LOCALITY_SLACK * share)) {
                 settle(task, holder, turn, turns);
             } else {
                 homeless.add(task);

@@ -28,15 +28,12 @@ import java.util.Optional;
  *      L2  | t3 | t4 |                    worker 3:  its own L x all R
  *
  *   Parcels too coarse for the grid       Only R travels, to every holder.       Both travel, to few workers.
- *   are cut again in the next round.      Chosen if that sends fewer bytes.
+ *   are cut again in the next round.      {@link Broadcasts} chooses between these two.
  * </pre>
  */
-public record Tiler(Planner planner, Limits limits, ShuffleCounts counts) {
+public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadcasts broadcasts) {
     /** A side with this many times fewer rows, that needs no cutting, is "a few partners". */
     private static final int FEW_PARTNERS_RATIO = 32;
-
-    /** What fetching a parcel costs, whatever its size. */
-    private static final long PARCEL_OVERHEAD_BYTES = 1024;
 
     private static final int TOLERATED_OVERLOAD = 2;
 
@@ -59,9 +56,7 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts) {
         }
         if (path == KeyPath.HOT_IN_ONE) {
             Chunking inPlace = Chunking.inPlace(parcels.on(hot), idealRows(key, grid, hot), counts);
-            double partners = cost(parcels.on(hot.other()));
-            if (partners * inPlace.count()
-                    < cost(parcels.on(hot)) + partners * chunks.on(hot).count()) {
+            if (broadcasts.admit(parcels.on(hot), parcels.on(hot.other()), inPlace, chunks.on(hot))) {
                 Both<Chunking> broadcast = Both.of(side -> side == hot ? inPlace : chunks.on(side));
                 return tiling(key, path, broadcast, Optional.of(hot));
             }
@@ -129,9 +124,5 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts) {
 
     private static long idealRows(KeyCount key, Grid grid, Side side) {
         return (key.rows(side) + grid.chunks(side) - 1) / grid.chunks(side);
-    }
-
-    private static double cost(List<Parcel> parcels) {
-        return (double) (ShuffleCounts.total(parcels).bytes() + parcels.size() * PARCEL_OVERHEAD_BYTES);
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param workers every worker that the job had at some time
  * @param hotKeys heaviest first
+ * @param sentRatio the bytes sent, over those that a plain hash shuffle would send
  */
 public record JoinReport(
         RowCounts counts,
@@ -15,7 +16,8 @@ public record JoinReport(
         List<StageSpan> stages,
         int rounds,
         long spilledBytes,
-        long shuffledBytes) {
+        long shuffledBytes,
+        double sentRatio) {
 
     /**
      * The busiest worker's load over the average of the workers that were up for the whole job. If those are no majority,

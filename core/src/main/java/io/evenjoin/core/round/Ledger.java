@@ -43,6 +43,7 @@ public final class Ledger {
     private PackedRows packed = PackedRows.NONE;
     private long aloneRows;
     private long spilledBytes;
+    private long fetchedBytes;
 
     public Ledger(JoinSpec spec) {
         this.spec = spec;
@@ -105,6 +106,7 @@ public final class Ledger {
         pairs.merge(
                 tile instanceof TilePlan.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
         spilledBytes += outcome.spilledBytes();
+        fetchedBytes += tile.fetch().bytes();
         loads.addTile(worker, tile, outcome);
     }
 
@@ -145,6 +147,17 @@ public final class Ledger {
 
     public long spilledBytes() {
         return spilledBytes;
+    }
+
+    /**
+     * The bytes that tasks fetched, over those of a plain hash shuffle, which fetches each routed row once. It errs on the
+     * high side: a chunk that stayed in place counts as if it had travelled.
+     *
+     * @param refetchedBytes those that the mappers of later rounds fetched from other workers
+     */
+    public double sentRatio(long refetchedBytes) {
+        long plain = rounds.get(0).bytesRouted();
+        return plain == 0 ? 1 : (double) (fetchedBytes + refetchedBytes) / (double) plain;
     }
 
     private static void require(long balance, String what) {

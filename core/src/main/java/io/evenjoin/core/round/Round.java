@@ -3,7 +3,7 @@ package io.evenjoin.core.round;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.Chunking;
+import io.evenjoin.core.plan.Broadcasts;
 import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Limits;
 import io.evenjoin.core.plan.Planner;
@@ -36,6 +36,7 @@ final class Round {
     private final Ledger ledger;
     private final Map<KeyCount, Both<List<Parcel>>> hotKeys = new LinkedHashMap<>();
     private final Limits limits;
+    private final Tiler tiler;
     private final PaddingPlan withoutPartners;
     private final PaddingPlan afterTiles;
     private final Map<Long, KeyCount> passedOn = new LinkedHashMap<>();
@@ -54,6 +55,7 @@ final class Round {
         });
         hotKeys.forEach((key, parcels) -> workload.learn(key.hash(), Tiler.pairs(planner.spec(), key, parcels)));
         limits = workload.limits();
+        tiler = new Tiler(planner, limits, counts, new Broadcasts(counts));
         withoutPartners = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
         afterTiles = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
     }
@@ -103,7 +105,7 @@ final class Round {
             reportWithoutPartners(key);
             return List.of();
         }
-        Tiling decision = new Tiler(planner, limits, counts).tile(key, parcels);
+        Tiling decision = tiler.tile(key, parcels);
         if (decision instanceof Tiling.Packed packed) {
             ledger.packed(packed.key());
             return packed.tasks();
@@ -135,19 +137,12 @@ final class Round {
         }
     }
 
-    /** The tree's next level: each holder deals its own parcels into more lanes, so nothing crosses the network. */
     private void cutAgain(KeyCount key, Both<List<Parcel>> parcels) {
         passedOn.put(key.hash(), key);
         for (Side side : Side.values()) {
-            long rows = Math.min(
-                    limits.taskRows(),
-                    planner.parcelRows(key, side, limits)
-                            * planner.spec().tuning().maxFanOut());
-            for (List<Parcel> chunk :
-                    Chunking.inPlace(parcels.on(side), rows, counts).chunks()) {
-                Fetch fetch = counts.fetch(side, chunk);
-                sources.add(new Source(fetch, new Demand(fetch.rows(), 0, List.of(counts.holder(chunk.get(0))))));
-            }
+            int lanesByRange =
+                    cuts.containsKey(key.hash()) ? cuts.get(key.hash()).on(side).length + 1 : 0;
+            sources.addAll(new Recut(planner, limits, counts).sources(key, side, parcels.on(side), lanesByRange));
             ledger.passedOn(side, key.rows(side));
         }
     }
@@ -193,7 +188,8 @@ final class Round {
                 KeyCount key = passedOn.merge(part.hash(), part, KeyCount::plus);
                 workload.learn(key.hash(), planner.spec().pairs(key.leftRows(), key.rightRows()));
             }
-            sources.add(new Source(tile.fetch(), new Demand(tile.fetch().rows(), 0, List.of())));
+            // The worker has kept a copy of the bucket, if it could.
+            sources.add(new Source(tile.fetch(), new Demand(tile.fetch().rows(), 0, List.of(worker))));
         }
     }
 }

@@ -64,6 +64,11 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int slots
         return buckets + 2;
     }
 
+    public boolean cutsByRange(long hash) {
+        return hotRoutes.stream()
+                .anyMatch(route -> route.hash() == hash && route.lanes().left() instanceof ByRange);
+    }
+
     public int nullKeySlot(Side side) {
         return buckets + side.ordinal();
     }

@@ -90,6 +90,10 @@ public final class ShuffleCounts {
         return rowsDropped[side.ordinal()];
     }
 
+    public long bytesRouted() {
+        return Arrays.stream(bytesRouted).sum();
+    }
+
     public double meanRowBytes(Side side) {
         return (double) bytesRouted[side.ordinal()] / (double) Math.max(1, rowsRead(side) - rowsDropped(side));
     }

@@ -1,138 +1,226 @@
 package io.evenjoin.core.simulation;
 
+import static io.evenjoin.core.batch.Side.LEFT;
+import static io.evenjoin.core.batch.Side.RIGHT;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.key.Key;
 import io.evenjoin.core.plan.Demand;
+import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.plan.Task;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.PackedRows;
+import io.evenjoin.core.round.Ledger;
+import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.shuffle.Fetch;
-import io.evenjoin.core.shuffle.MapReport;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
-import io.evenjoin.core.shuffle.Sighting;
 import io.evenjoin.core.shuffle.Tally;
+import io.evenjoin.core.spec.JoinSpec;
 import java.math.BigInteger;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * A cluster that moves no row: mappers and tiles report the counts that they would have. The driver's side is all real,
- * so it can be tried at a size that no test could hold. The join is a full one on keys alone.
+ * One-core workers that move no row: mappers and tiles report the counts that they would have. The driver's side is all
+ * real, so it can be tried at a size that no test could hold. Every row of a key that has partners finds one.
  */
 final class CountingCluster implements Stages {
-    static final int ROW_BYTES = 60;
+    private static final long MAX_MAPPER_ROWS = 16_000_000;
 
-    private static final Sighting ONE_KEY = new Sighting("", new byte[0][]);
-
-    private final Both<Long> rows;
-    private final List<KeyCount> hotKeys;
-    private final long mapperRows;
+    final Ledger ledger;
+    final Traffic traffic = new Traffic();
+    private final JoinSpec spec;
+    private final Population tables;
+    private final Both<Integer> mappers;
     private final Scheduler scheduler;
+    private final Map<Integer, List<KeyCount>> passedOnByBucket = new HashMap<>();
+    private Map<Integer, List<KeyCount>> keysByBucket;
     private ShuffleCounts counts;
-    private int rounds;
-    private long tiles;
-    private long tasks;
-    private long parcelsFetched;
-    private long rowsShipped;
+    private long refetchedBytes;
 
-    /** What it cost. A row is shipped each time that a tile fetches it. */
-    record Bill(int slots, int rounds, long tiles, long tasks, long parcelsFetched, long rowsShipped) {}
-
-    CountingCluster(Both<Long> rows, List<KeyCount> hotKeys, long mapperRows, Scheduler scheduler) {
-        this.rows = rows;
-        this.hotKeys = hotKeys;
-        this.mapperRows = mapperRows;
-        this.scheduler = scheduler;
+    CountingCluster(JoinSpec spec, Population tables) {
+        this.spec = spec;
+        this.tables = tables;
+        int workers = spec.tuning().cores();
+        ledger = new Ledger(spec);
+        mappers = tables.rows().map(rows -> (int) (1 + rows / workers / MAX_MAPPER_ROWS) * workers);
+        scheduler = new Scheduler(new Random(1).doubles(workers, 0.5, 1).toArray(), 1, ledger.loads());
     }
 
-    Bill bill() {
-        return new Bill(counts.routes().slots(), rounds, tiles, tasks, parcelsFetched, rowsShipped);
+    CountingCluster run() {
+        Planner planner = new Planner(spec, Both.of(side -> (double) CountingMapper.ROW_BYTES));
+        Rounds.run(planner, tables.profile(mappers), this, ledger);
+        return this;
+    }
+
+    double sentRatio() {
+        return ledger.sentRatio(refetchedBytes);
+    }
+
+    double loadRatio() {
+        return scheduler.loadRatio();
     }
 
     @Override
     public ShuffleCounts routeInput(Routes routes) {
-        Both<Integer> mappers = rows.map(count -> (int) (count / mapperRows));
-        Map<Long, KeyCount> byHash = hotKeys.stream().collect(Collectors.toMap(KeyCount::hash, key -> key));
-        Map<Long, Sighting> sightings = hotKeys.stream().collect(Collectors.toMap(KeyCount::hash, key -> ONE_KEY));
-        rounds++;
-        counts = new ShuffleCounts(routes, mappers.left() + mappers.right());
-        scheduler.run(
-                Collections.nCopies(mappers.left() + mappers.right(), new Demand(mapperRows, 0, List.of())),
-                (mapper, worker) -> {
-                    Side side = mapper < mappers.left() ? Side.LEFT : Side.RIGHT;
-                    long[] bySlot =
-                            deal(routes, side, hash -> share(byHash.get(hash).rows(side), mappers.on(side), mapper));
-                    Both<MapReport.Sent> sent = Both.of(each -> sent(each == side ? bySlot : new long[0]));
-                    counts.add(worker, new MapReport(mapper, mapperRows * ROW_BYTES, sent, sightings));
-                    return (double) mapperRows;
-                });
+        Map<Long, KeyCount> cold = tables.keys().stream().collect(toMap(KeyCount::hash, key -> key));
+        List<KeyCount> hot = routes.hotRoutes().stream()
+                .map(route -> cold.remove(route.hash()))
+                .toList();
+        keysByBucket = cold.values().stream().collect(groupingBy(key -> Key.reduce(key.hash(), routes.buckets())));
+        Both<long[]> bucketRows = Both.of(side -> bucketRows(side, routes.buckets()));
+        List<Demand> demands = new ArrayList<>();
+        for (Side side : Side.values()) {
+            demands.addAll(Collections.nCopies(
+                    mappers.on(side), new Demand(tables.rows().on(side) / mappers.on(side), 0, List.of())));
+        }
+        counts = new ShuffleCounts(routes, demands.size());
+        scheduler.run(demands, (index, worker) -> {
+            Side side = index < mappers.left() ? LEFT : RIGHT;
+            CountingMapper mapper = new CountingMapper(index, spec.band().exists());
+            long read = 0;
+            for (int key = 0; key < hot.size(); key++) {
+                long rows = share(hot.get(key).rows(side), mappers.on(side), index);
+                mapper.deal(routes.hotRoutes().get(key), side, rows);
+                read += rows;
+            }
+            for (int bucket = 0; bucket < routes.buckets(); bucket++) {
+                long rows = share(bucketRows.on(side)[bucket], mappers.on(side), index);
+                mapper.put(side, bucket, rows);
+                read += rows;
+            }
+            counts.add(worker, mapper.report(new Both<>(side.of(read, 0L), side.of(0L, read))));
+            return (double) read;
+        });
         return counts;
     }
 
     @Override
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
-        throw new AssertionError("thousands of mappers cut every key finely enough in one round");
+        Map<Long, Routes.HotRoute> byHash = routes.hotRoutes().stream().collect(toMap(Routes.HotRoute::hash, it -> it));
+        ShuffleCounts next = new ShuffleCounts(routes, sources.size());
+        scheduler.run(sources.stream().map(Source::demand).toList(), (index, worker) -> {
+            Fetch fetch = sources.get(index).fetch();
+            CountingMapper mapper = new CountingMapper(index, spec.band().exists());
+            for (KeyCount key : keysIn(fetch)) {
+                for (Side side : Side.values()) {
+                    mapper.deal(byHash.get(key.hash()), side, key.rows(side));
+                }
+            }
+            if (!sources.get(index).demand().holders().contains(worker)) {
+                traffic.add(worker, fetch.spans().size(), holders(fetch));
+                refetchedBytes += fetch.bytes();
+            }
+            next.add(worker, mapper.report(fetch.expected().map(Tally::rows)));
+            return (double) fetch.rows();
+        });
+        counts = next;
+        return counts;
     }
 
     @Override
-    public List<Finished> join(String stage, List<Task> planned) {
-        Finished[] finished = new Finished[planned.size()];
-        tasks += planned.size();
-        scheduler.run(planned.stream().map(Task::demand).toList(), (task, worker) -> {
-            finished[task] = new Finished(
+    public List<Finished> join(String stage, List<Task> tasks) {
+        Finished[] finished = new Finished[tasks.size()];
+        scheduler.run(tasks.stream().map(Task::demand).toList(), (index, worker) -> {
+            Task task = tasks.get(index);
+            List<Fetch> fetches = task.tiles().stream().map(TilePlan::fetch).toList();
+            traffic.add(
                     worker,
-                    planned.get(task).tiles().stream().map(this::outcome).toList());
-            return planned.get(task).demand().load();
+                    fetches.stream().mapToInt(fetch -> fetch.spans().size()).sum(),
+                    fetches.stream().flatMap(fetch -> holders(fetch).stream()).toList());
+            finished[index] = new Finished(
+                    worker,
+                    task.tiles().stream()
+                            .map(tile -> tile instanceof TilePlan.Bucket bucket ? outcome(bucket) : outcome(tile))
+                            .toList());
+            return task.demand().load();
         });
         return List.of(finished);
     }
 
-    private long[] deal(Routes routes, Side side, LongUnaryOperator rowsOfKey) {
-        long[] bySlot = new long[routes.slots()];
-        long cold = mapperRows;
-        for (Routes.HotRoute route : routes.hotRoutes()) {
-            Routes.ByPosition lanes = (Routes.ByPosition) route.lanes().on(side);
-            long left = rowsOfKey.applyAsLong(route.hash());
-            cold -= left;
-            for (int run = 0; left > 0; run++, left -= Math.min(left, lanes.runRows())) {
-                bySlot[lanes.firstSlot() + run % lanes.count()] += Math.min(left, lanes.runRows());
-            }
-        }
-        for (int bucket = 0; bucket < routes.buckets(); bucket++) {
-            bySlot[bucket] = share(cold, routes.buckets(), bucket);
-        }
-        return bySlot;
+    private long[] bucketRows(Side side, int buckets) {
+        long cold = tables.rows().on(side) - rows(tables.keys(), side);
+        return IntStream.range(0, buckets)
+                .mapToLong(bucket ->
+                        share(cold, buckets, bucket) + rows(keysByBucket.getOrDefault(bucket, List.of()), side))
+                .toArray();
+    }
+
+    /** A cold row has one partner. */
+    private TileOutcome outcome(TilePlan.Bucket bucket) {
+        int slot = bucket.fetch().spans().get(0).slot();
+        List<KeyCount> keys = keysByBucket.getOrDefault(slot, List.of());
+        List<KeyCount> heavy =
+                keys.stream().filter(key -> pairs(key) > bucket.maxKeyPairs()).toList();
+        passedOnByBucket.put(slot, heavy);
+        Both<Long> received = bucket.fetch().expected().map(Tally::rows);
+        double keptPairs = keys.stream()
+                .filter(key -> !heavy.contains(key))
+                .mapToDouble(this::pairs)
+                .sum();
+        return new TileOutcome(
+                received.left() - rows(keys, LEFT) + (long) keptPairs,
+                Both.of(side -> new TileOutcome.Rows(
+                        received.on(side), 0, received.on(side) - rows(heavy, side), rows(heavy, side))),
+                Map.of(),
+                heavy,
+                0);
     }
 
     private TileOutcome outcome(TilePlan tile) {
         Both<Long> received = tile.fetch().expected().map(Tally::rows);
-        List<Parcel> parcels = tile instanceof TilePlan.Bucket ? List.of() : parcels(tile.fetch());
-        tiles++;
-        parcelsFetched += tile instanceof TilePlan.Bucket ? counts.readings().size() : parcels.size();
-        rowsShipped += tile.fetch().rows();
         Map<Parcel.Id, RoaringBitmap> matched = new HashMap<>();
-        parcels.stream()
-                .filter(parcel -> !tile.owns(parcel.id().mapper() < rows.left() / mapperRows ? Side.LEFT : Side.RIGHT))
-                .forEach(parcel -> matched.put(parcel.id(), RoaringBitmap.bitmapOfRange(0, parcel.rows())));
+        if (!tile.owns(LEFT) || !tile.owns(RIGHT)) {
+            Map<Long, RoaringBitmap> byRows = new HashMap<>();
+            parcels(tile.fetch())
+                    .forEach(parcel -> matched.put(
+                            parcel.id(),
+                            byRows.computeIfAbsent(parcel.rows(), rows -> RoaringBitmap.bitmapOfRange(0, rows))));
+        }
         return new TileOutcome(
-                tile instanceof TilePlan.Bucket ? received.left() : received.left() * received.right(),
+                spec.band().exists()
+                        ? CountingMapper.pairsInWindow(parcels(tile.fetch()))
+                        : received.left() * received.right(),
                 Both.of(side -> new TileOutcome.Rows(received.on(side), 0, tile.owns(side) ? received.on(side) : 0, 0)),
                 matched,
                 List.of(),
                 0,
                 new PackedRows(tile instanceof TilePlan.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO));
+    }
+
+    private List<KeyCount> keysIn(Fetch fetch) {
+        int slot = fetch.spans().get(0).slot();
+        if (slot < counts.routes().buckets()) {
+            return passedOnByBucket.get(slot);
+        }
+        Both<Long> rows = fetch.expected().map(Tally::rows);
+        return counts.routes().hotRoutes().stream()
+                .dropWhile(route -> route.lanes().right().firstSlot()
+                                + route.lanes().right().count()
+                        <= slot)
+                .limit(1)
+                .map(route -> new KeyCount(route.hash(), rows.left(), rows.right()))
+                .toList();
+    }
+
+    private List<String> holders(Fetch fetch) {
+        return fetch.spans().get(0).slot() < counts.routes().buckets()
+                ? counts.readings().stream().map(ShuffleCounts.Reading::worker).toList()
+                : parcels(fetch).stream().map(counts::holder).toList();
     }
 
     private List<Parcel> parcels(Fetch fetch) {
@@ -143,16 +231,12 @@ final class CountingCluster implements Stages {
                 .toList();
     }
 
-    private static MapReport.Sent sent(long[] bySlot) {
-        int[] slots = IntStream.range(0, bySlot.length)
-                .filter(slot -> bySlot[slot] > 0)
-                .toArray();
-        long[] tallies = new long[3 * slots.length];
-        for (int i = 0; i < slots.length; i++) {
-            tallies[3 * i] = bySlot[slots[i]];
-            tallies[3 * i + 1] = bySlot[slots[i]] * ROW_BYTES;
-        }
-        return new MapReport.Sent(Arrays.stream(bySlot).sum(), 0, slots, tallies, Map.of());
+    private double pairs(KeyCount key) {
+        return spec.pairs(key.leftRows(), key.rightRows());
+    }
+
+    private static long rows(List<KeyCount> keys, Side side) {
+        return keys.stream().mapToLong(key -> key.rows(side)).sum();
     }
 
     private static long share(long total, int parts, int part) {

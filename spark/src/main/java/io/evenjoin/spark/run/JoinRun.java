@@ -221,7 +221,8 @@ public final class JoinRun implements AutoCloseable {
                 timeline.spans(),
                 ledger.rounds(),
                 ledger.spilledBytes(),
-                stages.shuffledBytes());
+                stages.shuffledBytes(),
+                ledger.sentRatio(stages.copies().refetchedBytes()));
     }
 
     private static final class Discard implements PieceSink<Boolean> {

@@ -31,6 +31,7 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final List<ShuffleDependency<Integer, Block, Block>> shuffles = new ArrayList<>();
     private final List<R> receipts = new ArrayList<>();
     private final List<List<TilePlan>> replay = new ArrayList<>();
+    private final BucketCopies copies;
     private long shuffledBytes;
 
     record Setup<R>(JoinSpec spec, Operands operands, Scans scans, List<Demand> scanDemands, Outlet<R> outlet) {}
@@ -39,6 +40,7 @@ final class SparkStages<R extends Serializable> implements Stages {
         this.spark = spark;
         this.supervisor = supervisor;
         this.setup = setup;
+        copies = BucketCopies.of(spark);
     }
 
     @Override
@@ -58,13 +60,15 @@ final class SparkStages<R extends Serializable> implements Stages {
                 spark,
                 shuffles,
                 sources.stream().map(source -> List.of(source.fetch())).toList());
-        return route(
+        ShuffleCounts counts = route(
                 routes,
                 new MappedRdd<>(
                         fetches,
                         (fetch, context) ->
                                 List.of(work.reread(fetch.next(), context)).iterator()),
                 sources.stream().map(Source::demand).toList());
+        copies.removeAll();
+        return counts;
     }
 
     @Override
@@ -91,6 +95,10 @@ final class SparkStages<R extends Serializable> implements Stages {
         return receipts;
     }
 
+    BucketCopies copies() {
+        return copies;
+    }
+
     long shuffledBytes() {
         return shuffledBytes;
     }
@@ -105,10 +113,12 @@ final class SparkStages<R extends Serializable> implements Stages {
                 setup.spec(),
                 setup.operands(),
                 new Shuffles(
-                        shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()));
+                        shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()),
+                copies);
     }
 
     void removeShuffles() {
+        copies.removeAll();
         ShuffleFiles.remove(
                 spark, shuffles.stream().map(ShuffleDependency::shuffleId).toList());
     }

@@ -27,7 +27,7 @@ import scala.Product2;
 import scala.Tuple2;
 
 /** What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle. */
-record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles) implements Serializable {
+record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopies copies) implements Serializable {
     /** With less a task would only crawl, so it takes this much even if the memory manager has none to grant. */
     private static final long MIN_WORKSPACE_BYTES = 4 << 20;
 
@@ -60,7 +60,9 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles) implements 
     List<Rows> reread(Fetch fetch, TaskContext context) {
         long bytes = Math.min(3 * fetch.bytes(), spec.tuning().taskMemoryBytes() / 3);
         Workspace workspace = workspace(TaskMemory.reserve(context, bytes), context);
-        Both<Spool> spools = Spool.receive(spec, fetch, shuffles.read(fetch, context), workspace);
+        Iterator<Block> blocks = copies.find(fetch, context).orElseGet(() -> shuffles.read(fetch, context));
+        Both<Spool> spools = Spool.receive(spec, fetch, blocks, workspace);
+        copies.count(fetch, context);
         return List.of(
                 new Rows(Side.LEFT, spools.left().batches(), true),
                 new Rows(Side.RIGHT, spools.right().batches(), true));
@@ -80,7 +82,16 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles) implements 
                     TaskMemory.reserve(context, Math.min(wanted, spec.tuning().taskMemoryBytes() * 2 / 3));
             Workspace workspace = workspace(memory, context);
             TileJoin join = new TileJoin(spec, filter, tile, workspace);
-            return join.join(shuffles.read(tile.fetch(), context)).thenRun(() -> {
+            Iterator<Block> blocks = shuffles.read(tile.fetch(), context);
+            // With all the memory that it wanted, the workspace has room for the blocks until the tile ends.
+            List<Block> held = new ArrayList<>();
+            if (copies.wanted() && tile instanceof TilePlan.Bucket && memory.getUsed() >= wanted) {
+                blocks.forEachRemaining(held::add);
+            }
+            return join.join(held.isEmpty() ? blocks : held.iterator()).thenRun(() -> {
+                if (!held.isEmpty() && !join.outcome().passedOn().isEmpty()) {
+                    copies.keep(tile.fetch(), held);
+                }
                 outcomes.accept(join.outcome());
                 context.taskMetrics().incDiskBytesSpilled(workspace.spilledBytes());
                 workspace.close();
