@@ -11,6 +11,7 @@ import io.evenjoin.harness.faults.history.Recorder;
 import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.schedule.Episode;
 import io.evenjoin.harness.faults.schedule.Moment;
+import io.evenjoin.harness.faults.schedule.Scenario;
 import io.evenjoin.harness.faults.schedule.Strike;
 import io.evenjoin.harness.faults.schedule.Submission;
 import java.io.IOException;
@@ -73,7 +74,7 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
 
     /** Jobs take turns. The first must have the first turn, or the others would be over before its faults. */
     private List<RunningJob> submitOthersBehind(RunningJob first) throws IOException {
-        first.await(Moment.PROFILE);
+        first.await(episode.scenario() == Scenario.OVERWRITE_RACE ? Moment.START : Moment.PROFILE);
         List<RunningJob> jobs = new ArrayList<>(List.of(first));
         for (Submission submission :
                 episode.submissions().subList(1, episode.submissions().size())) {

@@ -44,8 +44,9 @@ final class RunCommand implements Callable<Integer> {
                 campaign.begin(Campaign.numbered("coordinator", coordinators), Campaign.numbered("worker", workers));
         try (Testbed testbed = new Testbed(setup, campaign.clientNames(), campaign.launcher(), campaign.folder());
                 Store store = new Store(setup.coordinators(), campaign.catalogFile())) {
+            List<String> nameNodes = testbed.relayedNameNodes();
             List<Client> clients = campaign.clientNames().stream()
-                    .map(name -> client(testbed, name))
+                    .map(name -> client(testbed, name, nameNodes))
                     .toList();
             campaign.play(
                     new Cluster(
@@ -63,13 +64,14 @@ final class RunCommand implements Callable<Integer> {
         return FaultsCommand.check(List.of(campaign.recorder().file()));
     }
 
-    private Client client(Testbed testbed, String name) {
+    private Client client(Testbed testbed, String name, List<String> nameNodes) {
         return new Client(
                 name,
                 Testbed.enter(name),
                 campaign.launcher(),
                 testbed.client(name),
                 testbed.secretFile(),
-                campaign.catalogFile());
+                campaign.catalogFile(),
+                nameNodes);
     }
 }

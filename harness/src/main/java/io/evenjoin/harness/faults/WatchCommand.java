@@ -48,7 +48,8 @@ final class WatchCommand implements Callable<Void> {
                         campaign.launcher(),
                         clusterFolder.toAbsolutePath(),
                         secretFile.toAbsolutePath(),
-                        campaign.catalogFile()))
+                        campaign.catalogFile(),
+                        List.of()))
                 .toList();
         try (Store store = new Store(coordinators, campaign.catalogFile())) {
             Cluster cluster = new Cluster(

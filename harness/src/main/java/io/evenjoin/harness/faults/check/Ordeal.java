@@ -5,6 +5,7 @@ import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Setup;
+import io.evenjoin.harness.faults.history.Way;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -29,7 +30,10 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
 
     /** Whether a fault struck the cluster or this job's own client, and not merely another client. */
     boolean faulted() {
-        return clientStruck() || struck(setup.workers()) > 0 || struck(setup.coordinators()) > 0;
+        return clientStruck()
+                || faults.stream().anyMatch(fault -> fault.kind() == FaultKind.LATE_RENAMES)
+                || struck(setup.workers()) > 0
+                || struck(setup.coordinators()) > 0;
     }
 
     /** Whether the promise is that the job commits. */
@@ -75,7 +79,9 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
 
     /** A slow worker is up. So is one that stood still only while everything did. */
     long workersUpThroughout() {
-        return setup.workers().size() - struck(setup.workers(), Set.of(FaultKind.SLOW, FaultKind.PAUSE));
+        return job.way() == Way.EMBEDDED
+                ? 1
+                : setup.workers().size() - struck(setup.workers(), Set.of(FaultKind.SLOW, FaultKind.PAUSE));
     }
 
     /** The faults that by themselves left the job without a majority of its workers. */

@@ -126,10 +126,11 @@ final class Outcomes {
 
     private static boolean lostRace(History history, Job job) {
         return job.reply().exitCode() == Reply.BAD_USAGE
-                && !job.request().overwrite()
                 && history.jobsFor(job.out())
                         .filter(rival ->
                                 rival.reply().mayHaveCommitted() && !job.span().endsBefore(rival.span()))
+                        .filter(rival ->
+                                !job.request().overwrite() || rival.span().overlaps(job.span()))
                         .anyMatch(rival ->
                                 !rival.request().options().equals(job.request().options()));
     }

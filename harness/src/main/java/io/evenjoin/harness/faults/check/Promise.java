@@ -9,7 +9,9 @@ import java.util.stream.Stream;
 public enum Promise {
     EXACT("a committed job holds exactly the true result", Results::wrongAfterCommit),
     ALL_OR_NOTHING("readers see nothing or a whole result", Results::partlyVisible),
-    ONE_WINNER("a result never changes unless it is overwritten", Results::changed),
+    ONE_WINNER(
+            "a result never changes unless it is overwritten",
+            history -> Stream.concat(Results.changed(history), Races.wonTwice(history))),
     DURABLE("a committed result survives", Results::lost),
     SURVIVES_MINORITY("a minority never fails a job, and running it again settles it", Outcomes::failedWithoutCause),
     REFUSES("a result over its limit is refused, and no other", Outcomes::misjudgedSize),

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * </pre>
  */
 final class Results {
-    private static final long PROGRESS_LAG_MILLIS = 2000;
+    static final long PROGRESS_LAG_MILLIS = 2000;
 
     private Results() {}
 
@@ -122,7 +122,9 @@ final class Results {
     }
 
     private static Stream<Read> readsAfter(History history, Job job) {
-        return readsAfter(history, job.out(), job.span(), other -> !other.equals(job));
+        Span untilCommitted = new Span(
+                job.span().startMillis(), Races.published(job).orElse(job.span().endMillis()));
+        return readsAfter(history, job.out(), untilCommitted, other -> !other.equals(job) && !Races.raced(other, job));
     }
 
     private static Stream<Read> readsAfter(History history, Read read) {

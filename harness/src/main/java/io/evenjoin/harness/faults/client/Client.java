@@ -20,9 +20,16 @@ import java.util.stream.Stream;
  * A machine from which the product's command line is used.
  *
  * @param entrance what to put before a command to run it on that machine
+ * @param nameNodes their addresses, for embedded jobs
  */
 public record Client(
-        String name, List<String> entrance, Path launcher, Path clusterFolder, Path secretFile, Path catalogFile) {
+        String name,
+        List<String> entrance,
+        Path launcher,
+        Path clusterFolder,
+        Path secretFile,
+        Path catalogFile,
+        List<String> nameNodes) {
     private static final int STATUS_PATIENCE_SECONDS = 60;
 
     public ClusterStatus status() throws IOException {
@@ -61,6 +68,7 @@ public record Client(
         return switch (request.way()) {
             case FOLDER, TABLE ->
                 command(Stream.concat(Stream.of("join"), arguments(request)).toArray(String[]::new));
+            case EMBEDDED -> embedded(request);
             case BATCH ->
                 command(
                         "batch",
@@ -85,6 +93,16 @@ public record Client(
             arguments.add("--overwrite");
         }
         return arguments.stream();
+    }
+
+    private ProcessBuilder embedded(Request request) {
+        List<String> command = new ArrayList<>(entrance);
+        command.addAll(List.of(launcher.toString(), "join", "--master=local[1]"));
+        arguments(request).forEach(command::add);
+        Store.settingsFor(nameNodes).forEach((key, value) -> command.add("--conf=spark.hadoop." + key + "=" + value));
+        ProcessBuilder join = new ProcessBuilder(command);
+        join.environment().put("EVENJOIN_HEAP", "1g");
+        return join;
     }
 
     private ProcessBuilder sqlProgram(Request request) throws IOException {

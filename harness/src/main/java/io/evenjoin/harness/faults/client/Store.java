@@ -8,6 +8,8 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
@@ -19,13 +21,13 @@ import org.apache.hadoop.fs.Path;
 public final class Store implements AutoCloseable {
     public static final String CLICKS = "/faults/clicks";
     public static final String IMPRESSIONS = "/faults/impressions";
+    public static final int NAME_NODE_PORT = 7002;
     static final String PACKED = "/faults/packed";
     static final String RESULTS = "/faults/results";
 
     /** The name under which a table's metadata refers to three coordinators. */
     private static final String SERVICE = "evenjoin";
 
-    private static final int NAME_NODE_PORT = 7002;
     /** A reader that gives up early looks again sooner. */
     private static final Map<String, String> IMPATIENT = Map.ofEntries(
             entry("ipc.client.connect.timeout", "1000"),
@@ -41,16 +43,29 @@ public final class Store implements AutoCloseable {
     public Store(List<String> coordinators, java.nio.file.Path catalogFile) throws IOException {
         Configuration settings = new Configuration();
         IMPATIENT.forEach(settings::set);
-        settings.set("fs.defaultFS", "hdfs://" + SERVICE);
-        settings.set("dfs.nameservices", SERVICE);
-        settings.set("dfs.ha.namenodes." + SERVICE, String.join(",", coordinators));
-        settings.set(
-                "dfs.client.failover.proxy.provider." + SERVICE,
-                "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
-        coordinators.forEach(
-                host -> settings.set("dfs.namenode.rpc-address." + SERVICE + "." + host, host + ":" + NAME_NODE_PORT));
+        settingsFor(coordinators.stream()
+                        .map(host -> host + ":" + NAME_NODE_PORT)
+                        .toList())
+                .forEach(settings::set);
         hdfs = FileSystem.newInstance(settings);
         catalog = new Catalog(catalogFile, settings);
+    }
+
+    /** What any Hadoop client needs to find the active one of these. */
+    static Map<String, String> settingsFor(List<String> nameNodes) {
+        Map<String, String> settings = new TreeMap<>();
+        List<String> ids =
+                IntStream.range(0, nameNodes.size()).mapToObj(i -> "n" + i).toList();
+        settings.put("fs.defaultFS", "hdfs://" + SERVICE);
+        settings.put("dfs.nameservices", SERVICE);
+        settings.put("dfs.ha.namenodes." + SERVICE, String.join(",", ids));
+        settings.put(
+                "dfs.client.failover.proxy.provider." + SERVICE,
+                "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
+        for (int i = 0; i < ids.size(); i++) {
+            settings.put("dfs.namenode.rpc-address." + SERVICE + "." + ids.get(i), nameNodes.get(i));
+        }
+        return settings;
     }
 
     public void setInputCopies(int copies) throws IOException {

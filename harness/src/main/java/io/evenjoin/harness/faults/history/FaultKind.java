@@ -28,5 +28,7 @@ public enum FaultKind {
     /** The machines hear everything, and what they send is lost. */
     MUTE,
     /** Cut from the other workers only: heartbeats still reach the coordinators and the drivers. */
-    PARTITION_PEERS
+    PARTITION_PEERS,
+    /** The renames of embedded jobs reach the name node together, and some of them late. No machine is down. */
+    LATE_RENAMES
 }

@@ -29,6 +29,14 @@ public record Job(String name, int episode, String client, Request request, Span
                 .findFirst();
     }
 
+    /** A job that starts over announces its stages again. */
+    public Optional<Long> lastStartOf(String stageName) {
+        return stages.stream()
+                .filter(stage -> stage.name().equals(stageName))
+                .map(Stage::atMillis)
+                .max(Long::compare);
+    }
+
     public String stageAt(long millis) {
         return stages.stream()
                 .filter(stage -> stage.atMillis() <= millis)

@@ -13,11 +13,13 @@ public enum Way {
     /** The same with {@code partitionBy}. */
     SQL_PARTITIONED_WRITE,
     /** Counts and sums in Spark SQL. The answer is in the reply, and nothing is stored. */
-    REPORT;
+    REPORT,
+    /** {@code join --out} on the client's own cores, over the cluster's HDFS. It waits for no turn. */
+    EMBEDDED;
 
     /** Whether the job prints a line for each stage, and each worker's counts at the end. */
     public boolean detailed() {
-        return this == FOLDER || this == TABLE;
+        return this == FOLDER || this == TABLE || this == EMBEDDED;
     }
 
     /** Whether the reply is evenjoin's own, and not that of our Spark program. */

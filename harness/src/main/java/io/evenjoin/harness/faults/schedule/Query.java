@@ -53,7 +53,7 @@ public enum Query {
     /** A table is never packed, and the lines of a batch have no settings of their own. */
     public boolean suits(Way way) {
         return switch (way) {
-            case FOLDER -> true;
+            case FOLDER, EMBEDDED -> true;
             case TABLE -> this != FULL_PACKED;
             case BATCH -> !flags.contains("--conf");
             case SQL_WRITE, SQL_PARTITIONED_WRITE -> EnumSet.range(INNER, FULL).contains(this);

@@ -27,6 +27,8 @@ public enum Scenario {
     BRIEF_MAJORITY(1),
     /** The moment that a job has committed, every machine loses power, and one of them its disk too. */
     BLACKOUT(1),
+    /** Every client overwrites one folder at the same moment. It is asked for by name, so that seeds keep their schedules. */
+    OVERWRITE_RACE(0),
     /** The faults come by other means, and are merged into the history afterwards. */
     OUTSIDE(0);
 
@@ -39,6 +41,7 @@ public enum Scenario {
     /** A report is Spark's own query, which is promised to outlive the loss of a few workers and no more. */
     List<Way> ways() {
         return Stream.concat(Collections.nCopies(3, Way.FOLDER).stream(), Stream.of(Way.values()))
+                .filter(way -> way != Way.EMBEDDED)
                 .filter(way -> way != Way.REPORT || this == MINORITY || this == STAGGERED)
                 .toList();
     }

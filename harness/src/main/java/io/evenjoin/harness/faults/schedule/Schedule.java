@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The episodes of a run: a pure function of its seed, its machines and its scenarios. The first is calm. */
@@ -37,18 +38,22 @@ public final class Schedule {
 
     public Episode next(Scenario scenario) {
         List<Strike> drawn = strikes.draw(scenario);
-        List<Submission> submissions = scenario == Scenario.CALM
-                ? clients.stream()
+        List<Submission> submissions = switch (scenario) {
+            case CALM ->
+                clients.stream()
                         .map(client -> intoNew(client, Way.FOLDER, calmQuery()))
-                        .toList()
-                : behind(first(scenario, drawn));
+                        .toList();
+            case OVERWRITE_RACE -> overwriters();
+            default -> behind(first(scenario, drawn));
+        };
         previous = submissions.get(0);
         return new Episode(episodes++, scenario, submissions, drawn, dice.oneIn(4));
     }
 
     private Submission first(Scenario scenario, List<Strike> drawn) {
         boolean overwrite = previous.way().detailed() && dice.oneIn(4);
-        Way way = overwrite ? previous.way() : dice.oneOf(scenario.ways());
+        Way asBefore = previous.way() == Way.TABLE ? Way.TABLE : Way.FOLDER;
+        Way way = overwrite ? asBefore : dice.oneOf(scenario.ways());
         boolean betweenRounds =
                 way.detailed() && drawn.stream().anyMatch(strike -> strike.moment() == Moment.NEXT_ROUND);
         Query query = betweenRounds ? dice.oneOf(Query.withSecondRound()) : anyQuery(way);
@@ -69,6 +74,16 @@ public final class Schedule {
             return new Submission(client, first.way(), query, first.out(), false);
         }
         return intoNew(client, Way.FOLDER, anyQuery(Way.FOLDER));
+    }
+
+    /** Each has a query of its own, so that a reader can tell who won. Jobs on the workers would take turns. */
+    private List<Submission> overwriters() {
+        boolean folderBefore = previous.way().detailed() && previous.way() != Way.TABLE;
+        String out = folderBefore ? previous.out() : "result-" + episodes;
+        List<Query> queries = dice.some(clients.size(), List.copyOf(EnumSet.range(Query.INNER, Query.FULL_PACKED)));
+        return IntStream.range(0, clients.size())
+                .mapToObj(i -> new Submission(clients.get(i), Way.EMBEDDED, queries.get(i), out, true))
+                .toList();
     }
 
     private Submission intoNew(String client, Way way, Query query) {

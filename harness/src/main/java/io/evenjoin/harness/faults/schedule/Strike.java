@@ -12,6 +12,9 @@ public record Strike(FaultKind kind, List<String> machines, Moment moment, Durat
     /** Before a daemon's name, stands for whichever coordinator has the active one when the episode begins. */
     public static final String ACTIVE = "active ";
 
+    /** Stands for the way from embedded jobs to the name nodes. */
+    public static final String RELAY = "relay";
+
     @Override
     public String toString() {
         return "%s %s at %s + %d ms, %s"

@@ -61,6 +61,7 @@ record Strikes(Dice dice, Setup setup, List<String> clients) {
             case MAJORITY -> List.of(onMajority(minority, LASTING));
             case BRIEF_MAJORITY -> List.of(onMajority(minority, briefHold()));
             case BLACKOUT -> blackout();
+            case OVERWRITE_RACE -> race();
         };
     }
 
@@ -115,6 +116,11 @@ record Strikes(Dice dice, Setup setup, List<String> clients) {
         return List.of(
                 new Strike(POWER_LOSS, others, Moment.DONE, Duration.ZERO, Duration.ofSeconds(1)),
                 new Strike(WIPE, wiped, Moment.DONE, Duration.ZERO, Duration.ofSeconds(1)));
+    }
+
+    private List<Strike> race() {
+        Strike late = new Strike(FaultKind.LATE_RENAMES, List.of(Strike.RELAY), Moment.START, Duration.ZERO, LASTING);
+        return dice.oneIn(3) ? List.of(late, nearCommit(KILL, clients.get(0), Duration.ZERO)) : List.of(late);
     }
 
     private List<String> workers(int count) {

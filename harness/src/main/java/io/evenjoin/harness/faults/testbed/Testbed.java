@@ -1,9 +1,11 @@
 package io.evenjoin.harness.faults.testbed;
 
+import io.evenjoin.harness.faults.client.Store;
 import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Setup;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ public final class Testbed implements Machines, AutoCloseable {
     private final Path folder;
     private final List<String> machines;
     private final Network network;
+    private final Relay relay;
     private final Map<String, Node> nodes = new LinkedHashMap<>();
 
     public Testbed(Setup setup, List<String> clients, Path launcher, Path folder) throws IOException {
@@ -33,6 +36,7 @@ public final class Testbed implements Machines, AutoCloseable {
                 .flatMap(List::stream)
                 .toList();
         this.network = new Network(machines, folder);
+        this.relay = new Relay(setup.seed());
         // The second mount keeps our JVMs' files, which are named by process id, apart from those of other namespaces.
         Shell.run(
                 "for place in %s /tmp/hsperfdata_root; do mkdir -p $place; mount -t tmpfs -o mode=755 none $place; done"
@@ -50,6 +54,15 @@ public final class Testbed implements Machines, AutoCloseable {
         Path clientFolder = folder.resolve("logs").resolve(machine);
         Shell.run(String.join(" ", nodeCommand("client", machine, clientFolder)));
         return clientFolder;
+    }
+
+    /** Where embedded jobs find the name nodes. */
+    public List<String> relayedNameNodes() throws IOException {
+        List<String> addresses = new ArrayList<>();
+        for (String coordinator : setup.coordinators()) {
+            addresses.add("hub:" + relay.open(coordinator, Store.NAME_NODE_PORT));
+        }
+        return addresses;
     }
 
     public Path secretFile() {
@@ -113,6 +126,7 @@ public final class Testbed implements Machines, AutoCloseable {
                 struck.forEach(node -> node.disk().hang());
                 yield () -> struck.forEach(node -> node.disk().answer());
             }
+            case LATE_RENAMES -> relay.delayRenames(machines.size() - nodes.size());
             case PARTITION -> cutBothWays(targets, others);
             case DEAFEN -> network.cut(others, targets);
             case MUTE -> network.cut(targets, others);

@@ -18,6 +18,7 @@ import io.evenjoin.harness.faults.history.Way;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Writes a history by hand, in seconds. It opens with a calm job of 10 s on five workers. */
 final class Story {
@@ -78,6 +79,17 @@ final class Story {
         List<Job.Stage> stages = List.of(new Job.Stage(stage, 1000L * (until - 1)));
         Request request = new Request(Way.FOLDER, "out", true, List.of(), FULL);
         return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply));
+    }
+
+    /** An overwriting job that tells of its stages, and ends 10 s after its commit. */
+    Story racer(int from, int commitsAt, Fingerprint expected, Reply reply) {
+        List<Job.Stage> stages = new ArrayList<>(List.of(new Job.Stage("profile", 1000L * from)));
+        Stream.of("commit", "commit: checked", "commit: published")
+                .limit(reply.committed() ? 3 : 2)
+                .forEach(name -> stages.add(new Job.Stage(name, 1000L * commitsAt)));
+        Request request = new Request(Way.FOLDER, "out", true, List.of(expected.hashSum()), expected);
+        return add(new Job("job" + events.size(), 1, "client", request, span(from, commitsAt + 10), stages, reply))
+                .fault(from, commitsAt, FaultKind.LATE_RENAMES, "relay");
     }
 
     Story fault(int from, int until, FaultKind kind, String... machines) {

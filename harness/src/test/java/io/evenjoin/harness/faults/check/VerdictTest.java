@@ -103,6 +103,32 @@ class VerdictTest {
     }
 
     @Test
+    void acceptsOneWinnerOfTwoOverwritesAndALaterOneThatReplacesIt() {
+        story.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, OCCUPIED).audit(12, INNER, "a");
+        story.racer(13, 18, FULL, COMMITTED).read(17, POLL, NOTHING).audit(30, FULL, "b");
+        assertBroken();
+    }
+
+    @Test
+    void catchesTwoWinnersOfTwoOverwrites() {
+        story.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, COMMITTED).audit(30, FULL, "b");
+        assertBroken(Promise.EXACT, Promise.ONE_WINNER);
+    }
+
+    @Test
+    void catchesALoserThatMovedTheWinnersResultForAMoment() {
+        story.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, OCCUPIED);
+        story.read(12, POLL, NOTHING).audit(30, INNER, "a");
+        assertBroken(Promise.DURABLE);
+    }
+
+    @Test
+    void catchesAnOverwriteThatLostToNobody() {
+        story.racer(0, 10, INNER, COMMITTED).racer(30, 40, FULL, OCCUPIED).audit(60, INNER, "a");
+        assertBroken(Promise.SURVIVES_MINORITY, Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
     void catchesAZombiesLateEmptyFile() {
         story.job(0, 10, INNER, COMMITTED).poll(11, INNER, "a").audit(20, INNER, "a", "zombie");
         assertBroken(Promise.ONE_WINNER);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Setup;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ScheduleTest {
@@ -36,8 +36,9 @@ class ScheduleTest {
 
     private static List<Episode> episodes(long seed) {
         Setup setup = new Setup("abc", seed, List.of("c1"), List.of("w1", "w2", "w3", "w4", "w5"));
-        return Stream.generate(new Schedule(setup, List.of("a", "b"), Scenario.deck())::next)
-                .limit(200)
+        Schedule schedule = new Schedule(setup, List.of("a", "b"), Scenario.deck());
+        return IntStream.rangeClosed(0, 200)
+                .mapToObj(i -> i < 200 ? schedule.next() : schedule.next(Scenario.OVERWRITE_RACE))
                 .toList();
     }
 }

@@ -1,0 +1,95 @@
+package io.evenjoin.harness.faults.testbed;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Stands between embedded jobs and the name nodes, and can make their renames late. Left alone, jobs reach their commits
+ * seconds apart, and each is through in milliseconds.
+ *
+ * <pre>
+ *   job A   ---- rename ....|- look - rename - rename
+ *   job B   -------- rename |- look - rename ............ -&gt; rests on a look from before A's commit
+ *                           all have come
+ * </pre>
+ */
+final class Relay {
+    /** The first call waits for the others well within its own time-out. */
+    private static final int GATHERING_SECONDS = 10;
+
+    private static final int MOST_DELAY_MILLIS = 2000;
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    private final Random random;
+    private volatile Optional<CountDownLatch> racers = Optional.empty();
+
+    Relay(long seed) {
+        random = new Random(seed);
+    }
+
+    /** Returns the port at which the target can be reached, for as long as the harness runs. */
+    int open(String targetHost, int targetPort) throws IOException {
+        ServerSocket door = new ServerSocket(0);
+        inBackground(() -> {
+            while (true) {
+                Socket client = door.accept();
+                inBackground(() -> serve(client, targetHost, targetPort));
+            }
+        });
+        return door.getLocalPort();
+    }
+
+    /** Holds renames until so many have come, and from then on one in two for a while. Returns what ends that. */
+    Runnable delayRenames(int jobs) {
+        racers = Optional.of(new CountDownLatch(jobs));
+        return () -> racers = Optional.empty();
+    }
+
+    private Void serve(Socket client, String targetHost, int targetPort) throws IOException, InterruptedException {
+        try (client;
+                Socket nameNode = new Socket(targetHost, targetPort)) {
+            client.setTcpNoDelay(true);
+            nameNode.setTcpNoDelay(true);
+            inBackground(() -> {
+                try (client) {
+                    return nameNode.getInputStream().transferTo(client.getOutputStream());
+                }
+            });
+            byte[] call = new byte[BUFFER_BYTES];
+            for (int length; (length = client.getInputStream().read(call)) > 0; ) {
+                // HDFS sends each call at once, with its method's name in the clear.
+                if (new String(call, 0, length, ISO_8859_1).contains("rename")) {
+                    hold();
+                }
+                nameNode.getOutputStream().write(call, 0, length);
+            }
+        }
+        return null;
+    }
+
+    /** A failure only closes a connection, which its client sees. */
+    private static void inBackground(Callable<?> work) {
+        Thread thread = new Thread(new FutureTask<>(work));
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private void hold() throws InterruptedException {
+        Optional<CountDownLatch> race = racers;
+        if (race.isPresent()) {
+            race.get().countDown();
+            if (race.get().await(GATHERING_SECONDS, TimeUnit.SECONDS) && random.nextBoolean()) {
+                Thread.sleep(random.nextInt(MOST_DELAY_MILLIS));
+            }
+        }
+    }
+}
