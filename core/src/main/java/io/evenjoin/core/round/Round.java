@@ -148,9 +148,8 @@ final class Round {
     }
 
     private List<Task> buckets() {
-        // A fold's tasks may run again long after this round, and what a bucket passes on depends on its memory. A
-        // missed
-        // key costs a fold only its rows.
+        // A fold's tasks may run again long after this round, and what a bucket passes on depends on its memory.
+        // A missed key costs a fold only its rows.
         double maxKeyPairs = planner.spec().packing().folded() ? Double.POSITIVE_INFINITY : limits.bucketKeyPairs();
         List<Task> tasks = new ArrayList<>();
         for (int slot = 0; slot < counts.routes().buckets(); slot++) {

@@ -3,15 +3,11 @@ package io.evenjoin.spark.run;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Packer;
-import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.fold.Fold;
 import io.evenjoin.core.fold.Folder;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.TilePlan;
-import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.result.Pieces;
-import io.evenjoin.core.round.Stages.Finished;
 import io.evenjoin.spark.rows.Encoding;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Frozen;
@@ -21,9 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
@@ -50,7 +44,6 @@ final class Folds implements Outlet<Boolean> {
 
     private final Fold fold;
     private final List<RDD<Object>> stages = new ArrayList<>();
-    private RDD<Object> unsettled;
 
     /** No record, since Spark may be set to cache with Kryo. */
     private static final class Groups implements Serializable {
@@ -75,42 +68,8 @@ final class Folds implements Outlet<Boolean> {
         RDD<Object> cached = new MappedRdd<TilePlan, Object>(
                         tasks, (tiles, context) -> fold(shipped, work, tiles, context))
                 .persist(StorageLevel.DISK_ONLY());
-        unsettled = cached;
+        stages.add(cached);
         return new MappedRdd<>(cached, (values, context) -> Iterators.flatMap(values, Folds::attemptIn));
-    }
-
-    @Override
-    public void settle(List<Finished> winners) {
-        List<Set<Long>> passedOn = winners.stream().map(Folds::keysPassedOn).toList();
-        stages.add(unsettled
-                .toJavaRDD()
-                .mapPartitionsWithIndex((task, values) -> heldTo(passedOn.get(task), values), true)
-                .rdd());
-    }
-
-    /**
-     * Which keys a bucket passes on depends on the memory that it was granted. Groups that were made again may thus hold a key
-     * that a later round has counted too, or lack one that none has.
-     */
-    static Iterator<Object> heldTo(Set<Long> passedOnByWinner, Iterator<Object> values) {
-        return Iterators.map(values, value -> {
-            attemptIn(value).forEachRemaining(attempt -> {
-                if (!keysPassedOn(attempt.finished()).equals(passedOnByWinner)) {
-                    throw new EvenJoinException(
-                            ErrorCode.COUNTS_DISAGREE,
-                            "A task of the report ran again, and left other keys to the next round than before.",
-                            "Run the query again.");
-                }
-            });
-            return value;
-        });
-    }
-
-    private static Set<Long> keysPassedOn(Finished task) {
-        return task.outcomes().stream()
-                .flatMap(outcome -> outcome.passedOn().stream())
-                .map(KeyCount::hash)
-                .collect(Collectors.toSet());
     }
 
     /** In few partitions, since what comes next merges the groups of each, and shuffles those that remain. */

@@ -180,11 +180,15 @@ class AggregateBeforeJoinTest {
         assertThat(assertSameAsSpark(query, true)).noneMatch(row -> row.endsWith("Exception"));
     }
 
+    /** Which keys a bucket would pass on depends on its memory, so it must keep even those that the profile missed. */
     @Test
     void foldsAgainWhatALostWorkerHadCached() {
         SparkSession session = session(true);
+        session.conf().set(Setting.SAMPLE_STRIDE.key(), 1_000_000);
         session.conf().set("spark.sql.adaptive.enabled", false);
-        Dataset<Row> report = session.sql("SELECT lg, count(*), sum(ri) FROM l FULL JOIN r ON lk = rk GROUP BY lg");
+        String side = "(SELECT if(id %% 2 = 0, -1, id) %1$sk, id %% 10 %1$sg FROM range(1, 200000, 1, 4))";
+        Dataset<Row> report = session.sql("SELECT lg, count(*), sum(rg) FROM %s FULL JOIN %s ON lk = rk GROUP BY lg"
+                .formatted(side.formatted("l"), side.formatted("r")));
         SparkPlan fold = report.queryExecution()
                 .executedPlan()
                 .find(FoldExec.class::isInstance)
@@ -192,6 +196,7 @@ class AggregateBeforeJoinTest {
         JavaRDD<String> folded =
                 fold.execute().toJavaRDD().map(row -> row.copy().toString());
         List<String> first = folded.collect();
+        assertThat(fold.children().head().longMetric("rounds").value()).isOne();
 
         Collection<JavaRDD<?>> cached = JavaSparkContext.fromSparkContext(spark.sparkContext())
                 .getPersistentRDDs()
