@@ -1,8 +1,10 @@
 package io.evenjoin.cli.cluster.daemon;
 
+import io.evenjoin.cli.cluster.layout.Http;
 import io.evenjoin.cli.cluster.layout.Leaders;
 import io.evenjoin.cli.cluster.layout.Leaders.Master;
 import io.evenjoin.cli.cluster.layout.Node;
+import io.evenjoin.cli.cluster.layout.Port;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,9 @@ record Membership(Node node, Path jobs) {
                 && canHaveExecutor(worker)) {
             Optional<Master> master = new Leaders(node.cluster()).master();
             absences = master.isPresent() && !master.get().lists(node.host()) ? absences + 1 : 0;
+            if (absences > 0 && followsAnotherThan(master.get())) {
+                break;
+            }
             int workers = master.map(active -> active.workers().size()).orElse(0);
             intervalMillis = Math.max(MIN_INTERVAL.toMillis(), workers * INTERVAL_FOR_EACH_WORKER.toMillis());
         }
@@ -48,6 +53,15 @@ record Membership(Node node, Path jobs) {
             worker.descendants().forEach(ProcessHandle::destroyForcibly);
             worker.destroyForcibly();
         }
+    }
+
+    /** Such a worker calls only its old master again, and the new one calls only the workers that it has inherited. */
+    private boolean followsAnotherThan(Master active) {
+        String url = "spark://" + node.cluster().address(active.host(), Port.MASTER);
+        return Http.json(node.address(Port.WORKER_WEB), "/json/")
+                .map(worker -> worker.path("masterurl").asText())
+                .filter(followed -> !followed.isEmpty() && !followed.equals(url))
+                .isPresent();
     }
 
     private boolean canHaveExecutor(Process worker) {
