@@ -5,6 +5,7 @@ import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.Summary;
 import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.errand.Errands;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.core.error.ErrorCode;
@@ -108,7 +109,7 @@ public final class GenerateCommand implements Callable<Integer> {
     }
 
     private void generateOnCluster(Workload workload, Console console) throws Exception {
-        try (Session session = new Session(SparkSettings.defaultsFor(new ClusterClient(cluster)))) {
+        try (Session session = new Session(Errands.settings(SparkSettings.defaultsFor(new ClusterClient(cluster))))) {
             SlicedWorkload slices = new SlicedWorkload(workload, scale, seed, workload.rows(scale));
             Interruption.guard(
                     () -> {

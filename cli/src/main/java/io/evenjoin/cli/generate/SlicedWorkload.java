@@ -2,7 +2,8 @@ package io.evenjoin.cli.generate;
 
 import io.evenjoin.cli.cluster.client.Copy;
 import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.spark.watch.Watchdog;
+import io.evenjoin.cli.errand.Errands;
+import io.evenjoin.cli.table.Concurrently;
 import java.io.IOException;
 import java.io.Serializable;
 import java.math.BigDecimal;
@@ -16,6 +17,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.SparkSession;
@@ -39,8 +41,9 @@ record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Workload.R
                 Workload.TABLES.stream().map(table -> new Path(out, table)).toList();
         requireFree(files, tables);
         Path staging = new Path(out, "_generating-" + UUID.randomUUID());
-        try {
-            List<String> winners = Watchdog.watchReading(spark, () -> writeSlices(context, staging.toString()));
+        try (Errands errands = new Errands(spark)) {
+            List<String> winners =
+                    errands.start(slices(context, staging.toString())).join();
             for (String table : Workload.TABLES) {
                 gather(files, winners, new Path(staging, table));
             }
@@ -54,15 +57,14 @@ record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Workload.R
         }
     }
 
-    private List<String> writeSlices(JavaSparkContext context, String staging) {
+    private JavaRDD<String> slices(JavaSparkContext context, String staging) {
         int cores = context.defaultParallelism();
         int count = cores * Math.toIntExact(1 + rows.left() / (cores * MAX_SLICE_ROWS));
         Broadcast<SerializableConfiguration> hadoop =
                 context.broadcast(new SerializableConfiguration(context.hadoopConfiguration()));
         return context.parallelize(IntStream.range(0, count).boxed().toList(), count)
                 .map(index -> writeSlice(
-                        workload.slice(index, count, rows), hadoop.value().value(), staging))
-                .collect();
+                        workload.slice(index, count, rows), hadoop.value().value(), staging));
     }
 
     /** Returns the attempt's own folder. */
@@ -80,12 +82,13 @@ record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Workload.R
 
     private static void gather(FileSystem files, List<String> winners, Path table) throws IOException {
         files.mkdirs(table);
-        for (int index = 0; index < winners.size(); index++) {
+        Concurrently.map(IntStream.range(0, winners.size()).boxed().toList(), index -> {
             for (FileStatus file : files.listStatus(new Path(winners.get(index), table.getName()))) {
                 String name = "slice-%05d-%s".formatted(index, file.getPath().getName());
                 rename(files, file.getPath(), new Path(table, name));
             }
-        }
+            return index;
+        });
     }
 
     private static void requireFree(FileSystem files, List<Path> tables) throws IOException {

@@ -8,19 +8,18 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.apache.hadoop.fs.FileStatus;
 
 /** Does something to many files at once, since each mostly waits for a disk or the network. */
 public final class Concurrently {
     private static final int THREADS = 16;
 
-    public interface FileTask<T> {
-        T apply(FileStatus file) throws IOException;
+    public interface FileTask<F, T> {
+        T apply(F file) throws IOException;
     }
 
     private Concurrently() {}
 
-    public static <T> List<T> map(List<FileStatus> files, FileTask<T> task) throws IOException {
+    public static <F, T> List<T> map(List<F> files, FileTask<F, T> task) throws IOException {
         ExecutorService threads = Executors.newFixedThreadPool(THREADS);
         try {
             List<T> results = new ArrayList<>();

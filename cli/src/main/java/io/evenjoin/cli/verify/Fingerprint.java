@@ -19,9 +19,13 @@ import java.util.List;
 record Fingerprint(BigInteger rows, BigInteger first, BigInteger second) implements Serializable {
     static final Fingerprint EMPTY = new Fingerprint(BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO);
 
-    /** From the one row of a query of three sums, which are null over no rows. */
+    /** Adds up the rows of a query of three sums, which are null over no rows. */
     static Fingerprint of(List<List<String>> answer) {
-        List<BigInteger> sums = answer.get(0).stream()
+        return answer.stream().map(Fingerprint::ofRow).reduce(EMPTY, Fingerprint::plus);
+    }
+
+    static Fingerprint ofRow(List<String> row) {
+        List<BigInteger> sums = row.stream()
                 .map(sum -> sum == null ? BigInteger.ZERO : new BigInteger(sum))
                 .toList();
         return new Fingerprint(sums.get(0), sums.get(1), sums.get(2));
@@ -33,6 +37,11 @@ record Fingerprint(BigInteger rows, BigInteger first, BigInteger second) impleme
 
     static String secondHalf(String hash) {
         return "(" + hash + " & 2147483647::UBIGINT)::BIGINT";
+    }
+
+    /** Of all pairs, from the count and the sums of each side's rows. */
+    Fingerprint times(Fingerprint other) {
+        return new Fingerprint(rows.multiply(other.rows), first.multiply(other.first), second.multiply(other.second));
     }
 
     Fingerprint plus(Fingerprint other) {

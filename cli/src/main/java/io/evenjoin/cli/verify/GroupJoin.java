@@ -5,6 +5,7 @@ import java.io.Serializable;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Joins one slice of the two sides' groups; see {@link ReferenceJoin}. It is only SQL text, so any DuckDB can run it.
@@ -20,10 +21,26 @@ record GroupJoin(String how, List<String> keys, String equals, String where, Str
     /** A hash join tests every pair of a key. Above this many, the key is joined alone, where DuckDB can sort instead. */
     private static final long MAX_TESTED_PAIRS = 100_000_000;
 
+    /** For groups that have the cell of a {@link Window}. */
+    GroupJoin inCells() {
+        return new GroupJoin(
+                how, Stream.concat(keys.stream(), Stream.of(Window.CELL)).toList(), equals, where, sums);
+    }
+
+    /** Groups that may match have the same. */
+    String keyHash() {
+        return "hash(hash(" + String.join(", ", keys) + "))";
+    }
+
     Fingerprint fingerprint(DuckDb duckDb, String left, String right) throws SQLException {
         String sameKeys = sameKeys("\"left\"", "\"right\"");
         if (where.isEmpty()) {
             return join(duckDb, left, right, sameKeys);
+        }
+        String whole = sameKeys + " AND (" + where + "\n)";
+        if (keys.contains(Window.CELL)) {
+            // A fair share of a cell's pairs match, so all may be tested. In order, they are tested within the cache.
+            return join(duckDb, left + " ORDER BY " + Window.CELL, right + " ORDER BY " + Window.CELL, whole);
         }
         duckDb.execute("CREATE OR REPLACE TABLE left_groups AS " + left);
         duckDb.execute("CREATE OR REPLACE TABLE right_groups AS " + right);
@@ -32,7 +49,7 @@ record GroupJoin(String how, List<String> keys, String equals, String where, Str
                 duckDb,
                 "FROM left_groups ANTI JOIN heavy ON " + sameKeys("left_groups", "heavy"),
                 "FROM right_groups ANTI JOIN heavy ON " + sameKeys("right_groups", "heavy"),
-                sameKeys + " AND (" + where + "\n)");
+                whole);
         for (long heavy = 1; heavy <= heavyKeys; heavy++) {
             String ofKey = "_heavy WHERE \"#heavy\" = " + heavy;
             total = total.plus(join(duckDb, "FROM left" + ofKey, "FROM right" + ofKey, where));

@@ -13,8 +13,11 @@ import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.packed.PackedLayout;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.hadoop.fs.FileStatus;
 
 /** Takes the fingerprint of a packed result's products from one pass over their chunks. See {@link Fingerprint}. */
@@ -37,20 +40,39 @@ record ProductScan(DuckDb duckDb, Both<TableFiles> chunks) {
     }
 
     Fingerprint fingerprint(Map<Side, RowHash> hashes) throws IOException, SQLException {
-        return Fingerprint.of(duckDb.query("""
-                SELECT sum(l.n * r.n), sum(l.first * r.first), sum(l.second * r.second)
-                FROM (%s) l JOIN (%s) r USING ("#product")""".formatted(sums(hashes.get(Side.LEFT)), sums(hashes.get(Side.RIGHT)))));
+        Map<Side, List<List<String>>> sums = new EnumMap<>(Side.class);
+        for (Side side : Side.values()) {
+            TableFiles table = chunks.on(side);
+            DuckDbScan scan = DuckDbScan.of(table, table.files(), duckDb.scratch());
+            sums.put(side, duckDb.query(sums(hashes.get(side), scan.stored())));
+        }
+        return multiply(sums.get(Side.LEFT), sums.get(Side.RIGHT));
     }
 
-    private String sums(RowHash hash) throws IOException {
-        TableFiles table = chunks.on(hash.side());
+    CompletableFuture<Fingerprint> fingerprint(Map<Side, RowHash> hashes, Workers workers) throws IOException {
+        return workers.query(chunks.left(), sums(hashes.get(Side.LEFT), Workers.PORTION))
+                .thenCombine(
+                        workers.query(chunks.right(), sums(hashes.get(Side.RIGHT), Workers.PORTION)),
+                        ProductScan::multiply);
+    }
+
+    private static String sums(RowHash hash, String rows) {
         return """
-                SELECT "#product", count(*)::HUGEINT AS n, sum(%s) AS first, sum(%s) AS second
-                FROM (SELECT %s AS "#product", %s AS "#hash" FROM %s) GROUP BY 1""".formatted(
-                        firstHalf("\"#hash\""),
-                        secondHalf("\"#hash\""),
-                        PackedLayout.PRODUCT,
-                        hash.ofResultRow(),
-                        DuckDbScan.of(table, table.files(), duckDb.scratch()).stored());
+                SELECT count(*), sum(%s), sum(%s), "#product"
+                FROM (SELECT %s AS "#product", %s AS "#hash" FROM %s) WHERE "#product" IS NOT NULL GROUP BY ALL""".formatted(
+                firstHalf("\"#hash\""), secondHalf("\"#hash\""), PackedLayout.PRODUCT, hash.ofResultRow(), rows);
+    }
+
+    private static Fingerprint multiply(List<List<String>> leftSums, List<List<String>> rightSums) {
+        Map<String, Fingerprint> right = byProduct(rightSums);
+        return byProduct(leftSums).entrySet().stream()
+                .map(left -> left.getValue().times(right.getOrDefault(left.getKey(), Fingerprint.EMPTY)))
+                .reduce(Fingerprint.EMPTY, Fingerprint::plus);
+    }
+
+    private static Map<String, Fingerprint> byProduct(List<List<String>> sums) {
+        return sums.stream()
+                .collect(Collectors.toMap(
+                        row -> row.get(3), row -> Fingerprint.ofRow(row.subList(0, 3)), Fingerprint::plus));
     }
 }

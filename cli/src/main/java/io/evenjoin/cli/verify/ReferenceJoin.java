@@ -8,16 +8,19 @@ import io.evenjoin.cli.definition.Names;
 import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.hadoop.fs.FileStatus;
 
 /**
  * The fingerprint of the true result, by DuckDB's own join. Rows that agree on all that the ON clause reads have the
@@ -46,7 +49,7 @@ record ReferenceJoin(
         Fingerprint total = Fingerprint.EMPTY;
         for (long slice = 0; slice < slices; slice++) {
             progress.accept((double) slice / slices);
-            String inSlice = slices == 1 ? "true" : keyHash() + " % " + slices + " = " + slice;
+            String inSlice = slices == 1 ? "true" : groupJoin().keyHash() + " % " + slices + " = " + slice;
             Both<String> groups =
                     Both.of(side -> groups(side, keyTypes, sides.get(side).view(), inSlice));
             total = total.plus(groupJoin().fingerprint(duckDb, groups.left(), groups.right()));
@@ -55,15 +58,40 @@ record ReferenceJoin(
     }
 
     /** Groups each file by itself, which the identity allows as well. */
-    Fingerprint fingerprint(Workers workers, long inputRows, String setUp) throws SQLException {
+    CompletableFuture<Fingerprint> fingerprint(Workers workers, long inputRows, String setUp)
+            throws IOException, SQLException {
         List<String> keyTypes = keyTypes();
-        Map<Side, Workers.Groups> groups = new EnumMap<>(Side.class);
+        Optional<Window> window =
+                condition.isEmpty() ? Optional.empty() : Window.find(duckDb, condition.get(), definition.how(), sides);
+        Map<Side, Map<String, String>> types = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
-            Map<String, String> types = duckDb.describe(groups(side.side(), keyTypes, side.view(), "true"));
-            String query = groups(side.side(), keyTypes, Workers.PORTION, "true");
-            groups.put(side.side(), new Workers.Groups(side.table(), query, types, keyHash()));
+            types.put(side.side(), duckDb.describe(groupsOfFile(side.side(), keyTypes, side.view(), window)));
         }
-        return workers.join(Both.of(groups::get), inputRows, setUp, groupJoin());
+        GroupShuffle shuffle = new GroupShuffle(
+                Both.of(side -> groupsOfFile(side, keyTypes, Workers.PORTION, window)),
+                Both.of(types::get),
+                setUp,
+                window.isPresent() ? groupJoin().inCells() : groupJoin());
+        return workers.join(Both.of(side -> sides.get(side).table()), inputRows, shuffle);
+    }
+
+    /** All that the fingerprint depends on: DuckDB's version, the queries, and each file's size and time. */
+    String recipe() throws SQLException {
+        List<Object> parts = new ArrayList<>(List.of(duckDb.query("SELECT version()"), groupJoin()));
+        for (ReferenceSide side : sides.values()) {
+            parts.add(groups(side.side(), keyTypes(), side.view(), "true"));
+            for (FileStatus file : side.table().files()) {
+                parts.add(List.of(file.getPath(), file.getLen(), file.getModificationTime()));
+            }
+        }
+        return parts.toString();
+    }
+
+    /** One file's sums fit 64 bits, which are cheaper to send. */
+    private String groupsOfFile(Side side, List<String> keyTypes, String rows, Optional<Window> window) {
+        String groups = """
+                SELECT * REPLACE ("#first"::BIGINT AS "#first", "#second"::BIGINT AS "#second") FROM (%s)""".formatted(groups(side, keyTypes, rows, "true"));
+        return window.map(cells -> cells.inCells(side, groups)).orElse(groups);
     }
 
     private long slices() throws SQLException {
@@ -136,12 +164,8 @@ record ReferenceJoin(
         String table = DuckDb.identifier(Names.of(side));
         return List.of(
                 "coalesce(" + table + ".\"#rows\", 1)::HUGEINT",
-                "coalesce(" + table + ".\"#first\", " + firstHalf(padding) + ")",
-                "coalesce(" + table + ".\"#second\", " + secondHalf(padding) + ")");
-    }
-
-    private String keyHash() {
-        return "hash(hash(" + eachKey(", ", ReferenceJoin::key) + "))";
+                "coalesce(" + table + ".\"#first\", " + firstHalf(padding) + ")::HUGEINT",
+                "coalesce(" + table + ".\"#second\", " + secondHalf(padding) + ")::HUGEINT");
     }
 
     private String keyList() {

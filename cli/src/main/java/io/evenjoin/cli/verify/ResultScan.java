@@ -2,13 +2,16 @@ package io.evenjoin.cli.verify;
 
 import static io.evenjoin.cli.verify.Fingerprint.firstHalf;
 import static io.evenjoin.cli.verify.Fingerprint.secondHalf;
+import static java.util.stream.Collectors.toMap;
 
 import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleConsumer;
@@ -45,8 +48,16 @@ record ResultScan(DuckDb duckDb, TableFiles result, Indicator indicator) {
         return total;
     }
 
-    Fingerprint fingerprint(Map<Side, RowHash> hashes, Workers workers) {
-        return workers.sum(result, sums(Workers.PORTION, hashes));
+    /** @param stored the manifest's files, only so that the longest are started first */
+    Fingerprint fingerprint(Map<Side, RowHash> hashes, Workers workers, List<DataFile> stored) throws IOException {
+        Map<String, Long> rows = stored.stream().collect(toMap(DataFile::baseName, DataFile::rows, Math::max));
+        List<FileStatus> longestFirst = result.files().stream()
+                .sorted(Comparator.comparing(
+                        file -> -rows.getOrDefault(file.getPath().getName(), 0L)))
+                .toList();
+        TableFiles table = new TableFiles(result.fileSystem(), result.root(), longestFirst);
+        return Fingerprint.of(
+                workers.query(table, sums(Workers.PORTION, hashes)).join());
     }
 
     private String sums(String rows, Map<Side, RowHash> hashes) {

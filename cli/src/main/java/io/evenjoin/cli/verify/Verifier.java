@@ -2,6 +2,7 @@ package io.evenjoin.cli.verify;
 
 import static io.evenjoin.cli.duckdb.DuckDb.identifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenjoin.cli.definition.JoinDefinition;
 import io.evenjoin.cli.definition.OutputColumn;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,19 +40,26 @@ import org.apache.hadoop.fs.FileStatus;
  * Compares a result, as a reader would find it in its folder, with DuckDB's join of the inputs that its manifest names.
  * Every value of every row on both sides goes into a {@link Fingerprint}. Neither Spark nor the engine takes part.
  */
-public final class Verifier {
+final class Verifier {
     private final DuckDb duckDb;
     private final Configuration hadoop;
     private final Manifest manifest;
     private final JoinDefinition definition;
     private final Indicator indicator;
     private final Optional<Workers> workers;
+    private final Optional<References> references;
     private final JoinProgress progress;
     private final List<String> changedInputs = new ArrayList<>();
 
     /** @param workers if present they do the reading, and this machine only looks at one file of each table */
-    public Verifier(
-            DuckDb duckDb, Configuration hadoop, Manifest manifest, Optional<Workers> workers, JoinProgress progress) {
+    Verifier(
+            DuckDb duckDb,
+            Configuration hadoop,
+            Manifest manifest,
+            Optional<Workers> workers,
+            Optional<References> references,
+            JoinProgress progress) {
+        this.references = references;
         this.workers = workers;
         this.duckDb = duckDb;
         this.hadoop = hadoop;
@@ -62,7 +71,7 @@ public final class Verifier {
     }
 
     /** @param restated the join's condition in DuckDB's SQL, where a translation will not do */
-    public Verdict verify(TableFiles visible, Optional<String> restated) throws IOException, SQLException {
+    Verdict verify(TableFiles visible, Optional<String> restated) throws IOException, SQLException {
         Map<Side, ReferenceSide> sides =
                 new EnumMap<>(Map.of(Side.LEFT, input(Side.LEFT), Side.RIGHT, input(Side.RIGHT)));
         Optional<Condition> condition =
@@ -81,36 +90,51 @@ public final class Verifier {
         for (ReferenceSide side : sides.values()) {
             hashes.put(side.side(), rowHash(side, columns));
         }
-        Fingerprint expected = expected(new ReferenceJoin(duckDb, definition, condition, sides, hashes, indicator));
-        Fingerprint found = found(scan, hashes);
+        CompletableFuture<Fingerprint> expected =
+                expected(new ReferenceJoin(duckDb, definition, condition, sides, hashes, indicator));
         if (!manifest.packed()) {
-            return judge(Stream.of(visible), found, expected);
+            return judge(Stream.of(visible), found(scan, hashes), expected.join());
         }
         ProductScan products = ProductScan.open(duckDb, visible);
+        CompletableFuture<Fingerprint> packed = workers.isEmpty()
+                ? completedFuture(products.fingerprint(hashes))
+                : products.fingerprint(hashes, workers.get());
         return judge(
                 Stream.of(
                         visible,
                         flat,
                         products.chunks().left(),
                         products.chunks().right()),
-                found.plus(products.fingerprint(hashes)),
-                expected);
+                found(scan, hashes).plus(packed.join()),
+                expected.join());
     }
 
-    private Fingerprint expected(ReferenceJoin reference) throws IOException, SQLException {
+    private CompletableFuture<Fingerprint> expected(ReferenceJoin reference) throws IOException, SQLException {
+        if (references.isEmpty()) {
+            return join(reference);
+        }
+        String recipe = setUp() + reference.recipe();
+        Optional<Fingerprint> kept = references.get().find(recipe);
+        return kept.isPresent()
+                ? completedFuture(kept.get())
+                : join(reference).thenApply(fingerprint -> references.get().keep(recipe, fingerprint));
+    }
+
+    private CompletableFuture<Fingerprint> join(ReferenceJoin reference) throws IOException, SQLException {
         DoubleConsumer report = done -> progress.update("joining the inputs in DuckDB", inputShare() * done);
         report.accept(0);
-        if (workers.isEmpty()) {
-            return reference.fingerprint(report);
-        }
-        return reference.fingerprint(
-                workers.get(), inputRows(), reference.condition().isPresent() ? setUp() : "SELECT 1");
+        return workers.isEmpty()
+                ? completedFuture(reference.fingerprint(report))
+                : reference.fingerprint(
+                        workers.get(), inputRows(), reference.condition().isPresent() ? setUp() : "SELECT 1");
     }
 
     private Fingerprint found(ResultScan scan, Map<Side, RowHash> hashes) throws IOException, SQLException {
         DoubleConsumer report = done -> progress.update("reading the result", inputShare() + (1 - inputShare()) * done);
         report.accept(0);
-        return workers.isEmpty() ? scan.fingerprint(hashes, report) : scan.fingerprint(hashes, workers.get());
+        return workers.isEmpty()
+                ? scan.fingerprint(hashes, report)
+                : scan.fingerprint(hashes, workers.get(), manifest.files());
     }
 
     private long inputRows() {

@@ -5,6 +5,7 @@ import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.ProgressDisplay;
 import io.evenjoin.cli.console.Summary;
 import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.errand.Errands;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.session.SparkSettings;
@@ -62,6 +63,13 @@ public final class VerifyCommand implements Callable<Integer> {
                     "Runs a DuckDB on every worker instead of one here. Each table's files must have the same columns.")
     private boolean onWorkers;
 
+    @Option(
+            names = "--references",
+            paramLabel = "DIR",
+            description =
+                    "Keeps what DuckDB's join gave in this local folder, and reuses it while the inputs are unchanged.")
+    private Optional<Path> references = Optional.empty();
+
     @Mixin
     private SparkOptions sparkOptions;
 
@@ -85,9 +93,12 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private Verdict verifyOnWorkers(Console console, SparkSettings settings) throws Exception {
-        try (Session session = new Session(settings)) {
+        try (Session session = new Session(Errands.settings(settings))) {
             session.awaitWorkers(console::tell);
-            return verify(console, session.hadoop(), Optional.of(new Workers(session.spark())), session::stop);
+            try (Errands errands = new Errands(session.spark())) {
+                return verify(
+                        console, session.hadoop(), Optional.of(new Workers(session.spark(), errands)), session::stop);
+            }
         }
     }
 
@@ -100,7 +111,8 @@ public final class VerifyCommand implements Callable<Integer> {
             }
             PlainResult result =
                     PlainResult.open(hadoop, folder, onWorkers ? Optional.empty() : Optional.of(duckDb.scratch()));
-            Verifier verifier = new Verifier(duckDb, hadoop, result.manifest(), workers, progress);
+            Verifier verifier =
+                    new Verifier(duckDb, hadoop, result.manifest(), workers, references.map(References::new), progress);
             return Interruption.guard(() -> verifier.verify(result.files(), restated), () -> {
                 duckDb.cancel();
                 stopWorkers.run();

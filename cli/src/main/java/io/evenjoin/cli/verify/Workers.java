@@ -1,24 +1,25 @@
 package io.evenjoin.cli.verify;
 
 import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.errand.Errands;
+import io.evenjoin.cli.table.Concurrently;
 import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.cli.verify.GroupShuffle.Part;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.spark.watch.Watchdog;
+import io.evenjoin.spark.rows.Expressions;
 import java.io.IOException;
 import java.io.Serializable;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
@@ -27,6 +28,8 @@ import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.util.SerializableConfiguration;
 import scala.Tuple2;
+import scala.collection.immutable.Seq;
+import scala.reflect.ClassTag;
 
 /**
  * Runs the reference's own queries in a DuckDB on every worker, for tables that one machine cannot hold or would take
@@ -37,6 +40,8 @@ import scala.Tuple2;
  *                                                                                    +--> fingerprints add up
  *   each result file --> the sums over its rows -------------------------------------+
  * </pre>
+ *
+ * Both lines run at once, so that whenever the shuffle waits for a failing machine, the others read the result.
  */
 public final class Workers {
     /** The name under which a query finds its task's file. */
@@ -45,97 +50,60 @@ public final class Workers {
     /** Outside the executor's heap, on a worker that may have only 4 GiB. */
     private static final String DUCKDB_MEMORY = "1GB";
 
-    private static final long ROWS_PER_SLICE = 4_000_000;
+    /** As many as fit that memory, since each slice costs a block from every file. */
+    private static final long ROWS_PER_SLICE = 8_000_000;
 
-    private final SparkSession spark;
+    /** Up to this many cores, blocks are so few that each core may as well have a slice. */
+    private static final int FEW_CORES = 64;
+
+    private final Errands errands;
     private final JavaSparkContext context;
     private final Broadcast<SerializableConfiguration> hadoop;
 
-    /**
-     * One side's groups.
-     *
-     * @param query reads {@link #PORTION}
-     * @param types of the query's columns
-     * @param hash of a group's key
-     */
-    record Groups(TableFiles table, String query, Map<String, String> types, String hash) {}
-
-    /** Some of a side's groups, as a Parquet file. */
-    private record Part(Side side, byte[] file) implements Serializable {}
-
-    public Workers(SparkSession spark) {
-        this.spark = spark;
+    public Workers(SparkSession spark, Errands errands) {
+        this.errands = errands;
         context = JavaSparkContext.fromSparkContext(spark.sparkContext());
         hadoop = context.broadcast(new SerializableConfiguration(context.hadoopConfiguration()));
     }
 
-    /** Adds up a query's three sums over all the files. */
-    Fingerprint sum(TableFiles table, String query) {
+    /** The rows that a query gives for each of the files, which are started in their order. */
+    CompletableFuture<List<List<String>>> query(TableFiles table, String query) throws IOException {
         Portions portions = portions(table);
-        return total(files(table).map(file -> {
-            try (DuckDb duckDb = open()) {
-                duckDb.execute("CREATE VIEW " + PORTION + " AS FROM "
-                        + portions.scan(file, duckDb).stored());
-                return Fingerprint.of(duckDb.query(query));
-            }
-        }));
+        return errands.start(files(table).map(file -> {
+                    try (DuckDb duckDb = open()) {
+                        duckDb.execute("CREATE VIEW " + PORTION + " AS FROM "
+                                + portions.scan(file, duckDb).stored());
+                        return duckDb.query(query);
+                    }
+                }))
+                .thenApply(answers -> answers.stream().flatMap(List::stream).toList());
     }
 
-    /** @param setUp statements that the join's condition needs */
-    Fingerprint join(Both<Groups> groups, long inputRows, String setUp, GroupJoin join) {
-        int slices = (int) Math.max(context.defaultParallelism(), inputRows / ROWS_PER_SLICE);
-        Both<String> columns = groups.map(each -> casts(each.types(), "HUGEINT"));
-        return total(parts(Side.LEFT, groups.left(), slices)
-                .union(parts(Side.RIGHT, groups.right(), slices))
-                .partitionBy(new HashPartitioner(slices))
-                .values()
-                .mapPartitions(
-                        parts -> List.of(joinSlice(parts, columns, setUp, join)).iterator()));
+    CompletableFuture<Fingerprint> join(Both<TableFiles> inputs, long inputRows, GroupShuffle shuffle)
+            throws IOException {
+        int slices = (int) Math.max(Math.min(context.defaultParallelism(), FEW_CORES), inputRows / ROWS_PER_SLICE);
+        return errands.start(parts(Side.LEFT, inputs.left(), shuffle, slices)
+                        .union(parts(Side.RIGHT, inputs.right(), shuffle, slices))
+                        .partitionBy(new HashPartitioner(slices))
+                        .values()
+                        .mapPartitions(parts -> {
+                            try (DuckDb duckDb = open()) {
+                                return List.of(shuffle.joinSlice(duckDb, parts)).iterator();
+                            }
+                        }))
+                .thenApply(each -> each.stream().reduce(Fingerprint.EMPTY, Fingerprint::plus));
     }
 
-    private JavaPairRDD<Integer, Part> parts(Side side, Groups groups, int slices) {
-        Portions portions = portions(groups.table());
-        // Parquet has no 128-bit integers, and DuckDB would write them as doubles.
-        String sorted = "CREATE TABLE groups AS SELECT %s, %s %% %d AS \"#slice\" FROM (%s) ORDER BY \"#slice\""
-                .formatted(casts(groups.types(), "DECIMAL(38, 0)"), groups.hash(), slices, groups.query());
-        return files(groups.table()).flatMapToPair(file -> {
+    private JavaPairRDD<Integer, Part> parts(Side side, TableFiles table, GroupShuffle shuffle, int slices)
+            throws IOException {
+        Portions portions = portions(table);
+        return files(table).flatMapToPair(file -> {
             try (DuckDb duckDb = open()) {
                 duckDb.execute("CREATE VIEW " + PORTION + " AS FROM "
                         + portions.scan(file, duckDb).partitioned(duckDb));
-                duckDb.execute(sorted);
-                Path part = duckDb.scratch().resolve("part.parquet");
-                List<Tuple2<Integer, Part>> parts = new ArrayList<>();
-                for (int slice = 0; slice < slices; slice++) {
-                    duckDb.execute("COPY (FROM groups WHERE \"#slice\" = %d) TO %s"
-                            .formatted(slice, DuckDb.literal(part.toString())));
-                    parts.add(new Tuple2<>(slice, new Part(side, Files.readAllBytes(part))));
-                }
-                return parts.iterator();
+                return shuffle.cut(duckDb, side, slices).iterator();
             }
         });
-    }
-
-    private static Fingerprint joinSlice(Iterator<Part> parts, Both<String> columns, String setUp, GroupJoin join)
-            throws IOException, SQLException {
-        try (DuckDb duckDb = open()) {
-            for (int number = 0; parts.hasNext(); number++) {
-                Part part = parts.next();
-                Files.write(duckDb.scratch().resolve(part.side() + "-" + number + ".parquet"), part.file());
-            }
-            Both<String> groups = Both.of(side -> "SELECT %s FROM read_parquet(%s)"
-                    .formatted(columns.on(side), DuckDb.literal(duckDb.scratch() + "/" + side + "-*.parquet")));
-            duckDb.execute(setUp);
-            return join.fingerprint(duckDb, groups.left(), groups.right());
-        }
-    }
-
-    private static String casts(Map<String, String> types, String forHugeInteger) {
-        return types.entrySet().stream()
-                .map(column -> "CAST(%1$s AS %2$s) AS %1$s"
-                        .formatted(
-                                DuckDb.identifier(column.getKey()),
-                                column.getValue().equals("HUGEINT") ? forHugeInteger : column.getValue()))
-                .collect(Collectors.joining(", "));
     }
 
     private static DuckDb open() throws IOException, SQLException {
@@ -145,24 +113,28 @@ public final class Workers {
         return duckDb;
     }
 
-    private JavaRDD<Integer> files(TableFiles table) {
-        int count = table.files().size();
-        return context.parallelize(IntStream.range(0, count).boxed().toList(), count);
+    /** A task for each file's number, by preference on a machine that holds the file. */
+    private JavaRDD<Integer> files(TableFiles table) throws IOException {
+        List<Seq<String>> hosts = Concurrently.map(table.files(), file -> Expressions.seq(hosts(table, file)));
+        List<Tuple2<Integer, Seq<String>>> tasks = IntStream.range(0, hosts.size())
+                .mapToObj(file -> new Tuple2<>(file, hosts.get(file)))
+                .toList();
+        return context.sc()
+                .makeRDD(Expressions.seq(tasks), ClassTag.<Integer>apply(Integer.class))
+                .toJavaRDD();
+    }
+
+    private static List<String> hosts(TableFiles table, FileStatus file) throws IOException {
+        BlockLocation[] first = table.fileSystem().getFileBlockLocations(file, 0, 1);
+        return table.isLocal() || first.length == 0 ? List.of() : List.of(first[0].getHosts());
     }
 
     private Portions portions(TableFiles table) {
         return new Portions(hadoop, table.root(), context.broadcast(new ArrayList<>(table.files())));
     }
 
-    private Fingerprint total(JavaRDD<Fingerprint> parts) {
-        return Watchdog.watchReading(spark, parts::collect).stream().reduce(Fingerprint.EMPTY, Fingerprint::plus);
-    }
-
     /** A table as a task can have it. It knows all the files, since their folders decide the partition columns' types. */
-    private record Portions(
-            Broadcast<SerializableConfiguration> hadoop,
-            org.apache.hadoop.fs.Path root,
-            Broadcast<List<FileStatus>> files)
+    private record Portions(Broadcast<SerializableConfiguration> hadoop, Path root, Broadcast<List<FileStatus>> files)
             implements Serializable {
         DuckDbScan scan(int file, DuckDb duckDb) throws IOException {
             Configuration settings = hadoop.value().value();

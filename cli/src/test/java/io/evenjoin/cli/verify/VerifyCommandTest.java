@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyCommandTest {
     /** Key 0 is hot in both; ids 1 and 2 meet partners 1 and 2. */
@@ -154,6 +156,53 @@ class VerifyCommandTest {
         work = new Workspace(folder).tables(rows, rows).write("left/2.parquet", rows);
         work.join("--on=k", "--how=full", "--where=left.t > right.t + 50").succeeded();
         work.verify("--on-workers", "--master=local[3]").succeeded();
+    }
+
+    /** Times straddle zero and many cells. The full and the right join pad the intervals, and so get no cells. */
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "anti", "full", "right"})
+    void cutsAWindowIntoCellsOnWorkers(String how, @TempDir Path folder) throws Exception {
+        String rows =
+                "SELECT i %% 2 AS k, TIMESTAMP '1970-01-01' + to_seconds(nullif(i * %d - 400, 20)) AS t FROM range(99) t(i)";
+        String window = "left.t BETWEEN right.t - INTERVAL 2 SECOND AND right.t + INTERVAL %d SECOND";
+        work = new Workspace(folder).tables(rows.formatted(7), rows.formatted(10));
+        work.join("--on=k", "--how=" + how, "--where=" + window.formatted(3)).succeeded();
+
+        work.verify("--on-workers", "--master=local[3]").succeeded();
+        assertThat(work.verify("--on-workers", "--master=local[3]", "--where=" + window.formatted(4))
+                        .exitCode())
+                .isOne();
+    }
+
+    @Test
+    void readsAPackedResultOnWorkers(@TempDir Path folder) throws Exception {
+        String rows = "SELECT if(i < 20000, 0, i) AS k, i AS id FROM range(20100) t(i)";
+        work = new Workspace(folder).tables(rows, rows);
+        work.join("--on=k", "--packed").succeeded();
+        work.verify("--on-workers", "--master=local[3]").succeeded();
+
+        try (DirectoryStream<Path> chunks = Files.newDirectoryStream(work.out(), "_left-*.packed")) {
+            Path chunk = chunks.iterator().next();
+            work.write("altered", "SELECT * REPLACE (id + 1 AS id) FROM read_parquet('" + chunk + "')");
+            Files.copy(work.path("altered"), chunk, StandardCopyOption.REPLACE_EXISTING);
+        }
+        assertThat(work.verify("--on-workers", "--master=local[3]").err()).contains("not the rows of DuckDB's join");
+    }
+
+    @Test
+    void reusesAReferenceOnlyForTheSameJoinOfTheSameFiles(@TempDir Path folder) throws Exception {
+        work = new Workspace(folder).tables("SELECT 1 k, 2 v", "SELECT 1 k");
+        work.join("--on=k", "--where=left.v > 1").succeeded();
+        String references = "--references=" + work.path("references");
+        assertThat(work.verify(references).succeeded().get("rows").asLong()).isOne();
+        Path kept = work.path("references").toFile().listFiles()[0].toPath();
+        work.verify(references).succeeded();
+        assertThat(work.verify(references, "--where=left.v > 2").exitCode()).isOne();
+
+        Files.writeString(kept, "7\n0\n0");
+        assertThat(work.verify(references).json().get("expected_rows").asLong()).isEqualTo(7);
+        work.write("right/2.parquet", "SELECT 1 k");
+        assertThat(work.verify(references).json().get("expected_rows").asLong()).isEqualTo(2);
     }
 
     @Test

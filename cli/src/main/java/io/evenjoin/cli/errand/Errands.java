@@ -1,0 +1,119 @@
+package io.evenjoin.cli.errand;
+
+import io.evenjoin.cli.session.SparkSettings;
+import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.watch.Watchdog;
+import io.evenjoin.storage.store.Daemons;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import org.apache.spark.SimpleFutureAction;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.sql.SparkSession;
+import scala.collection.Iterator;
+import scala.jdk.javaapi.FutureConverters;
+import scala.runtime.AbstractFunction1;
+import scala.runtime.BoxedUnit;
+
+/**
+ * Runs work that is no join on the workers. It needs no even load, so Spark places it; but among hundreds of machines
+ * some are always failing, and it must not wait for those.
+ *
+ * <pre>
+ *   a worker is cut off       --> the Sideline takes its tasks away
+ *   a task hangs nonetheless  --> Spark starts a second attempt elsewhere
+ *   Spark gives the job up    --> only its unfinished tasks are submitted again
+ * </pre>
+ */
+public final class Errands implements AutoCloseable {
+    private static final Map<String, String> SETTINGS = Map.of(
+            "spark.speculation", "true",
+            "spark.speculation.interval", "1s",
+            "spark.speculation.quantile", "0.75",
+            "spark.speculation.multiplier", "2",
+            "spark.speculation.minTaskRuntime", "10s",
+            // It judges by records read, and DuckDB's are not counted.
+            "spark.speculation.efficiency.enabled", "false",
+            "spark.task.maxFailures", "10",
+            "spark.locality.wait.node", "1s",
+            // Making a worker's blocks again takes less time than knocking on it four times.
+            "spark.shuffle.io.maxRetries", "1");
+
+    private final SparkSession spark;
+    private final Sideline sideline;
+
+    /** The session must have been started with {@link #settings}. */
+    public Errands(SparkSession spark) {
+        this.spark = spark;
+        sideline = new Sideline(spark.sparkContext());
+    }
+
+    public static SparkSettings settings(SparkSettings given) {
+        return new SparkSettings(SETTINGS, given.cluster()).with(given.values());
+    }
+
+    /** The one value of each partition. Errands that were started earlier have the first claim on a free worker. */
+    public <T> CompletableFuture<List<T>> start(JavaRDD<T> tasks) {
+        Errand<T> errand = new Errand<>(tasks);
+        return CompletableFuture.supplyAsync(
+                () -> Watchdog.watchReading(spark, errand::await),
+                work -> Daemons.named("errand").newThread(work).start());
+    }
+
+    @Override
+    public void close() {
+        sideline.close();
+    }
+
+    private final class Errand<T> {
+        private final JavaRDD<T> tasks;
+        private final Map<Integer, T> results = new ConcurrentSkipListMap<>();
+        private SimpleFutureAction<?> job;
+
+        Errand(JavaRDD<T> tasks) {
+            this.tasks = tasks;
+            job = submitUnfinished();
+        }
+
+        List<T> await() {
+            if (job.isCompleted()) {
+                job = submitUnfinished();
+            }
+            FutureConverters.asJava(job)
+                    .toCompletableFuture()
+                    .exceptionally(thrownBelow -> null)
+                    .join();
+            job.value().get().get();
+            return List.copyOf(results.values());
+        }
+
+        private SimpleFutureAction<?> submitUnfinished() {
+            List<Integer> unfinished = IntStream.range(0, tasks.getNumPartitions())
+                    .filter(task -> !results.containsKey(task))
+                    .boxed()
+                    .toList();
+            return spark.sparkContext()
+                    .submitJob(
+                            tasks.rdd(),
+                            new OnlyValue<T>(),
+                            Expressions.<Object>seq(unfinished),
+                            (index, result) -> {
+                                results.putIfAbsent(unfinished.get((Integer) index), result);
+                                return BoxedUnit.UNIT;
+                            },
+                            () -> BoxedUnit.UNIT);
+        }
+    }
+
+    private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, T> implements Serializable {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public T apply(Iterator<T> values) {
+            return values.next();
+        }
+    }
+}
