@@ -39,7 +39,8 @@ public final class Errands implements AutoCloseable {
             "spark.speculation.efficiency.enabled", "false",
             "spark.task.maxFailures", "10",
             "spark.locality.wait.node", "1s",
-            // Making a worker's blocks again takes less time than knocking on it four times.
+            // Making a worker's blocks again takes less time than waiting for it, by default 30 s four times.
+            "spark.shuffle.io.connectionTimeout", "10s",
             "spark.shuffle.io.maxRetries", "1");
 
     private final SparkSession spark;
