@@ -41,6 +41,23 @@ class TablesIT {
         assertThat(cluster.run("verify", "/joined").exitCode()).isOne();
     }
 
+    /** The sample is too thin to see the 100 heavy keys, so every bucket passes some on. */
+    @Test
+    void aSecondRoundDoesNotFetchItsBucketsAgain() throws Exception {
+        String rows = "SELECT i AS %s, CASE WHEN i < 30000 THEN i %% 100 ELSE i END k FROM range(400000) t(i)";
+        Workspace tables = new Workspace(scratch.resolve("rare"))
+                .write("left/1.parquet", rows.formatted("a"))
+                .write("right/1.parquet", rows.formatted("b"));
+        cluster.run("cluster", "put", tables.folder(), "/rare").succeeded();
+
+        var summary = cluster.run("join", "/rare/left", "/rare/right", "--on=k", "--out=/rare/joined", "--conf", "spark.evenjoin.sampleStride=1000000")
+                .succeeded();
+
+        assertThat(summary.get("rounds").asInt()).isEqualTo(2);
+        assertThat(summary.get("sent_ratio").asDouble()).isLessThanOrEqualTo(1.5);
+        assertThat(cluster.run("verify", "/rare/joined").succeeded().get("rows").asLong()).isEqualTo(9_370_000);
+    }
+
     /** Through the launcher, since neither it nor the workers have Iceberg's jars unless a command has a catalog. */
     @Test
     void anIcebergTableOnHdfsIsWrittenReadReplacedAndVerified() throws Exception {

@@ -70,11 +70,12 @@ record BandSample(Band band, Side side, long[][] values, double rowsEach) {
             Band.Bound bound = band.bounds().get(index);
             long[] sorted = other.values[index].clone();
             Arrays.sort(sorted);
+            boolean lesser = side == bound.lesser();
             for (int row = 0; row < partners.length; row++) {
-                int below = SortedLongs.below(sorted, count, values[index][row]);
-                int atMost = SortedLongs.atMost(sorted, count, values[index][row]);
-                partners[row] -=
-                        (side == bound.lesser() ? below : count - atMost) + (bound.strict() ? atMost - below : 0);
+                int before = lesser == bound.strict()
+                        ? SortedLongs.atMost(sorted, count, values[index][row])
+                        : SortedLongs.below(sorted, count, values[index][row]);
+                partners[row] -= lesser ? before : count - before;
             }
         }
         return Arrays.stream(partners)

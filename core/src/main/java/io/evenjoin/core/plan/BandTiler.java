@@ -51,10 +51,12 @@ final class BandTiler {
     private final Band band;
     private final Limits limits;
     private final ShuffleCounts counts;
-    private final List<Both<List<Parcel>>> tiles = new ArrayList<>();
+    private final List<Tile> tiles = new ArrayList<>();
     private BigInteger prunedPairs = BigInteger.ZERO;
     private double rowsAffordable;
     private boolean tooCoarse;
+
+    private record Tile(Both<List<Parcel>> parcels, double pairs) {}
 
     /** For one key. */
     BandTiler(JoinSpec spec, Limits limits, ShuffleCounts counts) {
@@ -94,8 +96,8 @@ final class BandTiler {
         boolean whole = tiles.size() == 1 && prunedPairs.signum() == 0;
         Both<Boolean> shared = Both.of(side -> !whole);
         List<Task> tasks = tiles.stream()
-                .map(tile ->
-                        Task.of(new TilePlan.Chunks(counts.fetch(tile), path, shared), pairs(spec, tile), List.of()))
+                .map(tile -> Task.of(
+                        new TilePlan.Chunks(counts.fetch(tile.parcels()), path, shared), tile.pairs(), List.of()))
                 .toList();
         HotKey report = new HotKey(
                 counts.label(key.hash()),
@@ -104,8 +106,14 @@ final class BandTiler {
                 key.rightRows(),
                 path,
                 false,
-                (int) tiles.stream().map(Both::left).distinct().count(),
-                (int) tiles.stream().map(Both::right).distinct().count(),
+                (int) tiles.stream()
+                        .map(tile -> tile.parcels().left())
+                        .distinct()
+                        .count(),
+                (int) tiles.stream()
+                        .map(tile -> tile.parcels().right())
+                        .distinct()
+                        .count(),
                 counts.routes().round());
         return new Tiling.Tiles(report, shared, tasks, prunedPairs);
     }
@@ -121,21 +129,21 @@ final class BandTiler {
             return;
         }
         Side larger = largerDivisibleSide(parcels);
-        double overload = overload(parcels);
-        if (overload <= 1 || parcels.on(larger).size() == 1) {
-            tiles.add(parcels);
-            rowsAffordable -= (double) rows(parcels);
-            tooCoarse |= overload > TOLERATED_OVERLOAD;
-            return;
+        boolean indivisible = parcels.on(larger).size() == 1;
+        // Estimates are most of the planning's time, and rows that are too many by themselves need none.
+        if (indivisible || rows(parcels) <= limits.taskRows()) {
+            double pairs = pairs(spec, parcels);
+            double overload = Math.max((double) rows(parcels) / (double) limits.taskRows(), pairs / limits.taskPairs());
+            if (indivisible || overload <= 1) {
+                tiles.add(new Tile(parcels, pairs));
+                rowsAffordable -= (double) rows(parcels);
+                tooCoarse |= overload > TOLERATED_OVERLOAD;
+                return;
+            }
         }
         for (List<Parcel> half : Chunking.halves(parcels.on(larger))) {
             halve(Both.of(side -> side == larger ? half : parcels.on(side)));
         }
-    }
-
-    private double overload(Both<List<Parcel>> parcels) {
-        double byRows = (double) rows(parcels) / (double) limits.taskRows();
-        return byRows > TOLERATED_OVERLOAD ? byRows : Math.max(byRows, pairs(spec, parcels) / limits.taskPairs());
     }
 
     /** The side's parcels whose best value in each bound passes against the other side's best. */

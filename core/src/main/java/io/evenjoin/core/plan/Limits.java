@@ -9,6 +9,9 @@ import io.evenjoin.core.spec.Tuning;
 public record Limits(long taskRows, double taskPairs, int minTaskRows) {
     private static final int TASKS_PER_CORE = 8;
 
+    /** With this many equal keys for each, the busiest of a thousand cores gets about 1.3 times the average by chance. */
+    private static final int EVEN_KEYS_PER_CORE = 128;
+
     /** A task numbers its rows with integers. */
     private static final long MAX_TASK_ROWS = 1 << 28;
 
@@ -21,13 +24,22 @@ public record Limits(long taskRows, double taskPairs, int minTaskRows) {
                 tuning.minTaskRows());
     }
 
+    Limits withPairsTimes(int factor) {
+        return new Limits(taskRows, factor * taskPairs, minTaskRows);
+    }
+
     /** Whether a key is too heavy to be hashed into a bucket, where it may meet another like it. */
     public boolean isHot(double rows, double pairs) {
         return rows > Math.max(minTaskRows, taskRows / 2) || pairs > Math.max(minTaskRows, taskPairs / 4);
     }
 
-    /** A bucket passes on a key with more pairs. Twice the bar for hot, so that a rough estimate costs no round. */
-    public double bucketKeyPairs() {
-        return Math.max(minTaskRows, taskPairs / 2);
+    /**
+     * A bucket passes on a key with more pairs. Twice the bar for hot, so that a rough estimate costs no round; and more,
+     * where such keys are so many that hashing evens them out.
+     *
+     * @param corePairs what the buckets hold for each core, at least
+     */
+    double bucketKeyPairs(double corePairs) {
+        return Math.max(Math.max(minTaskRows, taskPairs / 2), corePairs / EVEN_KEYS_PER_CORE);
     }
 }

@@ -1,7 +1,5 @@
 package io.evenjoin.core.plan;
 
-import static java.util.stream.Collectors.partitioningBy;
-
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeyCount;
@@ -11,6 +9,7 @@ import io.evenjoin.core.shuffle.Routes.HotRoute;
 import io.evenjoin.core.shuffle.Routes.Lanes;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +25,11 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     /** Parcels of a quarter of a chunk can be grouped into even chunks, whatever the exact counts turn out to be. */
     private static final int PARCELS_PER_CHUNK = 4;
 
-    private static final int MIN_HOT_KEY_LIMIT = 1024;
-    /** Keys that are hot only if the sample missed their partners. Most have none, and each costs a block from every mapper. */
-    private static final int MAX_DOUBTFUL_KEYS = 64;
+    /** A little of the half is left for later rounds. */
+    private static final double MAX_COPIED = 0.45;
+
+    /** In eighths of a core's share. Odd, since a few tiles more than two or four for each core would be very uneven. */
+    private static final List<Integer> TILE_SIZES = List.of(1, 3, 5);
 
     private static final long BUCKET_BYTES = 24 << 20;
     /** Each bucket costs every mapper's worker a block to serve. Beyond this many, that outweighs small buckets' gain. */
@@ -39,19 +40,8 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         double pairs = profile.keys().stream().mapToDouble(this::pairs).sum();
         Limits limits = Limits.of(
                 spec.tuning(), buckets, profile.rows().left() + profile.rows().right(), pairs);
-        Both<Long> unseen = profile.unseenRows();
-        Map<Boolean, List<KeyCount>> isSurelyHot = profile.keys().stream()
-                .filter(key -> mayBeHot(key, unseen, limits))
-                .sorted(heaviestFirst())
-                .collect(partitioningBy(key -> mayBeHot(key, Both.of(side -> 0L), limits)));
-        List<KeyCount> hot = Stream.concat(
-                        isSurelyHot.get(true).stream(),
-                        isSurelyHot.get(false).stream().limit(MAX_DOUBTFUL_KEYS))
-                .map(key -> key.plus(new KeyCount(key.hash(), unseen.left(), unseen.right())))
-                .sorted(heaviestFirst())
-                .limit(Math.max(MIN_HOT_KEY_LIMIT, 2L * spec.tuning().cores()))
-                .toList();
-        return routes(1, buckets, hot, Map.of(), limits);
+        return routes(
+                1, buckets, new Shortlist(this, limits, profile.unseenRows()).of(profile.keys()), Map.of(), limits);
     }
 
     /**
@@ -68,6 +58,30 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         return Math.max(1, key.rows(side) / grid(key, limits).chunks(side) / PARCELS_PER_CHUNK);
     }
 
+    /**
+     * The limits of these keys' tiles. Tiles four times as large copy half as many bytes, and are harder to spread evenly;
+     * so they grow only if that keeps the job within 1.5 times the bytes of a plain hash shuffle.
+     */
+    public Limits sparingBytes(Limits limits, Collection<KeyCount> keys, double inputBytes) {
+        return TILE_SIZES.stream()
+                .map(limits::withPairsTimes)
+                .filter(grown -> keys.stream()
+                                .mapToDouble(key -> copiedBytes(key, grown))
+                                .sum()
+                        <= MAX_COPIED * inputBytes)
+                .findFirst()
+                .orElse(limits);
+    }
+
+    private double copiedBytes(KeyCount key, Limits limits) {
+        Grid grid = grid(key, limits);
+        return spec.packing().storesChunks() && spec.packs(key.leftRows(), key.rightRows())
+                ? 0
+                : Stream.of(Side.values())
+                        .mapToDouble(side -> key.rows(side) * rowBytes.on(side) * (grid.chunks(side.other()) - 1))
+                        .sum();
+    }
+
     Grid grid(KeyCount key, Limits limits) {
         if (spec.packs(key.leftRows(), key.rightRows())) {
             Both<Integer> chunks = Both.of(side -> (int) ((key.rows(side) - 1) / limits.taskRows() + 1));
@@ -75,19 +89,6 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         }
         Both<Grid.Size> sizes = Both.of(side -> new Grid.Size(key.rows(side), key.rows(side) * rowBytes.on(side)));
         return Grid.of(sizes.left(), sizes.right(), pairs(key), limits);
-    }
-
-    /**
-     * A key that is frequent on one side may have partners that the sample missed. Unseen rows on both sides at once are not
-     * assumed: they grow with the mappers, and on a large cluster their product would make every key hot that was seen at all.
-     */
-    private boolean mayBeHot(KeyCount key, Both<Long> unseen, Limits limits) {
-        double pairs = Math.max(
-                spec.pairs(key.leftRows(), key.rightRows() + unseen.right()),
-                spec.pairs(key.leftRows() + unseen.left(), key.rightRows()));
-        return limits.isHot(
-                (double) key.leftRows() + (double) key.rightRows() + (double) unseen.left() + (double) unseen.right(),
-                pairs);
     }
 
     private Routes routes(int round, int buckets, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, Limits limits) {

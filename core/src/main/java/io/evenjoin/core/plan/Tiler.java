@@ -16,6 +16,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Lays out a hot key's tiles from the exact counts of its parcels.
@@ -85,9 +86,9 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
                         .pairs(
                                 fetch.expected().left().rows(),
                                 fetch.expected().right().rows());
-                List<String> holder = stays.stream()
-                        .map(side -> counts.holder(side.of(left, right).get(0)))
-                        .toList();
+                List<String> holder = stays.map(side ->
+                                List.of(counts.holder(side.of(left, right).get(0))))
+                        .orElseGet(() -> onlyHolder(left, right));
                 tiles.add(Task.of(new TilePlan.Chunks(fetch, path, shared), pairs, holder));
             }
         }
@@ -102,6 +103,14 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
                 chunks.right().count(),
                 counts.routes().round());
         return new Tiling.Tiles(report, shared, tiles, BigInteger.ZERO);
+    }
+
+    /** A key that a bucket passed on lies on one worker, and need not travel again. */
+    private List<String> onlyHolder(List<Parcel> left, List<Parcel> right) {
+        int mapper = left.get(0).id().mapper();
+        boolean together = Stream.concat(left.stream(), right.stream())
+                .allMatch(each -> each.id().mapper() == mapper);
+        return together ? List.of(counts.holder(left.get(0))) : List.of();
     }
 
     private boolean isTooHeavy(KeyCount key, Grid grid, Both<Chunking> chunks) {

@@ -43,7 +43,7 @@ public final class Ledger {
     private PackedRows packed = PackedRows.NONE;
     private long aloneRows;
     private long spilledBytes;
-    private long fetchedBytes;
+    private long sentBytes;
 
     public Ledger(JoinSpec spec) {
         this.spec = spec;
@@ -106,7 +106,7 @@ public final class Ledger {
         pairs.merge(
                 tile instanceof TilePlan.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
         spilledBytes += outcome.spilledBytes();
-        fetchedBytes += tile.fetch().bytes();
+        sentBytes += rounds.get(rounds.size() - 1).bytesSent(tile.fetch(), worker);
         loads.addTile(worker, tile, outcome);
     }
 
@@ -150,14 +150,13 @@ public final class Ledger {
     }
 
     /**
-     * The bytes that tasks fetched, over those of a plain hash shuffle, which fetches each routed row once. It errs on the
-     * high side: a chunk that stayed in place counts as if it had travelled.
+     * The bytes sent, over those of a plain hash shuffle, which sends each routed row once.
      *
      * @param refetchedBytes those that the mappers of later rounds fetched from other workers
      */
     public double sentRatio(long refetchedBytes) {
         long plain = rounds.get(0).bytesRouted();
-        return plain == 0 ? 1 : (double) (fetchedBytes + refetchedBytes) / (double) plain;
+        return plain == 0 ? 1 : (double) (sentBytes + refetchedBytes) / (double) plain;
     }
 
     private static void require(long balance, String what) {

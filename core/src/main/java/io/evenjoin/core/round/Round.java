@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Broadcasts;
+import io.evenjoin.core.plan.Buckets;
 import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Limits;
 import io.evenjoin.core.plan.Planner;
@@ -16,7 +17,6 @@ import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.round.Stages.Finished;
 import io.evenjoin.core.round.Stages.Source;
-import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import java.math.BigInteger;
@@ -55,7 +55,9 @@ final class Round {
         });
         hotKeys.forEach((key, parcels) -> workload.learn(key.hash(), Tiler.pairs(planner.spec(), key, parcels)));
         limits = workload.limits();
-        tiler = new Tiler(planner, limits, counts, new Broadcasts(counts));
+        Limits ofTiles =
+                counts.isOnOneWorker() ? limits : planner.sparingBytes(limits, hotKeys.keySet(), workload.inputBytes());
+        tiler = new Tiler(planner, ofTiles, counts, new Broadcasts(counts));
         withoutPartners = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
         afterTiles = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
     }
@@ -70,18 +72,15 @@ final class Round {
         List<Task> tasks = new ArrayList<>(Task.pack(tiles, limits));
         // Hot tasks start first: how long they take is least known, and buckets fill the gaps.
         tasks.sort(Comparator.comparingDouble(task -> -task.demand().load()));
+        List<Task> buckets = new Buckets(planner.spec(), limits, counts).tasks();
+        buckets.forEach(bucket -> ledger.bucketed(bucket.demand().rows()));
         // On a cluster a blended bucket would lose its stand-ins, and a slow worker would keep the others waiting.
-        boolean oneWorker = counts.readings().stream()
-                        .map(ShuffleCounts.Reading::worker)
-                        .distinct()
-                        .count()
-                == 1;
         join(
                 stages,
                 "join",
-                oneWorker
-                        ? Task.blend(tasks, buckets())
-                        : Stream.concat(tasks.stream(), buckets().stream()).toList());
+                counts.isOnOneWorker()
+                        ? Task.blend(tasks, buckets)
+                        : Stream.concat(tasks.stream(), buckets.stream()).toList());
         join(stages, "pad", Task.pack(afterTiles.tasks(), limits));
     }
 
@@ -145,22 +144,6 @@ final class Round {
             sources.addAll(new Recut(planner, limits, counts).sources(key, side, parcels.on(side), lanesByRange));
             ledger.passedOn(side, key.rows(side));
         }
-    }
-
-    private List<Task> buckets() {
-        // A fold's tasks may run again long after this round, and what a bucket passes on depends on its memory.
-        // A missed key costs a fold only its rows.
-        double maxKeyPairs = planner.spec().packing().folded() ? Double.POSITIVE_INFINITY : limits.bucketKeyPairs();
-        List<Task> tasks = new ArrayList<>();
-        for (int slot = 0; slot < counts.routes().buckets(); slot++) {
-            Fetch fetch = counts.bucket(slot);
-            ledger.bucketed(fetch.rows());
-            if (fetch.rows() > 0) {
-                tasks.add(
-                        Task.of(new TilePlan.Bucket(fetch, maxKeyPairs, List.of()), (double) fetch.rows(), List.of()));
-            }
-        }
-        return tasks;
     }
 
     private void join(Stages stages, String stage, List<Task> tasks) {

@@ -1,7 +1,6 @@
 package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.shuffle.ShuffleCounts;
@@ -25,8 +24,7 @@ public final class Rounds {
     public static void run(Planner fromEstimates, Profile profile, Stages stages, Ledger ledger) {
         ShuffleCounts counts = stages.routeInput(fromEstimates.firstRound(profile));
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
-        Workload workload = new Workload(
-                planner.spec(), counts.routes().buckets(), counts.rowsRead(Side.LEFT) + counts.rowsRead(Side.RIGHT));
+        Workload workload = new Workload(planner.spec(), counts);
         while (true) {
             ledger.open(counts);
             Round round = new Round(planner, workload, counts, ledger);

@@ -1,6 +1,8 @@
 package io.evenjoin.core.round;
 
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.plan.Limits;
+import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,14 +10,17 @@ import java.util.Map;
 /** The job's size as far as it is known. It grows as heavy keys are found, and the limits of a task grow with it. */
 final class Workload {
     private final JoinSpec spec;
-    private final int buckets;
-    private final long inputRows;
+    private final ShuffleCounts input;
     private final Map<Long, Double> pairsByKey = new HashMap<>();
 
-    Workload(JoinSpec spec, int buckets, long inputRows) {
+    /** @param input the first round's */
+    Workload(JoinSpec spec, ShuffleCounts input) {
         this.spec = spec;
-        this.buckets = buckets;
-        this.inputRows = inputRows;
+        this.input = input;
+    }
+
+    double inputBytes() {
+        return (double) input.bytesRouted();
     }
 
     /** A later count of the same key replaces the earlier one, which may have been an estimate. */
@@ -26,6 +31,7 @@ final class Workload {
     Limits limits() {
         double pairs =
                 pairsByKey.values().stream().mapToDouble(Double::doubleValue).sum();
-        return Limits.of(spec.tuning(), buckets, inputRows, pairs);
+        return Limits.of(
+                spec.tuning(), input.routes().buckets(), input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT), pairs);
     }
 }

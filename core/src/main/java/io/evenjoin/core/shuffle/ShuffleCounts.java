@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -78,6 +79,10 @@ public final class ShuffleCounts {
         return List.of(readings);
     }
 
+    public boolean isOnOneWorker() {
+        return readings().stream().map(Reading::worker).distinct().count() == 1;
+    }
+
     public synchronized String holder(Parcel parcel) {
         return readings[parcel.id().mapper()].worker();
     }
@@ -116,7 +121,25 @@ public final class ShuffleCounts {
     }
 
     public List<Parcel> parcels(int slot) {
-        return List.copyOf(parcelsBySlot.getOrDefault(slot, new TreeMap<>()).values());
+        return parcels(new Span(slot, 0, readings.length));
+    }
+
+    /** None for a bucket, whose parcels are only summed up. */
+    public List<Parcel> parcels(Span span) {
+        return List.copyOf(parcelsBySlot
+                .getOrDefault(span.slot(), Collections.emptyNavigableMap())
+                .subMap(span.fromMapper(), span.toMapper())
+                .values());
+    }
+
+    /** The bytes that this worker must get from others. A bucket counts in full. */
+    public long bytesSent(Fetch fetch, String worker) {
+        return fetch.bytes()
+                - fetch.spans().stream()
+                        .flatMap(span -> parcels(span).stream())
+                        .filter(parcel -> holder(parcel).equals(worker))
+                        .mapToLong(parcel -> parcel.tally().bytes())
+                        .sum();
     }
 
     public List<Parcel> parcels(Routes.Lanes lanes) {

@@ -225,9 +225,7 @@ final class CountingCluster implements Stages {
 
     private List<Parcel> parcels(Fetch fetch) {
         return fetch.spans().stream()
-                .flatMap(span -> counts.parcels(span.slot()).stream()
-                        .filter(parcel -> parcel.id().mapper() >= span.fromMapper())
-                        .filter(parcel -> parcel.id().mapper() < span.toMapper()))
+                .flatMap(span -> counts.parcels(span).stream())
                 .toList();
     }
 

@@ -40,12 +40,23 @@ class FullScaleTest {
         assertCheapAndEven(run(workload, job(condition, 400), tables));
     }
 
-    /** No sample sees them, and every bucket has some to pass on. */
-    @Test
-    void soItDoesWithThousandsOfRareProducts() {
-        Population tables = Population.ofEqualKeys(TWO_BILLION, 4000, 8000, 8000);
+    /** Too rare for a sample and in every bucket; frequent with a few partners; so large that the tiles must grow. */
+    @ParameterizedTest
+    @CsvSource({"30000, 3000, 3000", "2000, 300000, 100", "1, 2.5e7, 2.5e7"})
+    void soItDoesWithEqualKeys(int keys, double leftRows, double rightRows) {
+        Population tables = Population.ofEqualKeys(TWO_BILLION, keys, leftRows, rightRows);
 
-        assertCheapAndEven(run("rare products", job(Condition.NONE, 400), tables));
+        assertCheapAndEven(run(keys + " equal keys", job(Condition.NONE, 400), tables));
+    }
+
+    @Test
+    void leavesKeysInTheirBucketsIfThereAreEnoughToEvenOut() {
+        Population tables = Population.ofEqualKeys(TWO_BILLION, 150_000, 2000, 2000);
+
+        CountingCluster cluster = run("150000 equal keys", job(Condition.NONE, 400), tables);
+
+        assertThat(cluster.ledger.rounds()).isOne();
+        assertThat(cluster.loadRatio()).isLessThanOrEqualTo(1.5);
     }
 
     @ParameterizedTest
@@ -58,7 +69,7 @@ class FullScaleTest {
         assertThat(cluster.ledger.counts().packed())
                 .isEqualTo(new PackedRows(
                         leftRows + rightRows, BigInteger.valueOf(leftRows).multiply(BigInteger.valueOf(rightRows))));
-        assertThat(cluster.sentRatio()).isEqualTo(1);
+        assertThat(cluster.sentRatio()).isLessThanOrEqualTo(1);
         assertThat(cluster.loadRatio()).isLessThanOrEqualTo(1.25);
     }
 
