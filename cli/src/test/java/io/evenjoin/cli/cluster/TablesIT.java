@@ -50,12 +50,20 @@ class TablesIT {
                 .write("right/1.parquet", rows.formatted("b"));
         cluster.run("cluster", "put", tables.folder(), "/rare").succeeded();
 
-        var summary = cluster.run("join", "/rare/left", "/rare/right", "--on=k", "--out=/rare/joined", "--conf", "spark.evenjoin.sampleStride=1000000")
+        var summary = cluster.run(
+                        "join",
+                        "/rare/left",
+                        "/rare/right",
+                        "--on=k",
+                        "--out=/rare/joined",
+                        "--conf",
+                        "spark.evenjoin.sampleStride=1000000")
                 .succeeded();
 
         assertThat(summary.get("rounds").asInt()).isEqualTo(2);
         assertThat(summary.get("sent_ratio").asDouble()).isLessThanOrEqualTo(1.5);
-        assertThat(cluster.run("verify", "/rare/joined").succeeded().get("rows").asLong()).isEqualTo(9_370_000);
+        assertThat(cluster.run("verify", "/rare/joined").succeeded().get("rows").asLong())
+                .isEqualTo(9_370_000);
     }
 
     /** Through the launcher, since neither it nor the workers have Iceberg's jars unless a command has a catalog. */
