@@ -1,11 +1,13 @@
 package io.evenjoin.core.join;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyIndex;
 import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.SlotBuffer;
 import io.evenjoin.core.shuffle.Tally;
 import io.evenjoin.core.spec.JoinSpec;
@@ -14,58 +16,109 @@ import java.util.List;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 
-/** Divides a bucket's rows by their routing hash, inside one task. The spools that it is given are discarded. */
+/**
+ * Divides a bucket's rows by their routing hash, inside one task. The mappers have counted the bucket, so one that is too
+ * large is divided as it arrives: no row goes to disk twice, and the disk gets large blocks, however small the shuffle's.
+ *
+ * <pre>
+ *   blocks --> a few MB of rows, sorted by part --+--> part 0: held while there is room, then spilled --> Clusterer
+ *                                                 +--> part 1
+ *                                                 +--> ...
+ * </pre>
+ */
 record Splitter(JoinSpec spec, Workspace workspace) {
     private static final int MAX_PARTS = 128;
     private static final long MAX_BUFFER_BYTES = 4 << 20;
 
-    /** Parts that should each fit in memory with room to spare. Each depth divides differently. */
-    List<Both<Spool>> split(Both<Spool> spools, int depth) {
-        long bytes = spools.left().workingBytes() + spools.right().workingBytes();
-        int parts = (int) Math.min(MAX_PARTS, 2 * bytes / workspace.workingBytes() + 1);
-        return divide(spools, parts, hash -> Key.reduce(Key.mix(hash + depth), parts));
+    /** A part of this many caches is clustered and joined before the garbage collector has to move it. */
+    private static final int CACHES_PER_PART = 64;
+
+    /** Takes in a fetch, in parts that should each fit in memory with room to spare. */
+    List<Both<Spool>> receive(Fetch fetch, Iterator<Block> blocks) {
+        Division division = byHash(Workspace.workingBytes(fetch.rows(), fetch.bytes()), 0);
+        Both<BatchBuilder> unpacked = spec.shapes().map(shapes -> new BatchBuilder(shapes, 0));
+        fetch.receive(blocks, block -> {
+            BatchBuilder rows = unpacked.on(block.header().side());
+            rows.clear();
+            rows.unpack(block.packed(), block.header().rows());
+            division.add(block.header().side(), rows.build());
+        });
+        return division.finish();
     }
 
+    /** Divides a part again, differently at each depth, and discards it. */
+    List<Both<Spool>> split(Both<Spool> spools, int depth) {
+        return byHash(spools.left().workingBytes() + spools.right().workingBytes(), depth)
+                .of(spools);
+    }
+
+    /** Discards the spools. */
     Both<Spool> without(Both<Spool> spools, List<Long> hashes) {
         KeyIndex unwanted =
                 new KeyIndex(hashes.stream().mapToLong(Long::longValue).toArray());
-        return divide(spools, 1, hash -> unwanted.indexOf(hash) == KeyIndex.ABSENT ? 0 : SlotBuffer.DROP)
+        return new Division(this, 1, hash -> unwanted.indexOf(hash) == KeyIndex.ABSENT ? 0 : SlotBuffer.DROP)
+                .of(spools)
                 .get(0);
     }
 
-    private List<Both<Spool>> divide(Both<Spool> spools, int count, LongToIntFunction partOfHash) {
-        List<Both<Spool>> parts = Stream.generate(() -> Both.of(side -> new Spool(spec, side, workspace)))
-                .limit(count)
-                .toList();
-        for (Side side : Side.values()) {
-            divide(side, spools.on(side).batches(), parts, partOfHash);
-            spools.on(side).discard();
-        }
-        return parts;
+    private Division byHash(long workingBytes, int depth) {
+        long partBytes = Math.min(
+                workspace.workingBytes() / 2 + 1, CACHES_PER_PART * spec.tuning().cacheBytes());
+        int parts = (int) Math.min(MAX_PARTS, workingBytes / partBytes + 1);
+        return new Division(this, parts, hash -> Key.reduce(Key.mix(hash + depth), parts));
     }
 
-    private void divide(Side side, Iterator<Batch> batches, List<Both<Spool>> parts, LongToIntFunction partOfHash) {
-        long bufferBytes = Math.min(MAX_BUFFER_BYTES, workspace.workingBytes() / SlotBuffer.COPIES);
+    private static final class Division {
+        private final JoinSpec spec;
+        private final LongToIntFunction partOfHash;
+        private final List<Both<Spool>> parts;
+        private final Both<SlotBuffer> buffers;
 
-        SlotBuffer buffer = new SlotBuffer(
-                spec.shapes().on(side), parts.size(), bufferBytes, spec.tuning().batchRows());
+        Division(Splitter splitter, int count, LongToIntFunction partOfHash) {
+            spec = splitter.spec();
+            this.partOfHash = partOfHash;
+            Workspace workspace = splitter.workspace();
+            parts = Stream.generate(() -> Both.of(side -> new Spool(spec, side, workspace)))
+                    .limit(count)
+                    .toList();
+            long bufferBytes = Math.min(MAX_BUFFER_BYTES, workspace.workingBytes() / 2 / SlotBuffer.COPIES);
+            buffers = spec.shapes()
+                    .map(shapes ->
+                            new SlotBuffer(shapes, count, bufferBytes, spec.tuning().batchRows()));
+        }
 
-        while (batches.hasNext()) {
-            Batch batch = batches.next();
+        List<Both<Spool>> of(Both<Spool> spools) {
+            for (Side side : Side.values()) {
+                spools.on(side).batches().forEachRemaining(batch -> add(side, batch));
+                spools.on(side).discard();
+            }
+            return finish();
+        }
+
+        void add(Side side, Batch batch) {
             long[] hashes = new long[batch.rows()];
             int[] slots = new int[batch.rows()];
             spec.keys().on(side).hash(batch, Key.ROUTING_SEED, hashes);
             for (int row = 0; row < batch.rows(); row++) {
                 slots[row] = partOfHash.applyAsInt(hashes[row]);
             }
-            buffer.add(batch, slots);
-            if (buffer.isFull() || !batches.hasNext()) {
-                buffer.drain((part, rows, bytes, packed) -> {
-                    Spool spool = parts.get(part).on(side);
-                    spool.add(new Block(
-                            new Block.Header(side, part, 0, spool.rows(), new Tally(rows, bytes, 0)), packed));
-                });
+            buffers.on(side).add(batch, slots);
+            if (buffers.on(side).isFull()) {
+                drain(side);
             }
+        }
+
+        List<Both<Spool>> finish() {
+            drain(Side.LEFT);
+            drain(Side.RIGHT);
+            return parts;
+        }
+
+        private void drain(Side side) {
+            buffers.on(side).drain((part, rows, bytes, packed) -> {
+                Spool spool = parts.get(part).on(side);
+                spool.add(new Block(new Block.Header(side, part, 0, spool.rows(), new Tally(rows, bytes, 0)), packed));
+            });
         }
     }
 }

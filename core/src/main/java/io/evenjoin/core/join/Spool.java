@@ -5,8 +5,6 @@ import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Shape;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Tally;
@@ -58,20 +56,12 @@ public final class Spool {
         return spool;
     }
 
-    /** Takes in a fetch, checks it against what the mappers first reported, and puts it in its stable order. */
+    /** Takes in a fetch, and puts it in its stable order. */
     public static Both<Spool> receive(JoinSpec spec, Fetch fetch, Iterator<Block> blocks, Workspace workspace) {
         Both<Spool> spools = Both.of(side -> new Spool(spec, side, workspace));
-        blocks.forEachRemaining(block -> spools.on(block.header().side()).add(block));
+        fetch.receive(blocks, block -> spools.on(block.header().side()).add(block));
         for (Side side : Side.values()) {
-            Spool spool = spools.on(side);
-            if (!spool.tally.equals(fetch.expected().on(side))) {
-                throw new EvenJoinException(
-                        ErrorCode.INPUT_CHANGED,
-                        "A task that ran again read other rows of the %s table than before: expected %s, got %s."
-                                .formatted(side, fetch.expected().on(side), spool.tally),
-                        "Run the join again; if its input is random or being rewritten, save it to a table first.");
-            }
-            spool.entries.sort(Comparator.comparing(Entry::header, Block.Header.STABLE_ORDER));
+            spools.on(side).entries.sort(Comparator.comparing(Entry::header, Block.Header.STABLE_ORDER));
         }
         return spools;
     }

@@ -12,6 +12,7 @@ import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.Pieces;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.spec.JoinSpec;
 import java.math.BigInteger;
@@ -33,7 +34,7 @@ import org.roaringbitmap.RoaringBitmap;
  * </pre>
  */
 public final class TileJoin {
-    private static final int MAX_SPLIT_DEPTH = 3;
+    private static final int MAX_SPLIT_DEPTH = 2;
 
     private final JoinSpec spec;
     private final PairFilter filter;
@@ -62,13 +63,16 @@ public final class TileJoin {
     }
 
     public Pieces join(Iterator<Block> blocks) {
-        Both<Spool> spools = Spool.receive(spec, tile.fetch(), blocks, workspace);
-        for (Side side : Side.values()) {
-            counters.on(side).received = spools.on(side).rows();
-        }
+        Fetch fetch = tile.fetch();
         if (tile instanceof TilePlan.Bucket bucket) {
-            return joinBucket(bucket, without(spools, bucket.passedOn()), 1);
+            List<Both<Spool>> parts = Workspace.workingBytes(fetch.rows(), fetch.bytes()) > workspace.workingBytes()
+                    ? splitter.receive(fetch, blocks)
+                    : List.of(Spool.receive(spec, fetch, blocks, workspace));
+            parts.forEach(this::count);
+            return Pieces.ofEach(parts, part -> joinBucket(bucket, without(part, bucket.passedOn()), 1));
         }
+        Both<Spool> spools = Spool.receive(spec, fetch, blocks, workspace);
+        count(spools);
         if (tile instanceof TilePlan.Packed chunk) {
             return Pieces.ofEach(List.of(Side.values()), side -> store(chunk.product(), side, spools.on(side)));
         }
@@ -89,6 +93,12 @@ public final class TileJoin {
                 passedOn,
                 workspace.spilledBytes(),
                 packed);
+    }
+
+    private void count(Both<Spool> received) {
+        for (Side side : Side.values()) {
+            counters.on(side).received += received.on(side).rows();
+        }
     }
 
     private Pieces joinBucket(TilePlan.Bucket bucket, Both<Spool> spools, int depth) {

@@ -1,8 +1,15 @@
 package io.evenjoin.core.shuffle;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import java.io.Serializable;
+import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /** Some parcels of one round's shuffle, and what they must add up to on each side. */
 public record Fetch(int round, List<Span> spans, int parcels, Both<Tally> expected) implements Serializable {
@@ -15,5 +22,23 @@ public record Fetch(int round, List<Span> spans, int parcels, Both<Tally> expect
 
     public long bytes() {
         return expected.left().bytes() + expected.right().bytes();
+    }
+
+    /** Hands over every block, and then throws unless they add up to what the mappers first reported. */
+    public void receive(Iterator<Block> blocks, Consumer<Block> taker) {
+        Map<Side, Tally> received = new EnumMap<>(Map.of(Side.LEFT, Tally.NONE, Side.RIGHT, Tally.NONE));
+        blocks.forEachRemaining(block -> {
+            received.merge(block.header().side(), block.header().tally(), Tally::plus);
+            taker.accept(block);
+        });
+        received.forEach((side, tally) -> {
+            if (!tally.equals(expected.on(side))) {
+                throw new EvenJoinException(
+                        ErrorCode.INPUT_CHANGED,
+                        "A task that ran again read other rows of the %s table than before: expected %s, got %s."
+                                .formatted(side, expected.on(side), tally),
+                        "Run the join again; if its input is random or being rewritten, save it to a table first.");
+            }
+        });
     }
 }
