@@ -1,5 +1,6 @@
 package io.evenjoin.cli.batch;
 
+import io.evenjoin.cli.batch.BatchFile.Line;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.Summary;
@@ -8,13 +9,16 @@ import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.watch.JobFailures;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,6 +43,9 @@ import picocli.CommandLine.Spec;
                       --where "left.clicked_at >= right.shown_at"
                   /clicks /users --left-on user --right-on id --out /named""")
 public final class BatchCommand implements Callable<Integer> {
+    private final Clock clock = Clock.system(ZoneId.systemDefault());
+    private final Map<Integer, BatchJob> jobsByLine = new TreeMap<>();
+
     @Spec
     private CommandSpec command;
 
@@ -52,7 +59,7 @@ public final class BatchCommand implements Callable<Integer> {
             names = "--deadline",
             paramLabel = "HH:MM",
             description = "Shows the expected finish against this local time.")
-    private Optional<LocalTime> deadline = Optional.empty();
+    private Optional<LocalTime> deadlineTime = Optional.empty();
 
     @Mixin
     private SparkOptions sparkOptions;
@@ -63,24 +70,55 @@ public final class BatchCommand implements Callable<Integer> {
             throw new EvenJoinException(ErrorCode.BAD_OPTION, "--jobs is " + jobsAtOnce + ".", "Give 1 or more.");
         }
         Console console = Console.of(command);
-        BatchFile batch = BatchFile.read(file);
-        try (Session session = new Session(sparkOptions.settings().with(Map.of("spark.scheduler.mode", "FAIR")))) {
-            List<BatchJob> jobs = Interruption.guard(() -> run(batch, session, console), session::stop);
-            int exitCode = jobs.stream().mapToInt(BatchCommand::exitCode).max().orElse(0);
-            console.conclude(Summary.withStatus(exitCode == 0 ? "committed" : "failed")
-                    .withUptime()
-                    .with("jobs", jobs.stream().map(BatchJob::json).toList()));
-            return exitCode;
+        Optional<Deadline> deadline = deadlineTime.map(time -> Deadline.next(time, ZonedDateTime.now(clock)));
+        runAll(BatchFile.read(file).lines(), console, deadline);
+
+        jobsByLine.values().stream()
+                .filter(job -> job.error().isPresent())
+                .forEach(job -> console.tell(job.describe()));
+        deadline.ifPresent(time -> console.tell("Ended " + time.against(ZonedDateTime.now(clock)) + "."));
+        int exitCode = jobsByLine.values().stream()
+                .mapToInt(BatchCommand::exitCode)
+                .max()
+                .orElse(0);
+        console.conclude(Summary.withStatus(exitCode == 0 ? "committed" : "failed")
+                .withUptime()
+                .with("jobs", jobsByLine.values().stream().map(BatchJob::json).toList()));
+        return exitCode;
+    }
+
+    /** If the cluster drops the application, as after a coordinator's power loss, a new one takes on what is left. */
+    private void runAll(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
+        boolean dropped = runOnce(lines, console, deadline);
+        for (int attempt = 2; dropped && attempt <= Session.ATTEMPTS; attempt++) {
+            List<Line> rest = lines.stream()
+                    .filter(line -> jobsByLine.get(line.number()).wasCutShort())
+                    .toList();
+            console.tell("The cluster has dropped the batch. Submitting " + rest.size() + " of its jobs again.");
+            try {
+                dropped = runOnce(rest, console, deadline);
+            } catch (Exception failure) {
+                // Some jobs are committed by now, so the answer must still be given line by line.
+                console.tell(JobFailures.of(failure).problem());
+                return;
+            }
         }
     }
 
-    private List<BatchJob> run(BatchFile batch, Session session, Console console) throws Exception {
-        console.tell("Checking " + batch.lines().size() + " jobs");
-        List<BatchJob> jobs = session.prepare(() -> Preflight.of(batch, session));
-        session.awaitWorkers(console::tell);
-        new Night(jobs, console, Clock.system(ZoneId.systemDefault()), deadline)
-                .run(session.spark().sparkContext(), jobsAtOnce);
-        return jobs;
+    /** Returns whether the cluster dropped the application before all these jobs had had their chance. */
+    private boolean runOnce(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
+        try (Session session = new Session(sparkOptions.settings().with(Map.of("spark.scheduler.mode", "FAIR")))) {
+            return Interruption.guard(
+                    () -> {
+                        console.tell("Checking " + lines.size() + " jobs");
+                        List<BatchJob> jobs = session.prepare(() -> Preflight.of(lines, session));
+                        session.awaitWorkers(console::tell);
+                        jobs.forEach(job -> jobsByLine.put(job.line(), job));
+                        new Night(session.spark().sparkContext(), jobs, console, clock, deadline).run(jobsAtOnce);
+                        return session.isLost() && jobs.stream().anyMatch(BatchJob::wasCutShort);
+                    },
+                    session::stop);
+        }
     }
 
     private static int exitCode(BatchJob job) {

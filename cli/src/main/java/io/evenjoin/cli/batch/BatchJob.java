@@ -3,6 +3,7 @@ package io.evenjoin.cli.batch;
 import io.evenjoin.cli.console.Summary;
 import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.join.JoinSummary;
+import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.spark.write.WriteRequest;
@@ -14,7 +15,7 @@ final class BatchJob {
 
     record Waiting() implements State {}
 
-    record Running(String stage, double fraction) implements State {}
+    record Running(String stage) implements State {}
 
     record Done(JoinSummary summary) implements State {}
 
@@ -22,11 +23,16 @@ final class BatchJob {
 
     private final int line;
     private final JoinJob job;
+    private final boolean wasCommitted;
     private volatile State state = new Waiting();
+    private volatile double fractionDone;
 
+    /** A second run redoes nothing that is committed, even where the line says {@code --overwrite}. */
     BatchJob(int line, JoinJob job) {
+        Optional<JoinJob> confirmation = job.ifCommitted();
         this.line = line;
-        this.job = job;
+        this.job = confirmation.orElse(job);
+        wasCommitted = confirmation.isPresent();
     }
 
     int line() {
@@ -41,12 +47,30 @@ final class BatchJob {
         return state;
     }
 
+    /** Before this batch began. */
+    boolean wasCommitted() {
+        return wasCommitted;
+    }
+
     void run() {
-        state = new Running("start", 0);
+        state = new Running("start");
         try {
-            state = new Done(job.run((stage, fraction) -> state = new Running(stage, fraction)));
-        } catch (Exception | VirtualMachineError failure) {
-            state = new Failed(JobFailures.of(failure));
+            end(new Done(job.run(this::advance)));
+        } catch (Exception | Error failure) {
+            end(new Failed(JobFailures.of(failure)));
+        }
+    }
+
+    private synchronized void end(State outcome) {
+        fractionDone = outcome instanceof Done ? 1 : fractionDone;
+        state = outcome;
+    }
+
+    /** A job that failed may have left a thread behind, which must not bring it back to life. */
+    private synchronized void advance(String stage, double fraction) {
+        if (state instanceof Running) {
+            state = new Running(stage);
+            fractionDone = fraction;
         }
     }
 
@@ -54,17 +78,16 @@ final class BatchJob {
         return state instanceof Failed failed ? Optional.of(failed.error()) : Optional.empty();
     }
 
-    /** A job's work is guessed from its input. One that failed, or had nothing to do, tells nothing about the pace. */
-    Work work() {
-        State now = state;
-        double bytes = (double) job.inputBytes();
-        if (now instanceof Running running) {
-            return new Work(bytes * running.fraction(), bytes * (1 - running.fraction()));
-        }
-        if (now instanceof Done done && !done.summary().committed().alreadyThere()) {
-            return new Work(bytes, 0);
-        }
-        return new Work(0, now instanceof Waiting ? bytes : 0);
+    /** Whether it is not committed for no other reason than that its application ended. */
+    boolean wasCutShort() {
+        return state instanceof Waiting
+                || error().filter(error -> error.code() == ErrorCode.JOB_FAILED).isPresent();
+    }
+
+    /** One that had nothing to do tells nothing about the pace, and one that failed has nothing left. */
+    Work work(int cores) {
+        Work work = wasCommitted ? Work.NONE : Work.ofJob(job.inputBytes(), cores, fractionDone);
+        return state instanceof Failed ? new Work(work.doneBytes(), 0) : work;
     }
 
     String describe() {
@@ -81,7 +104,7 @@ final class BatchJob {
                 + (now instanceof Running running
                         ? "%d%% %s, for %s"
                                 .formatted(
-                                        (int) (100 * running.fraction()),
+                                        (int) (100 * fractionDone),
                                         running.stage(),
                                         request().out())
                         : "waiting");

@@ -20,16 +20,16 @@ final class Preflight {
 
     private Preflight() {}
 
-    static List<BatchJob> of(BatchFile file, Session session) throws IOException {
+    static List<BatchJob> of(List<BatchFile.Line> lines, Session session) throws IOException {
         Preflight preflight = new Preflight();
-        for (BatchFile.Line line : file.lines()) {
+        for (BatchFile.Line line : lines) {
             preflight.check(line, session);
         }
         if (!preflight.mistakes.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "No job was started, because %d of %d cannot run."
-                            .formatted(preflight.mistakes.size(), file.lines().size()),
+                            .formatted(preflight.mistakes.size(), lines.size()),
                     String.join("\n", preflight.mistakes));
         }
         return preflight.jobs;

@@ -27,8 +27,6 @@ import picocli.CommandLine.Spec;
                 Exit codes: 0 committed, 2 bad usage or input, 3 refused as too large,
                 4 failed and safe to retry, 5 outcome unknown (run it again to settle it).""")
 public final class JoinCommand implements Callable<Integer> {
-    private static final int SESSIONS = 3;
-
     @Spec
     private CommandSpec command;
 
@@ -49,7 +47,7 @@ public final class JoinCommand implements Callable<Integer> {
                     console.conclude(summary.json());
                     return 0;
                 } catch (Exception failure) {
-                    if (attempt == SESSIONS
+                    if (attempt == Session.ATTEMPTS
                             || !session.isLost()
                             || JobFailures.of(failure).code() != ErrorCode.JOB_FAILED) {
                         throw failure;

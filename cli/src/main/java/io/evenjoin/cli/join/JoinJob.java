@@ -11,6 +11,7 @@ import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Output;
 import java.util.List;
+import java.util.Optional;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.DataTypes;
@@ -51,6 +52,13 @@ public final class JoinJob {
     /** {@link #run} does this too. */
     public void checkOutput() {
         CommittedJoin.of(joined, output(), request).checkOutput();
+    }
+
+    /** If its result is committed already, this job as one that only confirms so, and overwrites nothing. */
+    public Optional<JoinJob> ifCommitted() {
+        return CommittedJoin.of(joined, output(), request).isCommitted()
+                ? Optional.of(new JoinJob(inputs, query, cardinality, request.withoutOverwrite()))
+                : Optional.empty();
     }
 
     public JoinSummary run(JoinProgress progress) {

@@ -17,6 +17,9 @@ import org.apache.spark.sql.SparkSession;
 
 /** A Spark application that starts in the background, while its command looks at the inputs. */
 public final class Session implements AutoCloseable {
+    /** How many a command starts, if the cluster keeps dropping them. */
+    public static final int ATTEMPTS = 3;
+
     private static final Duration LONGEST_START = Duration.ofSeconds(30);
     /** Spark would wait half a minute and more for machines that are gone. The master tidies up after us anyway. */
     private static final long LONGEST_WAIT_TO_STOP_SECONDS = 5;

@@ -2,14 +2,15 @@ package io.evenjoin.cli.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZonedDateTime;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,22 @@ class BatchCommandTest {
     }
 
     @Test
+    void overwritesOnlyWhatIsOutOfDate() throws Exception {
+        String jobs = """
+                DIR/left DIR/right --on k --out DIR/a --overwrite
+                DIR/left DIR/other --on k --out DIR/b --overwrite
+                """;
+        work.write("other/1.parquet", "SELECT 1::BIGINT k");
+        batch(jobs).succeeded();
+
+        work.write("other/2.parquet", "SELECT 2::BIGINT k");
+        JsonNode second = batch(jobs).succeeded();
+
+        assertThat(second.findValuesAsText("already_committed")).containsExactly("true", "false");
+        assertThat(second.findValuesAsText("rows")).containsExactly("500", "20");
+    }
+
+    @Test
     void namesEveryMistakeAndStartsNothing() throws Exception {
         work.write("taken/1.parquet", "SELECT 1");
         batch("""
@@ -81,12 +98,20 @@ class BatchCommandTest {
     @Test
     void holdsTheExpectedFinishAgainstTomorrowsDeadline() {
         ZonedDateTime start = ZonedDateTime.parse("2027-01-04T23:00Z");
-        Optional<LocalTime> six = Optional.of(LocalTime.of(6, 0));
+        Deadline six = Deadline.next(LocalTime.of(6, 0), start);
 
-        assertThat(new Work(1, 4).outlook(start, start.plusHours(1), six))
-                .isEqualTo("expected to finish at 04:00, 2 h 0 min before the deadline");
-        assertThat(new Work(1, 7).outlook(start, start.plusHours(1), six))
-                .isEqualTo("expected to finish at 07:00, 1 h 0 min AFTER the deadline");
+        assertThat(six.against(start.plusHours(5))).isEqualTo("2 h 0 min before the deadline of Tuesday 06:00");
+        assertThat(six.against(start.plusHours(8))).isEqualTo("1 h 0 min AFTER the deadline of Tuesday 06:00");
+    }
+
+    @Test
+    void expectsLargeJobsToTakeTimeByTheirSizeAndTinyOnesByTheirNumber() {
+        Duration hour = Duration.ofHours(1);
+        Work large = Work.ofJob(1L << 40, 4, 1).plus(Work.ofJob(3L << 40, 4, 0));
+        Work tiny = Work.ofJob(1000, 4, 1).plus(Work.ofJob(3000, 4, 0));
+
+        assertThat(large.rest(hour).orElseThrow()).isCloseTo(Duration.ofHours(3), Duration.ofMinutes(1));
+        assertThat(tiny.rest(hour).orElseThrow()).isCloseTo(hour, Duration.ofMinutes(1));
     }
 
     private Run batch(String jobs) throws Exception {

@@ -63,7 +63,8 @@ record Splitter(JoinSpec spec, Workspace workspace) {
 
     private Division byHash(long workingBytes, int depth) {
         long partBytes = Math.min(
-                workspace.workingBytes() / 2 + 1, CACHES_PER_PART * spec.tuning().cacheBytes());
+                workspace.workingBytes() / 2 + 1,
+                CACHES_PER_PART * spec.tuning().cacheBytes());
         int parts = (int) Math.min(MAX_PARTS, workingBytes / partBytes + 1);
         return new Division(this, parts, hash -> Key.reduce(Key.mix(hash + depth), parts));
     }
@@ -83,8 +84,8 @@ record Splitter(JoinSpec spec, Workspace workspace) {
                     .toList();
             long bufferBytes = Math.min(MAX_BUFFER_BYTES, workspace.workingBytes() / 2 / SlotBuffer.COPIES);
             buffers = spec.shapes()
-                    .map(shapes ->
-                            new SlotBuffer(shapes, count, bufferBytes, spec.tuning().batchRows()));
+                    .map(shapes -> new SlotBuffer(
+                            shapes, count, bufferBytes, spec.tuning().batchRows()));
         }
 
         List<Both<Spool>> of(Both<Spool> spools) {

@@ -46,10 +46,10 @@ public final class TableOutput implements Output {
     public void requireApartFrom(Collection<Path> inputs) {}
 
     @Override
-    public void requireAdmissible(Job job, IfExists ifExists) {
-        if (ifExists == IfExists.KEEP) {
-            find().ifPresent(table -> earlierResult(job, table, "already holds"));
-        }
+    public Optional<Committed> preview(Job job, IfExists ifExists) {
+        return ifExists == IfExists.KEEP
+                ? find().map(table -> earlierResult(job, table, "already holds"))
+                : Optional.empty();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.write;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.run.JoinOutcome;
@@ -65,7 +67,19 @@ public final class CommittedJoin {
 
     /** Throws what {@link #run} would throw for an output that it may not write. */
     public void checkOutput() {
-        output.requireAdmissible(job, ifExists());
+        output.preview(job, ifExists());
+    }
+
+    /** Whether the output holds this very join's result now, even if the request would overwrite it. */
+    public boolean isCommitted() {
+        try {
+            return output.preview(job, IfExists.KEEP).isPresent();
+        } catch (EvenJoinException refusal) {
+            if (refusal.code() != ErrorCode.OUTPUT_EXISTS) {
+                throw refusal;
+            }
+            return false;
+        }
     }
 
     /**

@@ -35,4 +35,8 @@ public record WriteRequest(
     public WriteRequest(String out, boolean overwrite, String left, String right, Map<String, String> options) {
         this(out, overwrite, left, right, options, SizeLimit.FREE_SPACE, Partitioning.NONE);
     }
+
+    public WriteRequest withoutOverwrite() {
+        return new WriteRequest(out, false, left, right, options, limit, partitioning);
+    }
 }

@@ -8,6 +8,7 @@ import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
@@ -55,7 +56,9 @@ public final class Appendix implements Output {
     }
 
     @Override
-    public void requireAdmissible(Job job, IfExists ifExists) {}
+    public Optional<Committed> preview(Job job, IfExists ifExists) {
+        return Optional.empty();
+    }
 
     @Override
     public Admission admit(Job job, IfExists ifExists) {

@@ -94,14 +94,14 @@ public final class Destination implements Output {
     }
 
     @Override
-    public void requireAdmissible(Job job, IfExists ifExists) {
+    public Optional<Committed> preview(Job job, IfExists ifExists) {
         try {
             Optional<Occupant> occupant = occupant();
             if (occupant.isPresent() && ifExists == IfExists.KEEP) {
-                earlierResult(job, occupant.get(), "already holds");
-            } else {
-                occupant.ifPresent(this::requireReplaceable);
+                return Optional.of(earlierResult(job, occupant.get(), "already holds"));
             }
+            occupant.ifPresent(this::requireReplaceable);
+            return Optional.empty();
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }

@@ -1,6 +1,7 @@
 package io.evenjoin.storage.commit;
 
 import java.util.Collection;
+import java.util.Optional;
 import org.apache.hadoop.fs.Path;
 
 /** Where a result is committed: a folder, or a table in a catalog. */
@@ -8,8 +9,8 @@ public interface Output {
     /** Refuses an output whose commit could change or destroy one of these. */
     void requireApartFrom(Collection<Path> inputs);
 
-    /** Refuses now what {@link #admit} would refuse later, as far as that can be known. Changes nothing. */
-    void requireAdmissible(Job job, IfExists ifExists);
+    /** Refuses now what {@link #admit} would refuse later, or gives the result that it would answer with. Changes nothing. */
+    Optional<Committed> preview(Job job, IfExists ifExists);
 
     /** Answers with the job's result, or lets it begin. */
     Admission admit(Job job, IfExists ifExists);
