@@ -5,23 +5,29 @@ import static io.evenjoin.cli.cluster.TestCluster.signal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenjoin.cli.Run;
 import io.evenjoin.cli.cluster.TestCluster.Started;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SharedClusterIT {
     @AutoClose
-    private TestCluster cluster;
+    private static TestCluster cluster;
 
-    @Test
-    void jobsTakeTurnsAndAFrozenClientLosesItsOwn(@TempDir Path scratch) throws Exception {
+    @BeforeAll
+    static void start(@TempDir Path scratch) throws Exception {
         cluster = new TestCluster(scratch);
         cluster.run("cluster", "up", "--workers=3", "--memory=1g").succeeded();
         cluster.run("generate", "nightly", "--scale=0.01", "--out=/").succeeded();
+    }
 
+    @Test
+    void jobsTakeTurnsAndAFrozenClientLosesItsOwn() throws Exception {
         Started frozen = startJoin("/frozen");
         eventually("an executor", () -> cluster.node("worker-0").get("pids").size() > 3);
         signal("STOP", frozen.process().pid());
@@ -34,6 +40,29 @@ class SharedClusterIT {
             assertThat(summary.get("workers")).hasSize(3);
             cluster.run("verify", summary.get("out").asText()).succeeded();
         }
+    }
+
+    /** The giant has thousands of tasks, and minutes of work. A small job that had to wait for a stage of it would end after it. */
+    @Test
+    void smallJobsOfABatchPassAGiant(@TempDir Path scratch) throws Exception {
+        Path jobs = Files.writeString(scratch.resolve("jobs"), """
+                /left /left --on country --where "xxhash64(left.click_id, right.click_id) = 0" --out /giant
+                /right /right --on impression_id --out /small/1
+                /right /right --on impression_id --out /small/2
+                /right /right --on impression_id --out /small/3
+                /right /right --on impression_id --out /small/4
+                """);
+        Started batch = cluster.startOnCluster("batch", jobs, "--jobs=2", "--conf=spark.evenjoin.cores=300");
+        eventually(
+                "the small jobs, or the giant",
+                () -> batch.errSoFar().lines().anyMatch(line -> line.matches("line [15]: .*")));
+        signal("TERM", batch.process().pid());
+
+        Run stopped = batch.finish();
+        assertThat(stopped.json().get("jobs").findValuesAsText("status"))
+                .as(stopped.err())
+                .containsExactly("failed", "committed", "committed", "committed", "committed");
+        assertThat(stopped.exitCode()).isEqualTo(4);
     }
 
     private Started startJoin(String out) throws IOException {
