@@ -2,7 +2,6 @@ package io.evenjoin.cli.verify;
 
 import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.errand.Errands;
-import io.evenjoin.cli.table.Concurrently;
 import io.evenjoin.cli.table.TableFiles;
 import io.evenjoin.cli.verify.GroupShuffle.Part;
 import io.evenjoin.core.batch.Both;
@@ -12,14 +11,15 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
@@ -68,11 +68,11 @@ public final class Workers {
 
     /** The rows that a query gives for each of the files, which are started in their order. */
     CompletableFuture<List<List<String>>> query(TableFiles table, String query) throws IOException {
-        Portions portions = portions(table);
+        Portions portions = new Portions(hadoop, table.root());
         return errands.start(files(table).map(file -> {
                     try (DuckDb duckDb = open()) {
                         duckDb.execute("CREATE VIEW " + PORTION + " AS FROM "
-                                + portions.scan(file, duckDb).stored());
+                                + portions.scan(file, List.of(file), duckDb).stored());
                         return duckDb.query(query);
                     }
                 }))
@@ -96,11 +96,13 @@ public final class Workers {
 
     private JavaPairRDD<Integer, Part> parts(Side side, TableFiles table, GroupShuffle shuffle, int slices)
             throws IOException {
-        Portions portions = portions(table);
+        Portions portions = new Portions(hadoop, table.root());
+        // The folders of all the files decide the partition columns' types.
+        Broadcast<List<FileStatus>> all = context.broadcast(new ArrayList<>(table.files()));
         return files(table).flatMapToPair(file -> {
             try (DuckDb duckDb = open()) {
                 duckDb.execute("CREATE VIEW " + PORTION + " AS FROM "
-                        + portions.scan(file, duckDb).partitioned(duckDb));
+                        + portions.scan(file, all.value(), duckDb).partitioned(duckDb));
                 return shuffle.cut(duckDb, side, slices).iterator();
             }
         });
@@ -113,33 +115,35 @@ public final class Workers {
         return duckDb;
     }
 
-    /** A task for each file's number, by preference on a machine that holds the file. */
-    private JavaRDD<Integer> files(TableFiles table) throws IOException {
-        List<Seq<String>> hosts = Concurrently.map(table.files(), file -> Expressions.seq(hosts(table, file)));
-        List<Tuple2<Integer, Seq<String>>> tasks = IntStream.range(0, hosts.size())
-                .mapToObj(file -> new Tuple2<>(file, hosts.get(file)))
+    /** A task for each file, by preference on a machine that holds it. */
+    private JavaRDD<FileStatus> files(TableFiles table) throws IOException {
+        Map<Path, List<String>> hosts = table.isLocal() ? Map.of() : hosts(table);
+        List<Tuple2<FileStatus, Seq<String>>> tasks = table.files().stream()
+                .map(file -> new Tuple2<>(file, Expressions.<String>seq(hosts.getOrDefault(file.getPath(), List.of()))))
                 .toList();
         return context.sc()
-                .makeRDD(Expressions.seq(tasks), ClassTag.<Integer>apply(Integer.class))
+                .makeRDD(Expressions.seq(tasks), ClassTag.<FileStatus>apply(FileStatus.class))
                 .toJavaRDD();
     }
 
-    private static List<String> hosts(TableFiles table, FileStatus file) throws IOException {
-        BlockLocation[] first = table.fileSystem().getFileBlockLocations(file, 0, 1);
-        return table.isLocal() || first.length == 0 ? List.of() : List.of(first[0].getHosts());
+    /** Of each file's first block. A listing asks the name node once for a thousand files. */
+    private static Map<Path, List<String>> hosts(TableFiles table) throws IOException {
+        Map<Path, List<String>> hosts = new HashMap<>();
+        for (RemoteIterator<LocatedFileStatus> files = table.fileSystem().listFiles(table.root(), true);
+                files.hasNext(); ) {
+            LocatedFileStatus file = files.next();
+            if (file.getLen() > 0) {
+                hosts.put(file.getPath(), List.of(file.getBlockLocations()[0].getHosts()));
+            }
+        }
+        return hosts;
     }
 
-    private Portions portions(TableFiles table) {
-        return new Portions(hadoop, table.root(), context.broadcast(new ArrayList<>(table.files())));
-    }
-
-    /** A table as a task can have it. It knows all the files, since their folders decide the partition columns' types. */
-    private record Portions(Broadcast<SerializableConfiguration> hadoop, Path root, Broadcast<List<FileStatus>> files)
-            implements Serializable {
-        DuckDbScan scan(int file, DuckDb duckDb) throws IOException {
-            Configuration settings = hadoop.value().value();
-            TableFiles table = new TableFiles(root.getFileSystem(settings), root, files.value());
-            return DuckDbScan.of(table, List.of(table.files().get(file)), duckDb.scratch());
+    /** A table as a task can have it. */
+    private record Portions(Broadcast<SerializableConfiguration> hadoop, Path root) implements Serializable {
+        DuckDbScan scan(FileStatus file, List<FileStatus> among, DuckDb duckDb) throws IOException {
+            TableFiles table = new TableFiles(root.getFileSystem(hadoop.value().value()), root, among);
+            return DuckDbScan.of(table, List.of(file), duckDb.scratch());
         }
     }
 }
