@@ -33,11 +33,18 @@ final class Races {
         return !rival.equals(winner)
                 && published(winner).isPresent()
                 && rival.lastStartOf("profile").orElse(Long.MAX_VALUE)
-                        < winner.lastStartOf("commit: checked").orElse(0L) - Results.PROGRESS_LAG_MILLIS;
+                        < lastStepBeforePublishing(winner) - Results.PROGRESS_LAG_MILLIS;
     }
 
     /** When the job was heard to say that its own result is in place. */
     static Optional<Long> published(Job job) {
         return job.lastStartOf("commit: published");
+    }
+
+    /** A job may be frozen between its commit and its word of it. */
+    private static long lastStepBeforePublishing(Job job) {
+        return Math.max(
+                job.lastStartOf("commit: checked").orElse(0L),
+                job.lastStartOf("commit: set aside").orElse(0L));
     }
 }

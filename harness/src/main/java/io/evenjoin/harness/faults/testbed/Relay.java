@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -17,20 +18,23 @@ import java.util.concurrent.TimeUnit;
  * seconds apart, and each is through in milliseconds.
  *
  * <pre>
- *   job A   ---- rename ....|- look - rename - rename
- *   job B   -------- rename |- look - rename ............ -&gt; rests on a look from before A's commit
- *                           all have come
+ *   job A   ---- rename ....|- look - rename ...|.. - rename .. - done
+ *   job B   -------- rename |--- look - rename .|...................... arrives, from a look before A's commit
+ *                           gate                gate
  * </pre>
  */
 final class Relay {
-    /** The first call waits for the others well within its own time-out. */
+    /** A call waits for the others, and is then late, within its own time-out. */
     private static final int GATHERING_SECONDS = 10;
+
+    /** Long enough for a reader to see each state. */
+    private static final int LEAST_DELAY_MILLIS = 100;
 
     private static final int MOST_DELAY_MILLIS = 2000;
     private static final int BUFFER_BYTES = 1 << 16;
 
     private final Random random;
-    private volatile Optional<CountDownLatch> racers = Optional.empty();
+    private volatile Optional<List<CountDownLatch>> gates = Optional.empty();
 
     Relay(long seed) {
         random = new Random(seed);
@@ -48,10 +52,10 @@ final class Relay {
         return door.getLocalPort();
     }
 
-    /** Holds renames until so many have come, and from then on one in two for a while. Returns what ends that. */
+    /** Holds the first two renames of each job until all have come, and every rename for a while. Returns what ends that. */
     Runnable delayRenames(int jobs) {
-        racers = Optional.of(new CountDownLatch(jobs));
-        return () -> racers = Optional.empty();
+        gates = Optional.of(List.of(new CountDownLatch(jobs), new CountDownLatch(jobs)));
+        return () -> gates = Optional.empty();
     }
 
     private Void serve(Socket client, String targetHost, int targetPort) throws IOException, InterruptedException {
@@ -84,12 +88,29 @@ final class Relay {
     }
 
     private void hold() throws InterruptedException {
-        Optional<CountDownLatch> race = racers;
+        Optional<List<CountDownLatch>> race = gates;
         if (race.isPresent()) {
-            race.get().countDown();
-            if (race.get().await(GATHERING_SECONDS, TimeUnit.SECONDS) && random.nextBoolean()) {
-                Thread.sleep(random.nextInt(MOST_DELAY_MILLIS));
+            awaitOthers(race.get());
+            Thread.sleep(LEAST_DELAY_MILLIS + (random.nextBoolean() ? 0 : random.nextInt(MOST_DELAY_MILLIS)));
+        }
+    }
+
+    private static void awaitOthers(List<CountDownLatch> gates) throws InterruptedException {
+        for (CountDownLatch gate : gates) {
+            if (gate.getCount() > 0) {
+                gate.countDown();
+                if (!gate.await(GATHERING_SECONDS, TimeUnit.SECONDS)) {
+                    // One of them has died, and will come to no gate.
+                    gates.forEach(Relay::lift);
+                }
+                return;
             }
+        }
+    }
+
+    private static void lift(CountDownLatch gate) {
+        while (gate.getCount() > 0) {
+            gate.countDown();
         }
     }
 }
