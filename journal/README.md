@@ -9,4 +9,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 | **Speed** | [the scan](scan.md), [the tile writer](tile-writer.md), [encodings](encodings.md), [start-up](start-up.md), [the compiler](compiler.md), [from 16 workers to 400](scale.md), [running the peers fairly](peers.md) |
 | **Commit and faults** | [the commit](commit.md), [surviving faults](surviving-faults.md), [coordinators that catch up](cluster-catch-up.md), [starting executors](cluster-startup.md) |
 | **Other front doors** | [Spark SQL](spark-sql.md), [what its users assume](what-spark-users-assume.md), [partitions and appends](partitioned-writes.md), [Iceberg tables](iceberg.md), [other people's tables](other-tables.md) |
-| **Evidence** | [verifying a result](verify.md), [breaking it on purpose](breaking-it.md), [the fault harness](fault-harness.md), [hostile inputs](hostile-inputs.md) |
+| **Evidence** | [verifying a result](verify.md), [and on hundreds of workers](verify-on-workers.md), [breaking it on purpose](breaking-it.md), [the fault harness](fault-harness.md), [hostile inputs](hostile-inputs.md) |

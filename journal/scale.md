@@ -56,6 +56,5 @@ The data nodes had just been restarted for both, which may have hidden a small g
 - **Many keys that are hot in one table are slow on a cluster.** `lopsided` 0.25 has 1,024, and took 62 s on 32 workers where other
   jobs of its size took 23 s. We think that each holder fetches each key's partners in turn. Most were hot only by
   assumption, and [are no longer](hot-key-detection.md); it has not been timed on a cluster since.
-- **`verify` and `generate` run without our placement,** and so also on workers that are cut off. Both finished, `verify` after
-  several attempts at its shuffle.
+- **`verify` and `generate` ran on workers that were cut off,** and [no longer do](verify-on-workers.md).
 - Whether it helps that executors connect to each other while they route is still not measured.

@@ -31,7 +31,7 @@ Each of these would have let a wrong row pass. `VerifyCommandTest` alters one va
 
 Under a condition on timestamps, groups are single rows, and a hash join would test every pair of the hot key: 10^11 for
 `attribution` 1. A key with over 10^8 pairs of groups is therefore joined alone, under the condition only, and DuckDB then
-picks its sorting inequality join by itself. We parse no condition. One without an inequality stays quadratic.
+picks its sorting inequality join by itself. One machine parses no condition; [workers do](verify-on-workers.md). One without an inequality stays quadratic.
 
 ## What it costs
 
