@@ -25,6 +25,7 @@ import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.shuffle.Tally;
 import io.evenjoin.core.spec.JoinSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,9 +114,11 @@ final class MemoryCluster implements Stages {
         mark(
                 Mark.CUT_BY_RANGE,
                 routes.hotRoutes().stream().anyMatch(key -> key.lanes().left() instanceof Routes.ByRange));
-        mark(
-                Mark.CUT_AGAIN,
-                sources.stream().anyMatch(source -> !source.demand().holders().isEmpty()));
+        for (Source source : sources) {
+            Both<Long> rows = source.fetch().expected().map(Tally::rows);
+            boolean isChunk = rows.left() == 0 || rows.right() == 0;
+            mark(source.demand().holders().isEmpty() ? Mark.GATHERED : Mark.CUT_AGAIN, isChunk);
+        }
         return route(routes, sources.stream().map(Source::demand).toList(), (mapper, workspace) -> {
             Fetch fetch = sources.get(mapper).fetch();
             Both<Spool> spools = Spool.receive(spec, fetch, read(fetch), workspace);
