@@ -53,8 +53,7 @@ The data nodes had just been restarted for both, which may have hidden a small g
 - **Losing one worker cancels every running task,** and at this size a bucket runs for 12 s. That is the largest cost that we know
   of: a join stage that lost no running task took 100 s, and those that did 108 to 151 s. Only tasks that need the lost worker should go.
 - **A hidden input block starts the job over,** instead of holding up the one task that needs it.
-- **Many keys that are hot in one table are slow on a cluster.** `lopsided` 0.25 has 1,024, and took 62 s on 32 workers where other
-  jobs of its size took 23 s. We think that each holder fetches each key's partners in turn. Most were hot only by
-  assumption, and [are no longer](hot-key-detection.md); it has not been timed on a cluster since.
+- **Many keys that are hot in one table were slow on a cluster.** `lopsided` 0.25 had 1,024, and took 62 s on 32 workers where other
+  jobs of its size took 23 s. One worker served all their partners, and [no longer does](many-hot-keys.md).
 - **`verify` and `generate` ran on workers that were cut off,** and [no longer do](verify-on-workers.md).
 - Whether it helps that executors connect to each other while they route is still not measured.

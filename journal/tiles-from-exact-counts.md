@@ -29,6 +29,7 @@ in the key's output.
 worker's load. A true broadcast join would stream them from the scan. In `nightly` that is 7% of the rows.
 
 **A Spark task cannot both return a result and write a shuffle.** So a bucket cannot write its pairs and forward a heavy
-key in one go. It reports the key instead, and the next round's mapper reads that bucket again. For the same reason, when
+key in one go. It reports the key instead, and the next round's mapper reads that bucket again, from
+[a copy on the same worker](many-hot-keys.md). For the same reason, when
 the operator feeds other Spark operators and must be a lazy RDD, it runs its tiles once without output to learn the rounds
 and the padding, and the RDD replays them. The alternative, no safety net under SQL, would have been a second join path.
