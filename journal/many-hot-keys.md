@@ -38,7 +38,7 @@ reports, of up to 1,024 keys each, are not simulated.
 
 † Both with rows that stay in place counted as sent.
 
-**Broadcast.** The old rule compared bytes, with a parcel as 1 kB. Counting it as 64 kB was not enough: both ways fetch as many
+**Broadcast.** The old rule compared bytes, with a parcel as 1 kB. Counting it as 64 kB is not enough: both ways fetch as many
 parcels, and the harm is in who serves them. By time alone a broadcast on 1,000 workers almost never pays, as one server's second buys
 each worker a few megabytes. So a round has 2,048 requests to give, heaviest key first: 2 keys at 1,000 workers, 66 at 32, all on one.
 
