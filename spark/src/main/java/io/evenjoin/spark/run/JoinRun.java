@@ -27,6 +27,7 @@ import io.evenjoin.spark.rows.PieceRows;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;
+import io.evenjoin.spark.watch.MissingInput;
 import io.evenjoin.spark.watch.Quorum;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -73,7 +74,7 @@ public final class JoinRun implements AutoCloseable {
         spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()), packing);
         ledger = new Ledger(spec);
         timeline = new Timeline(spark, progress);
-        supervisor = new Supervisor(spark, roster, ledger.loads(), timeline);
+        supervisor = new Supervisor(spark, roster, ledger.loads(), timeline, MissingInput.patience(spark, conf));
     }
 
     public Profile profile() {

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.run;
 
+import io.evenjoin.core.plan.Backups;
 import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Placement;
 import io.evenjoin.core.plan.Worker;
@@ -7,15 +8,13 @@ import io.evenjoin.core.round.Loads;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.apache.spark.scheduler.ExecutorCacheTaskLocation;
 
 /**
  * Answers Spark's question where a task should run. When the workers have changed, the tasks that remain are placed
  * anew. Spark keeps to the answer for as long as {@code spark.locality.wait.process} says.
  */
-final class Placer implements IntFunction<List<String>> {
+final class Placer implements MappedRdd.Locations {
     private final List<Demand> demands;
     private final Supplier<List<Integer>> unfinished;
     private final Roster roster;
@@ -31,24 +30,26 @@ final class Placer implements IntFunction<List<String>> {
     }
 
     @Override
-    public synchronized List<String> apply(int task) {
+    public synchronized List<Worker> of(int task) {
         List<Worker> workers = roster.usable();
-        if (workers.isEmpty() || roster.isEmbedded()) {
-            return List.of();
-        }
         if (!allowed.containsKey(task) || (workers != placedOn && !workers.equals(placedOn))) {
             place(workers);
         }
         placedOn = workers;
-        return allowed.getOrDefault(task, List.of()).stream()
-                .map(worker -> new ExecutorCacheTaskLocation(worker.host(), worker.id()).toString())
-                .toList();
+        return allowed.getOrDefault(task, List.of());
+    }
+
+    /** Places the unfinished tasks, and returns what will choose their backups. */
+    synchronized Backups placeAnew() {
+        place(roster.usable());
+        return new Backups(demands, Map.copyOf(allowed), placedOn, roster.cores(), loads.soFar());
     }
 
     private void place(List<Worker> workers) {
         List<Integer> tasks = unfinished.get();
-        List<List<Worker>> placement =
-                Placement.of(tasks.stream().map(demands::get).toList(), workers, loads.soFar());
+        List<List<Worker>> placement = Placement.of(
+                tasks.stream().map(demands::get).toList(), roster.isEmbedded() ? List.of() : workers, loads.soFar());
+        placedOn = workers;
         allowed.clear();
         for (int i = 0; i < tasks.size(); i++) {
             allowed.put(tasks.get(i), placement.get(i));

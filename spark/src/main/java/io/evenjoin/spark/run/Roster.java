@@ -8,10 +8,14 @@ import io.evenjoin.spark.watch.Quorum;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.storage.BlockManagerId;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** Which workers a job can use, and when its tasks must be placed anew. */
 final class Roster {
@@ -52,6 +56,20 @@ final class Roster {
     Attendance attendance() {
         look();
         return attendance;
+    }
+
+    int cores() {
+        return spark.defaultParallelism();
+    }
+
+    /** Those that run no task of any job. */
+    Set<Worker> idle() {
+        Map<String, Object> running =
+                CollectionConverters.asJava(((TaskSchedulerImpl) spark.taskScheduler()).runningTasksByExecutors());
+        return usable.stream()
+                .filter(worker ->
+                        !isEmbedded() && running.getOrDefault(worker.id(), 0).equals(0))
+                .collect(Collectors.toSet());
     }
 
     boolean isEmbedded() {

@@ -9,6 +9,7 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;
+import io.evenjoin.spark.watch.MissingInput;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -65,6 +66,7 @@ record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows) {
         RDD<Batch> scanned = table.scan(layout.scanned(), tuning, coverage);
         boolean ordered = scanned.outputDeterministicLevel().equals(DeterministicLevel.DETERMINATE());
         return new MappedRdd<>(scanned, (batches, context) -> {
+            MissingInput.lingerOnFailure(context);
             UnaryOperator<Batch> completer = layout.completer(tuning.batchRows());
             Iterator<Batch> completed = Iterators.map(batches, batch -> {
                 context.killTaskIfInterrupted();

@@ -2,33 +2,57 @@ package io.evenjoin.spark.run;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.watch.JobFailures;
+import java.time.Duration;
 
 /**
- * Ends a stage that loses worker after worker and gets no further, as when one of its tasks kills each executor that
- * runs it. Spark cannot see that, because every new submission starts its count of failures afresh.
+ * Decides how long a stage is submitted again and again. Spark cannot, because every new submission starts its count of
+ * failures afresh.
  */
 final class Setbacks {
     /** Beyond those of a whole minority failing in turn. */
     private static final int SLACK = 3;
 
     private final String stage;
-    private final int allowed;
-    private int fewestUnfinished = Integer.MAX_VALUE;
-    private int inARow;
+    private final int allowedLosses;
+    private final Duration patienceWithInput;
+    private int fewestUnfinished;
+    private int lossesInARow;
+    private long stuckSinceNanos = System.nanoTime();
 
-    Setbacks(String stage, int workers) {
+    Setbacks(String stage, int tasks, int workers, Duration patienceWithInput) {
         this.stage = stage;
-        this.allowed = workers / 2 + SLACK;
+        this.fewestUnfinished = tasks;
+        this.allowedLosses = workers / 2 + SLACK;
+        this.patienceWithInput = patienceWithInput;
     }
 
-    void note(int unfinishedTasks) {
-        inARow = unfinishedTasks < fewestUnfinished ? 1 : inARow + 1;
-        fewestUnfinished = Math.min(fewestUnfinished, unfinishedTasks);
-        if (inARow > allowed) {
+    /** Ends a stage that loses worker after worker and gets no further, as when a task kills each executor that runs it. */
+    void noteLoss(int unfinishedTasks) {
+        lossesInARow = hasAdvanced(unfinishedTasks) ? 1 : lossesInARow + 1;
+        if (lossesInARow > allowedLosses) {
             throw new EvenJoinException(
                     ErrorCode.JOB_FAILED,
-                    "Stage '" + stage + "' lost a worker " + inARow + " times in a row without getting further.",
+                    "Stage '" + stage + "' lost a worker " + lossesInARow + " times in a row without getting further.",
                     "The executors' logs tell why they end. If it is for lack of memory, give them more.");
         }
+    }
+
+    /** Whether to go on where Spark has given a task up. Starting the job over would throw the finished ones away. */
+    boolean outlives(Exception failure, int unfinishedTasks) {
+        boolean advanced = hasAdvanced(unfinishedTasks);
+        return JobFailures.unreachableInput(failure).isPresent()
+                ? System.nanoTime() - stuckSinceNanos < patienceWithInput.toNanos()
+                : advanced && JobFailures.blamesOnlyMachines(failure);
+    }
+
+    private boolean hasAdvanced(int unfinishedTasks) {
+        if (unfinishedTasks >= fewestUnfinished) {
+            return false;
+        }
+        fewestUnfinished = unfinishedTasks;
+        lossesInARow = 0;
+        stuckSinceNanos = System.nanoTime();
+        return true;
     }
 }

@@ -2,163 +2,100 @@ package io.evenjoin.spark.run;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.plan.Backups;
 import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.round.Loads;
 import io.evenjoin.spark.lookout.Reachability;
-import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.rows.Frozen;
 import io.evenjoin.spark.run.Roster.Change;
-import java.io.Serializable;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.SparkContext;
-import scala.collection.Iterator;
-import scala.concurrent.ExecutionContext;
-import scala.runtime.AbstractFunction1;
-import scala.runtime.BoxedUnit;
 
 /**
- * Runs stages under our placement. Spark would hold a lost worker's tasks for it, so when one is lost, or many join, the job is
- * cancelled, and its unfinished tasks are placed and submitted again. Finished tasks stay finished, and of two results
- * for one task the first wins. A worker that is cut off counts as lost, and its shuffle output with it.
+ * Runs stages under our placement. A worker that is cut off counts as lost, and its shuffle output with it.
+ *
+ * <pre>
+ *   place the unfinished tasks --> submit --> watch --> done
+ *     ^                                         |  the last few are late: back them up
+ *     +---------------- cancel <----------------+  a worker is lost, many join, or a task fails for want of a machine
+ * </pre>
  */
 final class Supervisor {
-    private static final long POLL_MILLIS = 200;
-    private static final String INTERRUPT_ON_CANCEL = "spark.job.interruptOnCancel";
+    private static final Duration POLL = Duration.ofMillis(200);
 
-    private final SparkContext spark;
     private final MapOutputTrackerMaster tracker;
     private final Roster roster;
     private final Loads loads;
     private final Timeline timeline;
+    private final Duration patienceWithInput;
 
-    Supervisor(SparkContext spark, Roster roster, Loads loads, Timeline timeline) {
-        this.spark = spark;
+    Supervisor(SparkContext spark, Roster roster, Loads loads, Timeline timeline, Duration patienceWithInput) {
         this.tracker = (MapOutputTrackerMaster) spark.env().mapOutputTracker();
         this.roster = roster;
         this.loads = loads;
         this.timeline = timeline;
+        this.patienceWithInput = patienceWithInput;
     }
 
     /** The one value of each partition. */
-    <T> List<T> collect(String stage, MappedRdd<?, T> tasks, List<Demand> demands) {
-        AtomicReferenceArray<Frozen<T>> results = new AtomicReferenceArray<>(demands.size());
-        Supplier<List<Integer>> unfinished = () -> IntStream.range(0, demands.size())
-                .filter(task -> results.get(task) == null)
-                .boxed()
-                .toList();
-        run(stage, tasks, demands, unfinished, () -> {
-            List<Integer> submitted = unfinished.get();
-            return spark.submitJob(
-                    tasks,
-                    new OnlyValue<T>(),
-                    Expressions.<Object>seq(submitted),
-                    (index, result) -> {
-                        results.compareAndSet(submitted.get((Integer) index), null, result);
-                        return BoxedUnit.UNIT;
-                    },
-                    () -> BoxedUnit.UNIT);
-        });
-        return IntStream.range(0, demands.size())
-                .mapToObj(task -> results.get(task).thaw())
-                .toList();
+    <T> List<T> collect(String name, MappedRdd<?, T> tasks, List<Demand> demands) {
+        CollectingStage<T> stage = new CollectingStage<>(tasks, demands.size());
+        run(name, stage, demands);
+        return stage.results();
     }
 
-    void shuffle(String stage, MappedRdd<?, ?> mappers, ShuffleDependency<?, ?, ?> shuffle, List<Demand> demands) {
-
-        Supplier<List<Integer>> unfinished = () -> tracker.containsShuffle(shuffle.shuffleId())
-                ? Expressions.list(tracker.findMissingPartitions(shuffle.shuffleId())
-                                .get())
-                        .stream()
-                        .map(Integer.class::cast)
-                        .toList()
-                : IntStream.range(0, demands.size()).boxed().toList();
-        run(stage, mappers, demands, unfinished, () -> spark.submitMapStage(shuffle));
+    void shuffle(String name, MappedRdd<?, ?> mappers, ShuffleDependency<?, ?, ?> shuffle, List<Demand> demands) {
+        run(name, new RoutingStage(mappers, shuffle, tracker), demands);
     }
 
-    private void run(
-            String stage,
-            MappedRdd<?, ?> tasks,
-            List<Demand> demands,
-            Supplier<List<Integer>> unfinished,
-            Supplier<SimpleFutureAction<?>> submit) {
-        tasks.placeBy(new Placer(demands, unfinished, roster, loads));
-        timeline.begin(stage, demands.size());
-        Setbacks setbacks = new Setbacks(stage, roster.usable().size());
+    private void run(String name, Stage stage, List<Demand> demands) {
+        Placer placer = new Placer(demands, stage::unfinished, roster, loads);
+        stage.tasks().placeBy(placer);
+        timeline.begin(name, demands.size());
+        Setbacks setbacks = new Setbacks(name, demands.size(), roster.usable().size(), patienceWithInput);
         int welcomed = 0;
         for (Change change = Change.NONE; !demands.isEmpty(); ) {
             roster.refresh();
             welcomed = change == Change.GROWTH ? roster.usable().size() : welcomed;
             Reachability.cutOff().forEach(tracker::removeOutputsOnExecutor);
-            change = await(
-                    submitInterruptibly(submit),
-                    welcomed,
-                    () -> timeline.advance(unfinished.get().size()));
+            Backups backups = placer.placeAnew();
+            try (Submission submission = new Submission(stage)) {
+                change = watch(stage, submission, backups, welcomed);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
+            } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+                if (setbacks.outlives(failure, stage.unfinished().size())) {
+                    continue;
+                }
+                throw failure;
+            }
             if (change == Change.NONE) {
                 break;
             }
             if (change == Change.LOSS) {
-                setbacks.note(unfinished.get().size());
+                setbacks.noteLoss(stage.unfinished().size());
             }
         }
         timeline.end();
     }
 
-    /** A cancelled task may be waiting for the very worker that was lost. */
-    private SimpleFutureAction<?> submitInterruptibly(Supplier<SimpleFutureAction<?>> submit) {
-        String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
-        spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
-        try {
-            return submit.get();
-        } finally {
-            spark.setLocalProperty(INTERRUPT_ON_CANCEL, before);
-        }
-    }
-
-    /** Returns the change for which the job was cancelled, if any. Its failure is thrown as Spark would throw it. */
-    private Change await(SimpleFutureAction<?> job, int welcomed, Runnable onPoll) {
-        CountDownLatch ended = new CountDownLatch(1);
-        job.onComplete(
-                outcome -> {
-                    ended.countDown();
-                    return BoxedUnit.UNIT;
-                },
-                ExecutionContext.global());
-        try {
-            while (!ended.await(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
-                onPoll.run();
-                Change change = roster.change(welcomed);
-                if (change != Change.NONE) {
-                    job.cancel();
-                    ended.await();
-                    return change;
-                }
+    /** Returns when the stage is done, or with the change for which its tasks must be placed anew. */
+    private Change watch(Stage stage, Submission submission, Backups backups, int welcomed)
+            throws InterruptedException {
+        while (!submission.await(POLL)) {
+            List<Integer> unfinished = stage.unfinished();
+            timeline.advance(unfinished.size());
+            Change change = roster.change(welcomed);
+            if (change != Change.NONE) {
+                return change;
             }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
-        } finally {
-            if (!job.isCompleted()) {
-                job.cancel();
+            if (stage.allowsBackups()) {
+                submission.backUp(backups.due(submission.elapsed(), unfinished, roster.idle()));
             }
         }
-        job.value().get().get();
         return Change.NONE;
-    }
-
-    private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, Frozen<T>> implements Serializable {
-        private static final long serialVersionUID = 1;
-
-        @Override
-        public Frozen<T> apply(Iterator<T> values) {
-            return new Frozen<>(values.next());
-        }
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.SparkContext;
 import org.apache.spark.Success$;
+import org.apache.spark.TaskKilled;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
@@ -72,7 +73,9 @@ final class Timeline extends SparkListener implements AutoCloseable {
 
     @Override
     public void onTaskEnd(SparkListenerTaskEnd event) {
-        if (sparkStages.contains(event.stageId()) && !(event.reason() instanceof Success$)) {
+        boolean overtaken =
+                event.reason() instanceof TaskKilled killed && killed.reason().contains(Submission.OVERTAKEN);
+        if (sparkStages.contains(event.stageId()) && !(event.reason() instanceof Success$) && !overtaken) {
             failures.incrementAndGet();
         }
     }

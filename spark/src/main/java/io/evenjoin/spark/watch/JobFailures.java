@@ -66,7 +66,7 @@ public final class JobFailures {
         return message.strip().lines().findFirst().orElse("").replaceAll("^\\[[A-Z_.]+] | SQLSTATE: .*", "");
     }
 
-    static Optional<EvenJoinException> unreachableInput(Throwable failure) {
+    public static Optional<EvenJoinException> unreachableInput(Throwable failure) {
         return chain(failure)
                 .filter(BlockMissingException.class::isInstance)
                 .findFirst()
@@ -75,6 +75,12 @@ public final class JobFailures {
                         "No copy of some part of " + ((BlockMissingException) missing).getFile() + " can be reached.",
                         "Bring back the data nodes that hold it, and run the same command again.",
                         failure));
+    }
+
+    /** Whether other machines, or the same ones a little later, might do better. */
+    public static boolean blamesOnlyMachines(Throwable failure) {
+        ErrorCode code = of(failure).code();
+        return code == ErrorCode.TOO_FEW_MACHINES || (code == ErrorCode.JOB_FAILED && pointsAtMachines(failure));
     }
 
     static boolean pointsAtMachines(Throwable failure) {

@@ -1,15 +1,28 @@
 package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.settings.Setting;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.ExceptionFailure;
 import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.sql.internal.SQLConf;
 
 /** Rings when tasks have gone on finding no copy of some input, with never a patience between two such failures. */
-final class MissingInput extends SparkListener implements Alarm {
+public final class MissingInput extends SparkListener implements Alarm {
+    /**
+     * With a tenth of hundreds of workers away, some block has all its copies on them. That is no rare loss, but what any
+     * such outage looks like, so the job waits for as long as machines take to restart.
+     */
+    private static final int WORKERS_PER_EXTRA_PATIENCE = 100;
+
+    /** Spark gives a stage up after four failures of a task, and the stage's other tasks must have time to finish. */
+    private static final Duration LINGERING = Duration.ofSeconds(5);
+
     private final SparkContext spark;
     private final long patienceMillis;
     private long sinceMillis;
@@ -20,6 +33,22 @@ final class MissingInput extends SparkListener implements Alarm {
         this.spark = spark;
         this.patienceMillis = patience.toMillis();
         spark.addSparkListener(this);
+    }
+
+    /** How long a job waits for input of which no copy is in reach. */
+    public static Duration patience(SparkContext spark, SQLConf conf) {
+        int workers = spark.isLocal() ? 1 : spark.getExecutorIds().size();
+        return Duration.ofSeconds(Setting.PATIENCE_SECONDS.number(conf))
+                .multipliedBy(1L + workers / WORKERS_PER_EXTRA_PATIENCE);
+    }
+
+    /** Makes a task that finds no copy of its input take its time over failing. */
+    public static void lingerOnFailure(TaskContext task) {
+        task.addTaskFailureListener((failed, failure) -> {
+            if (JobFailures.unreachableInput(failure).isPresent()) {
+                LockSupport.parkNanos(LINGERING.toNanos());
+            }
+        });
     }
 
     @Override

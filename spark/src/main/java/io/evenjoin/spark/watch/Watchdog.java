@@ -25,11 +25,6 @@ import org.apache.spark.sql.SparkSession;
  */
 public final class Watchdog implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(200);
-    /**
-     * With a tenth of hundreds of workers away, some block has all its copies on them. That is no rare loss, but what any
-     * such outage looks like, so the job waits for as long as machines take to restart.
-     */
-    private static final int WORKERS_PER_EXTRA_PATIENCE = 100;
 
     private final SparkContext spark;
     private final Duration patience;
@@ -41,7 +36,7 @@ public final class Watchdog implements AutoCloseable {
         spark = session.sparkContext();
         patience = Duration.ofSeconds(
                 Setting.PATIENCE_SECONDS.number(session.sessionState().conf()));
-        patienceWithData = patience.multipliedBy(1L + spark.getExecutorIds().size() / WORKERS_PER_EXTRA_PATIENCE);
+        patienceWithData = MissingInput.patience(spark, session.sessionState().conf());
         workers = new TooFewWorkers(spark, Quorum.governing(session));
         alarms = new ArrayList<>(List.of(workers, new MissingInput(spark, patienceWithData)));
     }

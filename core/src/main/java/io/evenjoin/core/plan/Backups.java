@@ -1,0 +1,142 @@
+package io.evenjoin.core.plan;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides when the last tasks of a stage also run on idle workers. Among hundreds of machines some one is always slow, or
+ * waits out a time-out, and {@link Placement} has no room to give all its tasks a stand-in.
+ *
+ * <pre>
+ *   worker A   [1][4][7]        |       |[6']
+ *   worker B   [2][5][8]        |       |[9']
+ *   worker C   [3......][6...............................]      9 has not begun
+ *                               ^       ^ a grace later: the time of an average task
+ *                               half the tasks have finished, and half the workers are spare
+ * </pre>
+ */
+public final class Backups {
+    /** Of the job's average load so far, and counting every task that a worker may run. The promise is 2. */
+    private static final double CAP = 1.6;
+
+    private static final Duration LEAST_GRACE = Duration.ofSeconds(1);
+    private static final int MOST_PER_TASK = 2;
+    /** A second backup waits this many graces for the first. */
+    private static final int GRACES_BETWEEN = 3;
+
+    private final List<Demand> demands;
+    private final Map<Integer, List<Worker>> placement;
+    private final List<Worker> workers;
+    private final int cores;
+    private final Map<Worker, Burden> burdens = new HashMap<>();
+    private final Burden cap;
+    private final Map<Integer, List<Backup>> backups = new HashMap<>();
+    private Duration tailSince;
+    private Duration grace;
+
+    private record Backup(Worker worker, Duration since) {}
+
+    /** Rows are certain, while a condition may leave nothing of the pairs. So the cap must hold with and without them. */
+    private record Burden(double rows, double load) {
+        Burden plus(Demand task) {
+            return new Burden(rows + (double) task.rows(), load + task.load());
+        }
+    }
+
+    /**
+     * @param placement of the tasks that are about to run, by their index in {@code demands}
+     * @param earlierLoads by worker name
+     */
+    public Backups(
+            List<Demand> demands,
+            Map<Integer, List<Worker>> placement,
+            List<Worker> workers,
+            int cores,
+            Map<String, Long> earlierLoads) {
+        this.demands = demands;
+        this.placement = placement;
+        this.workers = workers;
+        this.cores = cores;
+        double earlier = 0;
+        for (Worker worker : workers) {
+            double load = (double) earlierLoads.getOrDefault(worker.name(), 0L);
+            burdens.put(worker, new Burden(load, load));
+            earlier += load;
+        }
+        Burden total = new Burden(earlier, earlier);
+        for (int task : placement.keySet()) {
+            total = total.plus(demands.get(task));
+            placement.get(task).forEach(worker -> charge(worker, task));
+        }
+        cap = new Burden(CAP * total.rows / workers.size(), CAP * total.load / workers.size());
+    }
+
+    /**
+     * The backups to start now, by task.
+     *
+     * @param elapsed since the tasks were placed
+     * @param idle the workers that run no task of any job
+     */
+    public Map<Integer, Worker> due(Duration elapsed, List<Integer> unfinished, Set<Worker> idle) {
+        List<Integer> left = unfinished.stream().filter(placement::containsKey).toList();
+        List<Worker> spare = spare(left, idle);
+        int finished = placement.size() - left.size();
+        if (tailSince == null && finished > 0 && finished >= left.size() && 2 * spare.size() >= workers.size()) {
+            tailSince = elapsed;
+            Duration average = elapsed.multipliedBy(Math.min(cores, finished)).dividedBy(finished);
+            grace = average.compareTo(LEAST_GRACE) > 0 ? average : LEAST_GRACE;
+        }
+        Map<Integer, Worker> due = new LinkedHashMap<>();
+        if (tailSince == null || elapsed.compareTo(tailSince.plus(grace)) < 0) {
+            return due;
+        }
+        // From the back, since a task's home works from the front.
+        for (int i = left.size() - 1; i >= 0; i--) {
+            int task = left.get(i);
+            if (needsBackup(task, elapsed)) {
+                spare.stream().filter(worker -> fits(worker, task)).findFirst().ifPresent(worker -> {
+                    spare.remove(worker);
+                    charge(worker, task);
+                    backups.computeIfAbsent(task, first -> new ArrayList<>()).add(new Backup(worker, elapsed));
+                    due.put(task, worker);
+                });
+            }
+        }
+        return due;
+    }
+
+    /** The idle workers that no unfinished task waits for, the least loaded first. */
+    private List<Worker> spare(List<Integer> left, Set<Worker> idle) {
+        Set<Worker> awaited = new HashSet<>();
+        for (int task : left) {
+            placement.get(task).stream().limit(1).forEach(awaited::add);
+            backups.getOrDefault(task, List.of()).forEach(backup -> awaited.add(backup.worker));
+        }
+        List<Worker> spare = new ArrayList<>(workers);
+        spare.removeIf(worker -> !idle.contains(worker) || awaited.contains(worker));
+        spare.sort(Comparator.comparingDouble(worker -> burdens.get(worker).rows));
+        return spare;
+    }
+
+    private boolean needsBackup(int task, Duration elapsed) {
+        List<Backup> soFar = backups.getOrDefault(task, List.of());
+        Duration before = elapsed.minus(grace.multipliedBy(GRACES_BETWEEN));
+        return soFar.size() < MOST_PER_TASK && soFar.stream().allMatch(backup -> backup.since.compareTo(before) <= 0);
+    }
+
+    private boolean fits(Worker worker, int task) {
+        Burden after = burdens.get(worker).plus(demands.get(task));
+        return after.rows <= cap.rows && after.load <= cap.load;
+    }
+
+    private void charge(Worker worker, int task) {
+        burdens.put(worker, burdens.get(worker).plus(demands.get(task)));
+    }
+}
