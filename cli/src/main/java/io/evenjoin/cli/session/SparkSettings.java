@@ -42,6 +42,9 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             // Our shuffle blocks are large and already packed.
             entry("spark.shuffle.compress", "false"),
             entry("spark.shuffle.checksum.enabled", "false"),
+            // A reader limits the bytes under way by these sizes. By default, a parcel of 100 MB may pass for an
+            // average one.
+            entry("spark.shuffle.accurateBlockThreshold", "2m"),
             // Spark would give every task pages of 64 MB, each of them fresh memory to be zeroed.
             entry("spark.buffer.pageSize", "4m"),
             // Below this many slots, Spark would write a file for each and then copy them all into one.

@@ -1,14 +1,18 @@
 package io.evenjoin.core.plan;
 
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides when the last tasks of a stage also run on idle workers. Among hundreds of machines some one is always slow, or
@@ -83,25 +87,30 @@ public final class Backups {
      *
      * @param elapsed since the tasks were placed
      * @param idle the workers that run no task of any job
+     * @param sound those that are not cut off. The others' tasks need not be late to be backed up.
      */
-    public Map<Integer, Worker> due(Duration elapsed, List<Integer> unfinished, Set<Worker> idle) {
-        List<Integer> left = unfinished.stream().filter(placement::containsKey).toList();
-        List<Worker> spare = spare(left, idle);
-        int finished = placement.size() - left.size();
-        if (tailSince == null && finished > 0 && finished >= left.size() && 2 * spare.size() >= workers.size()) {
-            tailSince = elapsed;
-            Duration average = elapsed.multipliedBy(Math.min(cores, finished)).dividedBy(finished);
-            grace = average.compareTo(LEAST_GRACE) > 0 ? average : LEAST_GRACE;
-        }
+    public Map<Integer, Worker> due(Duration elapsed, List<Integer> unfinished, Set<Worker> idle, Set<Worker> sound) {
+        List<Integer> left = unfinished.stream()
+                .filter(task -> !placement.getOrDefault(task, List.of()).isEmpty())
+                .toList();
+        List<Worker> spare = spare(left, idle, sound);
+        boolean late = areLate(elapsed, left.size(), spare.size());
         Map<Integer, Worker> due = new LinkedHashMap<>();
-        if (tailSince == null || elapsed.compareTo(tailSince.plus(grace)) < 0) {
-            return due;
-        }
         // From the back, since a task's home works from the front.
-        for (int i = left.size() - 1; i >= 0; i--) {
+        for (int i = left.size() - 1; i >= 0 && !spare.isEmpty(); i--) {
             int task = left.get(i);
-            if (needsBackup(task, elapsed)) {
-                spare.stream().filter(worker -> fits(worker, task)).findFirst().ifPresent(worker -> {
+            boolean orphaned = runners(task).noneMatch(sound::contains);
+            if (orphaned || (late && needsBackup(task, elapsed))) {
+                Optional<Worker> choice =
+                        spare.stream().filter(worker -> fits(worker, task)).findFirst();
+                if (choice.isEmpty() && orphaned) {
+                    // It must run somewhere, so it waits for the worker that placing it anew would choose.
+                    choice = workers.stream()
+                            .filter(sound::contains)
+                            .min(lightestFirst())
+                            .filter(spare::contains);
+                }
+                choice.ifPresent(worker -> {
                     spare.remove(worker);
                     charge(worker, task);
                     backups.computeIfAbsent(task, first -> new ArrayList<>()).add(new Backup(worker, elapsed));
@@ -112,17 +121,34 @@ public final class Backups {
         return due;
     }
 
-    /** The idle workers that no unfinished task waits for, the least loaded first. */
-    private List<Worker> spare(List<Integer> left, Set<Worker> idle) {
-        Set<Worker> awaited = new HashSet<>();
-        for (int task : left) {
-            placement.get(task).stream().limit(1).forEach(awaited::add);
-            backups.getOrDefault(task, List.of()).forEach(backup -> awaited.add(backup.worker));
+    private boolean areLate(Duration elapsed, int unfinished, int spare) {
+        int finished = placement.size() - unfinished;
+        if (tailSince == null && finished > 0 && finished >= unfinished && 2 * spare >= workers.size()) {
+            tailSince = elapsed;
+            Duration average = elapsed.multipliedBy(Math.min(cores, finished)).dividedBy(finished);
+            grace = average.compareTo(LEAST_GRACE) > 0 ? average : LEAST_GRACE;
         }
-        List<Worker> spare = new ArrayList<>(workers);
-        spare.removeIf(worker -> !idle.contains(worker) || awaited.contains(worker));
-        spare.sort(Comparator.comparingDouble(worker -> burdens.get(worker).rows));
-        return spare;
+        return tailSince != null && elapsed.compareTo(tailSince.plus(grace)) >= 0;
+    }
+
+    /** The idle workers that no unfinished task waits for. */
+    private List<Worker> spare(List<Integer> left, Set<Worker> idle, Set<Worker> sound) {
+        Set<Worker> awaited = left.stream().flatMap(this::runners).collect(toSet());
+        return workers.stream()
+                .filter(worker -> idle.contains(worker) && sound.contains(worker) && !awaited.contains(worker))
+                .sorted(lightestFirst())
+                .collect(toCollection(ArrayList::new));
+    }
+
+    /** Its home, and those of its backups. */
+    private Stream<Worker> runners(int task) {
+        return Stream.concat(
+                placement.get(task).stream().limit(1),
+                backups.getOrDefault(task, List.of()).stream().map(Backup::worker));
+    }
+
+    private Comparator<Worker> lightestFirst() {
+        return Comparator.comparingDouble(worker -> burdens.get(worker).load);
     }
 
     private boolean needsBackup(int task, Duration elapsed) {

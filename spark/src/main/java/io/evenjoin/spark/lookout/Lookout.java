@@ -1,5 +1,9 @@
 package io.evenjoin.spark.lookout;
 
+import static java.util.stream.Collectors.toSet;
+
+import io.evenjoin.spark.fetch.Courier;
+import io.evenjoin.spark.fetch.Relays;
 import io.evenjoin.spark.lookout.DiskProbe.Health;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.detour.Detours;
@@ -30,6 +34,8 @@ final class Lookout implements ExecutorPlugin {
     private final AtomicBoolean diskFailed = new AtomicBoolean();
     private final Idleness idleness = new Idleness();
     private DiskProbe disk;
+    private Relays.Address relay;
+    private Set<String> reached = Set.of();
     private Set<String> unreachable = Set.of();
 
     @Override
@@ -40,6 +46,7 @@ final class Lookout implements ExecutorPlugin {
                         .map(Path::of)
                         .toList(),
                 IDLE_LOOKS_UNTIL_HUNG);
+        relay = Courier.start(SparkEnv.get());
         timer.scheduleWithFixedDelay(() -> look(context), 0, Reachability.TICK.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -68,6 +75,7 @@ final class Lookout implements ExecutorPlugin {
                 report(context, diskFailed.getAndSet(false) || health == Health.BROKEN);
             }
         } catch (Exception | OutOfMemoryError e) {
+            reached = Set.of();
             unreachable = Set.of();
             LoggerFactory.getLogger(Lookout.class).warn("Could not report to the driver: " + e);
         }
@@ -77,8 +85,14 @@ final class Lookout implements ExecutorPlugin {
         BlockManagerId shuffle = SparkEnv.get().blockManager().shuffleServerId();
         String address = InetAddress.getByName(shuffle.host()).getHostAddress();
         Peer self = new Peer(context.executorID(), address, shuffle.port());
-        Orders orders = Wire.unpack(context.ask(Wire.pack(new Sighting(self, unreachable, badDisk))), Orders.class);
+        Orders orders = Wire.unpack(
+                context.ask(Wire.pack(new Sighting(self, relay, reached, unreachable, badDisk))), Orders.class);
         Detours.avoid(orders.addressesToAvoid());
+        Courier.ofThisProcess().orElseThrow().use(orders.relays());
         unreachable = Knocks.unanswered(orders.peersToTry());
+        reached = orders.peersToTry().stream()
+                .map(Peer::id)
+                .filter(id -> !unreachable.contains(id))
+                .collect(toSet());
     }
 }

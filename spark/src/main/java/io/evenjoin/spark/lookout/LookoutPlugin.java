@@ -11,10 +11,10 @@ import org.apache.spark.api.plugin.SparkPlugin;
  * <pre>
  *   each executor's Lookout, every second                 the driver's Reachability
  *     "I am here, and could not reach these"   ------&gt;    Patrol and Verdicts: who is cut off?
- *     connects to a few peers                  &lt;------    "try these next; keep HDFS away from those"
+ *     connects to a few peers                  &lt;------    "try these next; avoid those; these are relays"
  * </pre>
  *
- * A worker that is cut off gets no tasks, and its shuffle output is made again. It is used again when it is back.
+ * A worker that is cut off gets no tasks until it is back. Its shuffle output is fetched through relays, unless it is lost.
  */
 public final class LookoutPlugin implements SparkPlugin {
     @Override

@@ -24,6 +24,8 @@ public final class Reachability implements DriverPlugin {
     /** A process has one Spark application at a time. */
     private static volatile Set<String> cutOff = Set.of();
 
+    private static volatile Set<String> lost = Set.of();
+
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-reachability"));
     private final Patrol patrol = new Patrol();
@@ -34,6 +36,18 @@ public final class Reachability implements DriverPlugin {
     /** The executors that Spark still has but that must not be used. None without the plugin. */
     public static Set<String> cutOff() {
         return cutOff;
+    }
+
+    /** Those of them whose shuffle output is out of reach too. */
+    public static Set<String> lost() {
+        return lost;
+    }
+
+    /** The executors that Spark has and that are not lost. */
+    public static Set<String> inReach(SparkContext spark) {
+        Set<String> inReach = registered(spark);
+        inReach.removeAll(lost);
+        return inReach;
     }
 
     /** The executors that take tasks and can be used. */
@@ -67,6 +81,7 @@ public final class Reachability implements DriverPlugin {
     public synchronized void shutdown() {
         timer.shutdownNow();
         cutOff = Set.of();
+        lost = Set.of();
         Detours.avoid(Set.of());
     }
 
@@ -77,9 +92,10 @@ public final class Reachability implements DriverPlugin {
         patrol.tick(registered);
         Detours.avoid(patrol.addressesToAvoid());
         Set<String> now = patrol.cutOff();
-        if (!now.equals(cutOff)) {
+        if (!now.equals(cutOff) || !patrol.lost().equals(lost)) {
+            lost = patrol.lost();
             cutOff = now;
-            LoggerFactory.getLogger(Reachability.class).warn("Executors now cut off: " + now);
+            LoggerFactory.getLogger(Reachability.class).warn("Executors now lost: " + lost + "; cut off: " + now);
         }
     }
 

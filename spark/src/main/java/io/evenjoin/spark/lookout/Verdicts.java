@@ -2,12 +2,15 @@ package io.evenjoin.spark.lookout;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides who is cut off. Time passes only by {@link #tick}, so a pause of the driver counts against no worker.
@@ -22,7 +25,8 @@ import java.util.function.Predicate;
  * </pre>
  *
  * A silent worker is in doubt too. One that stays in doubt for some ticks is cut off. Each time that it comes back, it
- * is given twice as many, so that long garbage collections or a flapping link cannot keep a job from finishing.
+ * is given twice as many, so that long garbage collections or a flapping link cannot keep a job from finishing. It is
+ * also lost if it is silent, or no sound worker reaches it and could be its relay.
  */
 final class Verdicts {
     /** A lookout whose peers do not answer reports only every third tick. */
@@ -33,19 +37,22 @@ final class Verdicts {
 
     private static final int FIRST_PATIENCE_TICKS = 3;
     private static final int MOST_PATIENCE_TICKS = 24;
-    /** The more workers, the more often one of them stalls for a while, and cutting it off costs every other its task. */
-    private static final int WORKERS_PER_EXTRA_TICK = 32;
+    /** The more workers, the more often one of them stalls for a while, and giving it up costs every other its task. */
+    private static final int WORKERS_PER_EXTRA_TICK = 128;
 
-    private static final int MAX_SUSPECTS = 8;
+    /** One bad machine makes every other the end of a broken link. */
+    private static final int MOST_ENDS_SUSPECTED = 8;
 
     private static final int BAD_DISK_TICKS = 600;
 
     private final Map<String, Standing> workers = new HashMap<>();
 
     private static final class Standing {
+        Set<String> reached = Set.of();
         Set<String> unreachable = Set.of();
         int silentTicks = -STARTING_TICKS;
         int doubtedTicks;
+        int strandedTicks;
         int badDiskTicks;
         int patienceTicks = FIRST_PATIENCE_TICKS;
 
@@ -65,8 +72,9 @@ final class Verdicts {
         }
     }
 
-    void hear(String worker, Set<String> unreachable) {
+    void hear(String worker, Set<String> reached, Set<String> unreachable) {
         Standing standing = workers.computeIfAbsent(worker, first -> new Standing());
+        standing.reached = reached;
         standing.unreachable = unreachable;
         standing.silentTicks = 0;
     }
@@ -80,12 +88,8 @@ final class Verdicts {
         workers.keySet().retainAll(registered);
         registered.forEach(worker -> workers.computeIfAbsent(worker, first -> new Standing()).silentTicks++);
         Set<String> doubted = coverBrokenLinks();
-        int leastPatienceTicks =
-                Math.min(FIRST_PATIENCE_TICKS + workers.size() / WORKERS_PER_EXTRA_TICK, MOST_PATIENCE_TICKS);
+
         workers.forEach((worker, standing) -> {
-            if (!standing.isCutOff()) {
-                standing.patienceTicks = Math.max(standing.patienceTicks, leastPatienceTicks);
-            }
             standing.badDiskTicks = Math.max(0, standing.badDiskTicks - 1);
             if (standing.isSilent() || doubted.contains(worker)) {
                 standing.doubtedTicks++;
@@ -93,25 +97,43 @@ final class Verdicts {
                 standing.clear();
             }
         });
+        Map<String, List<String>> witnesses = witnesses();
+        workers.forEach((worker, standing) -> {
+            boolean stranded = standing.isSilent() || List.of().equals(witnesses.get(worker));
+            standing.strandedTicks = stranded ? standing.strandedTicks + 1 : 0;
+        });
     }
 
     Set<String> cutOff() {
         return whereOrBadDisk(Standing::isCutOff);
     }
 
+    Set<String> lost() {
+        int ticks = FIRST_PATIENCE_TICKS + workers.size() / WORKERS_PER_EXTRA_TICK;
+        return whereOrBadDisk(standing -> standing.isCutOff() && standing.strandedTicks >= ticks);
+    }
+
     Set<String> doubted() {
         return whereOrBadDisk(standing -> standing.doubtedTicks > 0);
     }
 
-    /**
-     * The ends of broken links. Everyone tries them next, which shows the end that is at fault. Only those with the most
-     * links are named: one bad machine makes an end of every other, and all would then try all, every second.
-     */
+    /** For each worker in doubt, the sound ones that have just reached it. */
+    Map<String, List<String>> witnesses() {
+        Map<String, List<String>> witnesses = new HashMap<>();
+        where(standing -> standing.doubtedTicks > 0).forEach(worker -> witnesses.put(worker, new ArrayList<>()));
+        workers.forEach((worker, standing) -> standing.reached.stream()
+                .filter(peer -> standing.doubtedTicks == 0 && witnesses.containsKey(peer))
+                .forEach(peer -> witnesses.get(peer).add(worker)));
+        return witnesses;
+    }
+
+    /** Those in doubt, and those with the most broken links. Others try them next, which shows the end that is at fault. */
     Set<String> suspects() {
         Map<String, Set<String>> links = brokenLinks();
-        return links.keySet().stream()
+        Stream<String> ends = links.keySet().stream()
                 .sorted(Comparator.comparingInt(worker -> -links.get(worker).size()))
-                .limit(MAX_SUSPECTS)
+                .limit(MOST_ENDS_SUSPECTED);
+        return Stream.concat(ends, where(standing -> standing.doubtedTicks > 0).stream())
                 .collect(toSet());
     }
 

@@ -11,6 +11,7 @@ import io.evenjoin.core.result.Pieces;
 import io.evenjoin.spark.rows.Encoding;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Frozen;
+import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.RowView;
 import java.io.Serializable;
 import java.util.ArrayList;

@@ -23,15 +23,23 @@ final class Roster {
     /** Fewer newcomers than this wait for the next stage, since placing anew costs the tasks that are running. */
     private static final double WORTHWHILE_GROWTH = 1.25;
 
+    /** Fewer that are cut off, but not lost, leave their tasks to backups. */
+    private static final double WORTHWHILE_SHRINKAGE = 0.875;
+
     private final SparkContext spark;
     private final Quorum quorum;
     private final Attendance attendance;
+    /** Those that may hold shuffle output. */
+    private final Set<String> holders = new HashSet<>();
+
     private volatile List<Worker> usable;
+    private List<Worker> lastSeen;
 
     /** What has happened to the workers since tasks were last placed. */
     enum Change {
         NONE,
         LOSS,
+        SHRINKAGE,
         GROWTH
     }
 
@@ -39,6 +47,7 @@ final class Roster {
         this.spark = spark;
         this.quorum = quorum;
         usable = ask();
+        lastSeen = usable;
         attendance = new Attendance(usable);
         quorum.isMetBy(usable.size());
     }
@@ -82,6 +91,13 @@ final class Roster {
             quorum.await(() -> look().size());
         }
         usable = look();
+        holders.retainAll(Reachability.inReach(spark));
+        usable.stream().filter(any -> !isEmbedded()).forEach(worker -> holders.add(worker.id()));
+    }
+
+    /** Those that were usable at the last look, which may be later than the last {@link #refresh}. */
+    Set<Worker> sound() {
+        return new HashSet<>(lastSeen);
     }
 
     /**
@@ -91,8 +107,15 @@ final class Roster {
      */
     Change change(int welcomed) {
         Set<Worker> now = new HashSet<>(look());
-        if (!now.containsAll(usable)) {
+        Set<String> cutOff = Reachability.cutOff();
+        // A master that has restarted may have given a lost executor's id to another.
+        boolean replaced = usable.stream().anyMatch(worker -> !now.contains(worker) && !cutOff.contains(worker.id()));
+        if (replaced || !Reachability.inReach(spark).containsAll(holders)) {
             return Change.LOSS;
+        }
+        if ((double) usable.stream().filter(now::contains).count() <= WORTHWHILE_SHRINKAGE * usable.size()
+                && !usable.isEmpty()) {
+            return Change.SHRINKAGE;
         }
         boolean grown = now.size() > welcomed && now.size() >= WORTHWHILE_GROWTH * usable.size();
         return (usable.isEmpty() ? !now.isEmpty() : grown && !Quorum.isElastic(spark)) ? Change.GROWTH : Change.NONE;
@@ -101,6 +124,7 @@ final class Roster {
     private List<Worker> look() {
         List<Worker> now = ask();
         attendance.note(now);
+        lastSeen = now;
         return now;
     }
 

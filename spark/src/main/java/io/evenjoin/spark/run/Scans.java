@@ -6,6 +6,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;

@@ -2,19 +2,18 @@ package io.evenjoin.spark.run;
 
 import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.spark.fetch.ParcelReader;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.shuffle.ShuffleHandle;
 import org.apache.spark.shuffle.ShuffleWriteProcessor;
 import scala.Option;
 import scala.Product2;
-import scala.jdk.javaapi.CollectionConverters;
 
 /** The shuffles of a join's rounds so far, as its tasks read them. A slot is a partition of Spark's. */
 record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
@@ -34,21 +33,6 @@ record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
     }
 
     Iterator<Block> read(Fetch fetch, TaskContext context) {
-        ShuffleHandle handle = byRound.get(fetch.round() - 1);
-        return Iterators.flatMap(
-                fetch.spans().iterator(),
-                span -> Iterators.map(
-                        CollectionConverters.asJava(SparkEnv.get()
-                                .shuffleManager()
-                                .<Integer, Block>getReader(
-                                        handle,
-                                        span.fromMapper(),
-                                        span.toMapper(),
-                                        span.slot(),
-                                        span.slot() + 1,
-                                        context,
-                                        context.taskMetrics().createTempShuffleReadMetrics())
-                                .read()),
-                        Product2::_2));
+        return new ParcelReader(byRound.get(fetch.round() - 1), context).read(fetch.spans());
     }
 }

@@ -14,16 +14,19 @@ import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 
 /**
- * Runs stages under our placement. A worker that is cut off counts as lost, and its shuffle output with it.
+ * Runs stages under our placement.
  *
  * <pre>
  *   place the unfinished tasks --> submit --> watch --> done
- *     ^                                         |  the last few are late: back them up
- *     +---------------- cancel <----------------+  a worker is lost, many join, or a task fails for want of a machine
+ *     ^                                         |  the last few are late, or their workers cut off: back them up
+ *     +---------------- cancel <----------------+  a worker is lost, many come or go, or a task lacks a machine
  * </pre>
  */
 final class Supervisor {
     private static final Duration POLL = Duration.ofMillis(200);
+
+    /** Workers seldom go all at the same moment. If each cancelled a submission, no task would get to finish. */
+    private static final Duration LEAST_RUN_PER_WORKER = Duration.ofMillis(15);
 
     private final MapOutputTrackerMaster tracker;
     private final Roster roster;
@@ -59,7 +62,7 @@ final class Supervisor {
         for (Change change = Change.NONE; !demands.isEmpty(); ) {
             roster.refresh();
             welcomed = change == Change.GROWTH ? roster.usable().size() : welcomed;
-            Reachability.cutOff().forEach(tracker::removeOutputsOnExecutor);
+            Reachability.lost().forEach(tracker::removeOutputsOnExecutor);
             Backups backups = placer.placeAnew();
             try (Submission submission = new Submission(stage)) {
                 change = watch(stage, submission, backups, welcomed);
@@ -89,11 +92,16 @@ final class Supervisor {
             List<Integer> unfinished = stage.unfinished();
             timeline.advance(unfinished.size());
             Change change = roster.change(welcomed);
-            if (change != Change.NONE) {
+            if (change != Change.NONE
+                    && submission
+                                    .elapsed()
+                                    .compareTo(LEAST_RUN_PER_WORKER.multipliedBy(
+                                            roster.usable().size()))
+                            >= 0) {
                 return change;
             }
             if (stage.allowsBackups()) {
-                submission.backUp(backups.due(submission.elapsed(), unfinished, roster.idle()));
+                submission.backUp(backups.due(submission.elapsed(), unfinished, roster.idle(), roster.sound()));
             }
         }
         return Change.NONE;

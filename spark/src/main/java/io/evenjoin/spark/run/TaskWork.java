@@ -15,6 +15,8 @@ import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.fetch.Introductions;
+import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import java.io.Serializable;
 import java.util.ArrayList;

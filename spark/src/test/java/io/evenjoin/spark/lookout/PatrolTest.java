@@ -2,6 +2,7 @@ package io.evenjoin.spark.lookout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.spark.fetch.Relays;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +27,7 @@ class PatrolTest {
     }
 
     private Orders hear(Peer from) {
-        return patrol.answer(new Sighting(from, Set.of(), false));
+        return patrol.answer(
+                new Sighting(from, new Relays.Address(from.id(), from.address(), 2), Set.of(), Set.of(), false));
     }
 }

@@ -1,8 +1,10 @@
 package io.evenjoin.spark.lookout;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -77,16 +79,26 @@ class VerdictsTest {
     }
 
     @Test
-    void namesFewSuspectsAndWaitsLongerAmongHundreds() {
+    void losesOnlyAWorkerThatIsSilentOrHasNoRelay() {
+        pass(1, Set.of());
+        pass(7, Set.of("E"), (from, to) -> (to.equals("A") && !from.equals("D")) || to.equals("B") || from.equals("B"));
+
+        assertThat(verdicts.cutOff()).containsOnly("A", "B", "E");
+        assertThat(verdicts.lost()).containsOnly("B", "E");
+        assertThat(verdicts.witnesses().get("A")).containsExactly("D");
+    }
+
+    @Test
+    void namesFewSuspectsAndWaitsLongerBeforeLosingOneOfHundreds() {
         Set<String> many = IntStream.range(0, 400).mapToObj(String::valueOf).collect(toSet());
-        for (int tick = 1; tick <= 16; tick++) {
-            assertThat(verdicts.cutOff()).isEmpty();
-            many.forEach(worker -> verdicts.hear(worker, worker.equals("7") ? Set.of() : Set.of("7")));
+        for (int tick = 1; tick <= 6; tick++) {
+            assertThat(verdicts.lost()).isEmpty();
+            many.forEach(worker -> verdicts.hear(worker, Set.of(), worker.equals("7") ? Set.of() : Set.of("7")));
             verdicts.tick(many);
             assertThat(verdicts.suspects()).contains("7").hasSizeLessThan(10);
         }
 
-        assertThat(verdicts.cutOff()).containsExactly("7");
+        assertThat(verdicts.lost()).containsExactly("7");
     }
 
     private void pass(int ticks, Set<String> silent) {
@@ -97,11 +109,10 @@ class VerdictsTest {
         for (int tick = 0; tick < ticks; tick++) {
             for (String from : WORKERS) {
                 if (!silent.contains(from)) {
-                    verdicts.hear(
-                            from,
-                            WORKERS.stream()
-                                    .filter(to -> !to.equals(from) && cut.test(from, to))
-                                    .collect(toSet()));
+                    Map<Boolean, Set<String>> isCut = WORKERS.stream()
+                            .filter(to -> !to.equals(from))
+                            .collect(partitioningBy(to -> cut.test(from, to), toSet()));
+                    verdicts.hear(from, isCut.get(false), isCut.get(true));
                 }
             }
             verdicts.tick(WORKERS);

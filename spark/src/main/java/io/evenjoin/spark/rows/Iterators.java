@@ -1,4 +1,4 @@
-package io.evenjoin.spark.run;
+package io.evenjoin.spark.rows;
 
 import java.util.Collections;
 import java.util.Iterator;
@@ -7,10 +7,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Iterators that read nothing ahead. A stream's iterator buffers, and our batches reuse their arrays. */
-final class Iterators {
+public final class Iterators {
     private Iterators() {}
 
-    static <A, B> Iterator<B> map(Iterator<A> items, Function<A, B> function) {
+    public static <A, B> Iterator<B> map(Iterator<A> items, Function<A, B> function) {
         return new Iterator<>() {
             @Override
             public boolean hasNext() {
@@ -24,7 +24,7 @@ final class Iterators {
         };
     }
 
-    static <A, B> Iterator<B> flatMap(Iterator<A> items, Function<A, Iterator<B>> function) {
+    public static <A, B> Iterator<B> flatMap(Iterator<A> items, Function<A, Iterator<B>> function) {
         return new Iterator<>() {
             private Iterator<B> current = Collections.emptyIterator();
 
@@ -46,7 +46,7 @@ final class Iterators {
     }
 
     /** Runs the action once, when the items are exhausted. */
-    static <A> Iterator<A> thenRun(Iterator<A> items, Runnable action) {
+    public static <A> Iterator<A> thenRun(Iterator<A> items, Runnable action) {
         Supplier<Iterator<A>> end = () -> {
             action.run();
             return Collections.emptyIterator();
