@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  *   worker A   [1][4][7]        |       |[6']
  *   worker B   [2][5][8]        |       |[9']
  *   worker C   [3......][6...............................]      9 has not begun
- *                               ^       ^ a grace later: the time of an average task
+ *                               ^       ^ a grace later: half the time of an average task
  *                               half the tasks have finished, and half the workers are spare
  * </pre>
  */
@@ -33,7 +33,7 @@ public final class Backups {
     private static final Duration LEAST_GRACE = Duration.ofSeconds(1);
     private static final int MOST_PER_TASK = 2;
     /** A second backup waits this many graces for the first. */
-    private static final int GRACES_BETWEEN = 3;
+    private static final int GRACES_BETWEEN = 4;
 
     private final List<Demand> demands;
     private final Map<Integer, List<Worker>> placement;
@@ -125,8 +125,8 @@ public final class Backups {
         int finished = placement.size() - unfinished;
         if (tailSince == null && finished > 0 && finished >= unfinished && 2 * spare >= workers.size()) {
             tailSince = elapsed;
-            Duration average = elapsed.multipliedBy(Math.min(cores, finished)).dividedBy(finished);
-            grace = average.compareTo(LEAST_GRACE) > 0 ? average : LEAST_GRACE;
+            Duration half = elapsed.multipliedBy(Math.min(cores, finished)).dividedBy(2L * finished);
+            grace = half.compareTo(LEAST_GRACE) > 0 ? half : LEAST_GRACE;
         }
         return tailSince != null && elapsed.compareTo(tailSince.plus(grace)) >= 0;
     }

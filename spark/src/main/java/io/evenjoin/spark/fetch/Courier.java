@@ -22,14 +22,17 @@ import org.apache.spark.SparkEnv;
  */
 public final class Courier {
     /** Where links are known to be broken, attempt n starts after n squared times this. */
-    private static final Duration HASTE = Duration.ofMillis(300);
+    private static final Duration HASTE = Duration.ofMillis(150);
 
     private static final int MOST_HASTY_ATTEMPTS = 10;
 
     /** Elsewhere the holder is more likely busy, and asking again would make it busier. */
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    private static final int MOST_PATIENT_ATTEMPTS = 3;
+    private static final int MOST_PATIENT_ATTEMPTS = 2;
+
+    /** A late errand asks whether its link is broken, which the lookouts may not know yet. */
+    private static final Duration KNOCK_AFTER = Duration.ofSeconds(1);
 
     /** Then the direct road gets another chance. */
     private static final Duration DETOUR_LASTS = Duration.ofSeconds(30);
@@ -62,6 +65,7 @@ public final class Courier {
 
     public void use(Relays newRelays) {
         relays = newRelays;
+        newRelays.all().filter(relay -> !relay.executor().equals(self)).forEach(roads::prepare);
     }
 
     Trip send(Errand errand) {
@@ -82,16 +86,24 @@ public final class Courier {
         private final Set<Relays.Address> triedRelays = new HashSet<>();
         private final AtomicInteger failures = new AtomicInteger();
         private boolean triedDirect;
+        private boolean knocked;
+        private volatile boolean blocked;
         private volatile Throwable lastFailure;
 
         private Trip(Errand errand) {
             this.errand = errand;
         }
 
-        /** Starts another attempt if one is due, and gives up once all that are worth making have failed. */
+        /**
+         * Starts another attempt if one is due, and gives up once all that are worth making have failed.
+         */
         void nudge(Duration age) {
+            if (!knocked && age.compareTo(KNOCK_AFTER) >= 0) {
+                knocked = true;
+                var unused = roads.isOpen(errand).thenAccept(open -> blocked = !open);
+            }
             int attempts = triedRelays.size() + (triedDirect ? 1 : 0);
-            boolean hasty = relays.doubts(self) || relays.doubts(errand.executor());
+            boolean hasty = blocked || relays.doubts(self) || relays.doubts(errand.executor());
             boolean allFailed = failures.get() == attempts;
             Duration due = (hasty ? HASTE : PATIENCE).multipliedBy((long) attempts * attempts);
             if (blocks.isDone() || (!allFailed && age.compareTo(due) < 0)) {

@@ -4,11 +4,12 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Who may fetch for an executor that cannot reach another.
  *
- * @param nearDoubted for each executor with broken links, some sound ones that have just reached it
+ * @param nearDoubted for each executor with broken links, some sound ones that reach it
  * @param others any sound ones
  */
 public record Relays(Map<String, List<Address>> nearDoubted, List<Address> others) implements Serializable {
@@ -19,6 +20,10 @@ public record Relays(Map<String, List<Address>> nearDoubted, List<Address> other
 
     boolean doubts(String executor) {
         return nearDoubted.containsKey(executor);
+    }
+
+    Stream<Address> all() {
+        return Stream.concat(others.stream(), nearDoubted.values().stream().flatMap(List::stream));
     }
 
     /** The most promising first. */

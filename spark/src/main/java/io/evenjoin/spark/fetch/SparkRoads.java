@@ -2,6 +2,8 @@ package io.evenjoin.spark.fetch;
 
 import io.evenjoin.storage.store.Daemons;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,11 +28,12 @@ import scala.runtime.BoxedUnit;
 /** Spark's block transfer for the direct road, and its RPC for a relay's. Both prove the secret and encrypt as Spark is set to. */
 final class SparkRoads implements Roads, RpcEndpoint {
     private static final String NAME = "evenjoin-relay";
+    private static final int KNOCK_MILLIS = 700;
 
     /** Spark connects on the caller's thread, which a silent peer holds for seconds. */
     private final Executor callers = Executors.newCachedThreadPool(Daemons.named("evenjoin-fetch"));
 
-    private final Map<Relays.Address, RpcEndpointRef> relays = new ConcurrentHashMap<>();
+    private final Map<Relays.Address, CompletableFuture<RpcEndpointRef>> relays = new ConcurrentHashMap<>();
     private final SparkEnv spark;
     private final RpcEnv rpc;
 
@@ -60,8 +63,27 @@ final class SparkRoads implements Roads, RpcEndpoint {
     }
 
     @Override
+    public CompletableFuture<Boolean> isOpen(Errand errand) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (Socket socket = new Socket()) {
+                        socket.connect(new InetSocketAddress(errand.host(), errand.port()), KNOCK_MILLIS);
+                        return true;
+                    } catch (IOException e) {
+                        return false;
+                    }
+                },
+                callers);
+    }
+
+    @Override
+    public void prepare(Relays.Address relay) {
+        var unused = connect(relay);
+    }
+
+    @Override
     public CompletableFuture<byte[][]> through(Relays.Address relay, Errand errand) {
-        return CompletableFuture.supplyAsync(() -> connect(relay), callers)
+        return connect(relay)
                 .thenCompose(peer ->
                         FutureConverters.asJava(peer.<byte[][]>ask(errand.pack(), ClassTag.apply(byte[][].class))));
     }
@@ -93,12 +115,13 @@ final class SparkRoads implements Roads, RpcEndpoint {
         return rpc;
     }
 
-    /** Outside the map's lock, which would hold up other relays. */
-    private RpcEndpointRef connect(Relays.Address relay) {
-        if (!relays.containsKey(relay)) {
-            relays.put(relay, rpc.setupEndpointRef(new RpcAddress(relay.host(), relay.port()), NAME));
-        }
-        return relays.get(relay);
+    private CompletableFuture<RpcEndpointRef> connect(Relays.Address relay) {
+        RpcAddress address = new RpcAddress(relay.host(), relay.port());
+        return relays.compute(
+                relay,
+                (any, earlier) -> earlier == null || earlier.isCompletedExceptionally()
+                        ? CompletableFuture.supplyAsync(() -> rpc.setupEndpointRef(address, NAME), callers)
+                        : earlier);
     }
 
     private static final class Collector implements BlockFetchingListener {

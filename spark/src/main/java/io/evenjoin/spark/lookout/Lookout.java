@@ -50,6 +50,13 @@ final class Lookout implements ExecutorPlugin {
         timer.scheduleWithFixedDelay(() -> look(context), 0, Reachability.TICK.toMillis(), TimeUnit.MILLISECONDS);
     }
 
+    /** Every peer waits for the blocks that this executor serves, and none for its task. It takes the JVM's options to matter. */
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+ public void onTaskStart() {
+        Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
+    }
+
     @Override
     public void onTaskFailed(TaskFailedReason reason) {
         if (reason instanceof ExceptionFailure failure) {

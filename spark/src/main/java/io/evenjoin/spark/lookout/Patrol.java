@@ -1,9 +1,7 @@
 package io.evenjoin.spark.lookout;
 
-import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import io.evenjoin.spark.fetch.Relays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,25 +18,21 @@ final class Patrol {
     /** Enough to judge a suspect. If all tried it, a machine that is in trouble would get hundreds of connections a second. */
     private static final double KNOCKS_PER_SUSPECT = 16;
 
-    private static final int RELAYS_NAMED = 3;
-
     private final Verdicts verdicts = new Verdicts();
+    private final Appointments appointments = new Appointments();
     /** An id goes with its executor: a master that has restarted gives it out again, perhaps on another machine. */
     private final Map<String, Peer> peersById = new HashMap<>();
 
-    private final Map<String, Relays.Address> relaysById = new HashMap<>();
     private final Set<String> addressesEverSeen = new HashSet<>();
     private List<Peer> peers = List.of();
     private List<Peer> suspects = List.of();
     private Set<String> addressesToAvoid = Set.of();
-    private Map<String, List<Relays.Address>> relaysNearDoubted = Map.of();
-    private List<String> sound = List.of();
 
     synchronized Orders answer(Sighting sighting) {
         Peer from = sighting.from();
         peersById.put(from.id(), from);
         addressesEverSeen.add(from.address());
-        relaysById.put(from.id(), sighting.relay());
+        appointments.enrol(sighting.relay());
         verdicts.hear(from.id(), sighting.reached(), sighting.unreachable());
         if (sighting.badDisk()) {
             verdicts.hearOfBadDisk(from.id());
@@ -46,30 +40,33 @@ final class Patrol {
         Stream<Peer> someSuspects = Stream.concat(known(sighting.unreachable()), suspects.stream())
                 .distinct()
                 .filter(any -> ThreadLocalRandom.current().nextDouble() * peers.size() < KNOCKS_PER_SUSPECT);
-        List<Peer> toTry = Stream.concat(someSuspects, some(RANDOM_PEERS, peers))
+        List<Peer> toTry = Stream.of(someSuspects, known(appointments.wardsOf(from.id())), randomPeers())
+                .flatMap(some -> some)
                 .filter(peer -> !peer.equals(from))
                 .distinct()
                 .toList();
-        return new Orders(toTry, addressesToAvoid, new Relays(relaysNearDoubted, relaysAmong(sound)));
+        return new Orders(toTry, addressesToAvoid, appointments.relaysFor(from.id()));
     }
 
     /** @param registered the executors that Spark still has */
     synchronized void tick(Set<String> registered) {
         peersById.keySet().retainAll(registered);
-        relaysById.keySet().retainAll(registered);
+
         verdicts.tick(registered);
         peers = List.copyOf(peersById.values());
         suspects = known(verdicts.suspects()).toList();
         // From the first doubt, so that every executor has heard by the time that tasks are placed anew.
         Set<String> doubted = verdicts.doubted();
-        sound = peersById.keySet().stream().filter(id -> !doubted.contains(id)).toList();
+        List<String> sound = peersById.keySet().stream()
+                .sorted()
+                .filter(id -> !doubted.contains(id))
+                .toList();
         Set<String> soundAddresses =
                 sound.stream().map(id -> peersById.get(id).address()).collect(toSet());
         addressesToAvoid = addressesEverSeen.stream()
                 .filter(address -> !soundAddresses.contains(address))
                 .collect(toSet());
-        relaysNearDoubted = verdicts.witnesses().entrySet().stream()
-                .collect(toMap(Map.Entry::getKey, witnesses -> relaysAmong(witnesses.getValue())));
+        appointments.renew(sound, verdicts.witnesses());
     }
 
     synchronized Set<String> lost() {
@@ -88,13 +85,11 @@ final class Patrol {
         return ids.stream().filter(peersById::containsKey).map(peersById::get);
     }
 
-    private List<Relays.Address> relaysAmong(List<String> ids) {
-        return some(RELAYS_NAMED, ids).distinct().map(relaysById::get).toList();
-    }
-
-    private static <T> Stream<T> some(int count, List<T> all) {
-        return all.isEmpty()
+    private Stream<Peer> randomPeers() {
+        return peers.isEmpty()
                 ? Stream.empty()
-                : ThreadLocalRandom.current().ints(count, 0, all.size()).mapToObj(all::get);
+                : ThreadLocalRandom.current()
+                        .ints(RANDOM_PEERS, 0, peers.size())
+                        .mapToObj(peers::get);
     }
 }

@@ -13,9 +13,6 @@ interface Outlet<R> {
     /** An RDD whose one value for each task tells how it went. */
     MappedRdd<?, Attempt<R>> attempts(RDD<TilePlan> tasks, TaskWork work);
 
-    /** Tells it which attempts won, one for each task that it was last given. */
-    default void settle(List<Finished> winners) {}
-
     record Attempt<R>(Finished finished, R receipt, long fetchedBytes) implements Serializable {
         static <R> Attempt<R> ended(List<TileOutcome> outcomes, R receipt, TaskContext context) {
             return new Attempt<>(

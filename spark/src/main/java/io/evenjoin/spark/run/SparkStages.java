@@ -86,9 +86,7 @@ final class SparkStages<R extends Serializable> implements Stages {
             replay.add(
                     frozen(tasks.get(task).tiles(), winners.get(task).finished().outcomes()));
         }
-        List<Finished> finished = winners.stream().map(Attempt::finished).toList();
-        setup.outlet().settle(finished);
-        return finished;
+        return winners.stream().map(Attempt::finished).toList();
     }
 
     List<R> receipts() {

@@ -19,10 +19,12 @@ public final class Daemons {
         named("evenjoin-close").newThread(close).start();
     }
 
-    public static ThreadFactory named(String name) {
+    @SuppressWarnings("ThreadPriorityCheck") // It would inherit a task's low one.
+ public static ThreadFactory named(String name) {
         return work -> {
             Thread thread = new Thread(work, name);
             thread.setDaemon(true);
+            thread.setPriority(Thread.NORM_PRIORITY);
             return thread;
         };
     }

@@ -26,6 +26,10 @@ public final class WorkerDaemons {
 
     private static final String WITHOUT_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
 
+    /** Tasks and the compiler give way to whatever serves other workers. Not on loopback, where they would yield to any program. */
+    private static final List<String> SERVING_FIRST = List.of(
+            "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10", "-XX:CompilerThreadPriority=10");
+
     private final Installation installation = Installation.current();
     private final Node node;
     private final Cluster cluster;
@@ -63,6 +67,9 @@ public final class WorkerDaemons {
         options.add("-Djava.io.tmpdir=" + jvms.plain(WORKER).temporaryFolder());
         options.add("-Dlog4j2.configurationFile=" + installation.conf("executor-log4j2.properties"));
         options.add("-XX:CompilerDirectivesFile=" + installation.conf("compiler-directives.json"));
+        if (!node.isOnLoopback()) {
+            options.addAll(SERVING_FIRST);
+        }
         options.add("--class-path=" + installation.jars());
         return Files.readString(installation.conf("executor-jvm.options"))
                 + options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());
