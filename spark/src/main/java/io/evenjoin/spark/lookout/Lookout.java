@@ -53,7 +53,7 @@ final class Lookout implements ExecutorPlugin {
     /** Every peer waits for the blocks that this executor serves, and none for its task. It takes the JVM's options to matter. */
     @Override
     @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
- public void onTaskStart() {
+    public void onTaskStart() {
         Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
     }
 

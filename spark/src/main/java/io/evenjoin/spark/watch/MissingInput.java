@@ -3,12 +3,16 @@ package io.evenjoin.spark.watch;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.settings.Setting;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.ExceptionFailure;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -23,6 +27,11 @@ public final class MissingInput extends SparkListener implements Alarm {
     /** Spark gives a stage up after four failures of a task, and the stage's other tasks must have time to finish. */
     private static final Duration LINGERING = Duration.ofSeconds(5);
 
+    /** Marks our job's stages, or one job's lost input would fail its neighbours in a batch. The job's thread inherits it. */
+    private static final String PROPERTY = "evenjoin.watch";
+
+    private final String id = UUID.randomUUID().toString();
+    private final Set<Integer> ownStages = new HashSet<>();
     private final SparkContext spark;
     private final long patienceMillis;
     private long sinceMillis;
@@ -32,6 +41,7 @@ public final class MissingInput extends SparkListener implements Alarm {
     MissingInput(SparkContext spark, Duration patience) {
         this.spark = spark;
         this.patienceMillis = patience.toMillis();
+        spark.setLocalProperty(PROPERTY, id);
         spark.addSparkListener(this);
     }
 
@@ -52,8 +62,16 @@ public final class MissingInput extends SparkListener implements Alarm {
     }
 
     @Override
+    public void onStageSubmitted(SparkListenerStageSubmitted event) {
+        if (event.properties() != null && id.equals(event.properties().getProperty(PROPERTY))) {
+            ownStages.add(event.stageInfo().stageId());
+        }
+    }
+
+    @Override
     public void onTaskEnd(SparkListenerTaskEnd task) {
-        if (task.reason() instanceof ExceptionFailure failure
+        if (ownStages.contains(task.stageId())
+                && task.reason() instanceof ExceptionFailure failure
                 && failure.exception().isDefined()) {
             JobFailures.unreachableInput(failure.exception().get())
                     .ifPresent(error -> note(
@@ -68,6 +86,7 @@ public final class MissingInput extends SparkListener implements Alarm {
 
     @Override
     public void close() {
+        spark.setLocalProperty(PROPERTY, null);
         spark.removeSparkListener(this);
     }
 

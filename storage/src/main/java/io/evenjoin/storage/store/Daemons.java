@@ -20,7 +20,7 @@ public final class Daemons {
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // It would inherit a task's low one.
- public static ThreadFactory named(String name) {
+    public static ThreadFactory named(String name) {
         return work -> {
             Thread thread = new Thread(work, name);
             thread.setDaemon(true);

@@ -1,0 +1,33 @@
+package io.evenjoin.spark.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
+
+import java.time.Duration;
+import java.util.List;
+import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.Test;
+
+class MissingInputTest {
+    @Test
+    void ringsOnlyForTheJobWhoseInputIsMissing() throws Exception {
+        JavaSparkContext spark = new JavaSparkContext(SparkSession.builder()
+                .master("local[2]")
+                .config("spark.ui.enabled", false)
+                .getOrCreate()
+                .sparkContext());
+        try (MissingInput neighbours = new MissingInput(spark.sc(), Duration.ZERO);
+                MissingInput own = new MissingInput(spark.sc(), Duration.ZERO)) {
+            assertThatException()
+                    .isThrownBy(() -> spark.parallelize(List.of(1), 1).foreach(row -> {
+                        throw new BlockMissingException("/left/1", "no copy", 0);
+                    }));
+            spark.sc().listenerBus().waitUntilEmpty();
+
+            assertThat(own.check()).isPresent();
+            assertThat(neighbours.check()).isEmpty();
+        }
+    }
+}
