@@ -19,6 +19,8 @@ public final class FaultSettings {
             "spark.network.timeoutInterval", "5s",
             "spark.shuffle.io.connectionCreationTimeout", "5s",
             "spark.shuffle.io.retryWait", "1s",
+            // A task asks a random holder for each broadcast, even one that is cut off, and only then the next.
+            "spark.shuffle.io.maxRetries", "1",
             // Each machine of a minority that fails in turn may cost a stage one attempt.
             "spark.stage.maxConsecutiveAttempts", "10");
 

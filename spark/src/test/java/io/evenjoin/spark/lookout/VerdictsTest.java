@@ -81,11 +81,13 @@ class VerdictsTest {
     @Test
     void losesOnlyAWorkerThatIsSilentOrHasNoRelay() {
         pass(1, Set.of());
-        pass(7, Set.of("E"), (from, to) -> (to.equals("A") && !from.equals("D")) || to.equals("B") || from.equals("B"));
-
-        assertThat(verdicts.cutOff()).containsOnly("A", "B", "E");
-        assertThat(verdicts.lost()).containsOnly("B", "E");
+        pass(4, Set.of(), (from, to) -> (to.equals("A") && !from.equals("D")) || to.equals("B"));
+        assertThat(verdicts.cutOff()).containsOnly("A", "B");
+        assertThat(verdicts.lost()).containsOnly("B");
         assertThat(verdicts.witnesses().get("A")).containsExactly("D");
+
+        pass(7, Set.of("E"));
+        assertThat(verdicts.lost()).containsOnly("E");
     }
 
     @Test
