@@ -18,7 +18,8 @@ class MissingInputTest {
                 .config("spark.ui.enabled", false)
                 .getOrCreate()
                 .sparkContext());
-        try (MissingInput neighbours = new MissingInput(spark.sc(), Duration.ZERO);
+        try (spark;
+                MissingInput neighbours = new MissingInput(spark.sc(), Duration.ZERO);
                 MissingInput own = new MissingInput(spark.sc(), Duration.ZERO)) {
             assertThatException()
                     .isThrownBy(() -> spark.parallelize(List.of(1), 1).foreach(row -> {

@@ -25,6 +25,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,11 @@ class CommittedJoinTest {
                 .newSession();
         spark.range(0, 1000, 1, 2).selectExpr("id % 50 AS a", "id AS x").write().parquet(path("left"));
         spark.range(0, 200, 1, 2).selectExpr("id % 70 AS b", "id AS y").write().parquet(path("right"));
+    }
+
+    @AfterAll
+    static void stopSpark() {
+        SparkSession.active().stop();
     }
 
     @Test
