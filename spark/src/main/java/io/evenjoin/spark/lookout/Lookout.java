@@ -23,6 +23,7 @@ import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.util.Utils;
 import org.slf4j.LoggerFactory;
 
 /** An executor's part of {@link LookoutPlugin}. */
@@ -46,6 +47,9 @@ final class Lookout implements ExecutorPlugin {
                         .map(Path::of)
                         .toList(),
                 IDLE_LOOKS_UNTIL_HUNG);
+        if (Utils.isLocalMaster(context.conf())) {
+            return; // A local master has no peers, and at this point not even a port.
+        }
         relay = Courier.start(SparkEnv.get());
         timer.scheduleWithFixedDelay(() -> look(context), 0, Reachability.TICK.toMillis(), TimeUnit.MILLISECONDS);
     }
