@@ -95,7 +95,6 @@ final class Arrivals implements Iterator<List<Block>> {
     }
 
     private void advance() {
-
         int fresh = 0;
         long bytes = 0;
         for (UnderWay each : underWay) {

@@ -94,10 +94,11 @@ public final class Courier {
             this.errand = errand;
         }
 
-        /**
-         * Starts another attempt if one is due, and gives up once all that are worth making have failed.
-         */
+        /** Starts another attempt if one is due, and gives up once all that are worth making have failed. */
         void nudge(Duration age) {
+            if (blocks.isDone()) {
+                return;
+            }
             if (!knocked && age.compareTo(KNOCK_AFTER) >= 0) {
                 knocked = true;
                 var unused = roads.isOpen(errand).thenAccept(open -> blocked = !open);
@@ -106,7 +107,7 @@ public final class Courier {
             boolean hasty = blocked || relays.doubts(self) || relays.doubts(errand.executor());
             boolean allFailed = failures.get() == attempts;
             Duration due = (hasty ? HASTE : PATIENCE).multipliedBy((long) attempts * attempts);
-            if (blocks.isDone() || (!allFailed && age.compareTo(due) < 0)) {
+            if (!allFailed && age.compareTo(due) < 0) {
                 return;
             }
             Optional<Relays.Address> relay = relays.between(self, errand.executor()).stream()

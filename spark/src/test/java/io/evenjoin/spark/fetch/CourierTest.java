@@ -19,6 +19,7 @@ class CourierTest implements Roads {
 
     private final Courier courier = new Courier("reader", this);
     private boolean open = true;
+    private int knocks;
 
     @Override
     public CompletableFuture<byte[][]> direct(Errand errand) {
@@ -36,6 +37,7 @@ class CourierTest implements Roads {
 
     @Override
     public CompletableFuture<Boolean> isOpen(Errand errand) {
+        knocks++;
         return CompletableFuture.completedFuture(open);
     }
 
@@ -46,6 +48,15 @@ class CourierTest implements Roads {
         courier.send(ERRAND).nudge(ofMillis(1100));
 
         assertThat(attempts.keySet()).containsExactly("direct", "a");
+    }
+
+    @Test
+    void leavesTheHolderAloneWhileItsBlocksWaitForTheReader() {
+        Courier.Trip trip = courier.send(ERRAND);
+        attempts.get("direct").complete(BLOCKS);
+        trip.nudge(ofMillis(1100));
+
+        assertThat(knocks).isZero();
     }
 
     @Test
