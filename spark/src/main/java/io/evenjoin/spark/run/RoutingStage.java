@@ -13,12 +13,13 @@ import org.apache.spark.scheduler.MapStatus;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** A stage of mappers. One has finished for as long as Spark knows where its output is. */
-record RoutingStage(MappedRdd<?, ?> tasks, ShuffleDependency<?, ?, ?> shuffle, MapOutputTrackerMaster tracker)
+record RoutingStage(MappedRdd<?, ?> tasks, ShuffleDependency<?, ?, ?> shuffle, boolean repeatableInput)
         implements Stage {
     @Override
     public List<Integer> unfinished() {
-        return tracker.containsShuffle(shuffle.shuffleId())
-                ? Expressions.list(tracker.findMissingPartitions(shuffle.shuffleId())
+        return tracker().containsShuffle(shuffle.shuffleId())
+                ? Expressions.list(tracker()
+                                .findMissingPartitions(shuffle.shuffleId())
                                 .get())
                         .stream()
                         .map(Integer.class::cast)
@@ -31,10 +32,10 @@ record RoutingStage(MappedRdd<?, ?> tasks, ShuffleDependency<?, ?, ?> shuffle, M
         return tasks.context().submitMapStage(shuffle);
     }
 
-    /** The first attempt's report counts, but Spark keeps the last one's output. */
+    /** The first attempt's report counts, but Spark keeps the last one's output. So the two must be the same. */
     @Override
     public boolean allowsBackups() {
-        return tasks.outputDeterministicLevel().equals(DeterministicLevel.DETERMINATE());
+        return repeatableInput && tasks.outputDeterministicLevel().equals(DeterministicLevel.DETERMINATE());
     }
 
     /** Spark runs a map stage only as a whole, so these tasks write the shuffle themselves, and we tell Spark of it. */
@@ -46,9 +47,13 @@ record RoutingStage(MappedRdd<?, ?> tasks, ShuffleDependency<?, ?, ?> shuffle, M
                 (blocks, context) -> List.of(write(shipped, blocks, context)).iterator());
         writers.placeBy(locations);
         return writers.submit(some, (mapper, status) -> {
-            tracker.registerMapOutput(shuffle.shuffleId(), mapper, status.thaw());
-            tracker.incrementEpoch();
+            tracker().registerMapOutput(shuffle.shuffleId(), mapper, status.thaw());
+            tracker().incrementEpoch();
         });
+    }
+
+    private MapOutputTrackerMaster tracker() {
+        return (MapOutputTrackerMaster) tasks.context().env().mapOutputTracker();
     }
 
     @SuppressWarnings("unchecked")

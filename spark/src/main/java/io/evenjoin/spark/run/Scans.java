@@ -24,7 +24,7 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 
 /** Both tables as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
-record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows) {
+record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows, boolean repeatable) {
     static Scans of(
             SparkContext spark, Both<Table> tables, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
         Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), tuning, coverage));
@@ -41,7 +41,8 @@ record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows) {
         }
         return new Scans(
                 new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()),
-                knownRows);
+                knownRows,
+                tables.left().isRepeatable() && tables.right().isRepeatable());
     }
 
     /** @param rows how many each partition has, if they have been counted */

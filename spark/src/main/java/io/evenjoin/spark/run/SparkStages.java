@@ -129,7 +129,9 @@ final class SparkStages<R extends Serializable> implements Stages {
         MappedRdd<List<Rows>, Product2<Integer, Block>> mappers =
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
         shuffles.add(Shuffles.of(mappers, routes.slots()));
-        supervisor.shuffle("route " + routes.round(), mappers, shuffles.get(shuffles.size() - 1), demands);
+        RoutingStage stage = new RoutingStage(
+                mappers, shuffles.get(shuffles.size() - 1), setup.scans().repeatable());
+        supervisor.run("route " + routes.round(), stage, demands);
         return counts;
     }
 

@@ -10,7 +10,6 @@ import io.evenjoin.spark.run.Roster.Change;
 import java.time.Duration;
 import java.util.List;
 import org.apache.spark.MapOutputTrackerMaster;
-import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 
 /**
@@ -49,11 +48,7 @@ final class Supervisor {
         return stage.results();
     }
 
-    void shuffle(String name, MappedRdd<?, ?> mappers, ShuffleDependency<?, ?, ?> shuffle, List<Demand> demands) {
-        run(name, new RoutingStage(mappers, shuffle, tracker), demands);
-    }
-
-    private void run(String name, Stage stage, List<Demand> demands) {
+    void run(String name, Stage stage, List<Demand> demands) {
         Placer placer = new Placer(demands, stage::unfinished, roster, loads);
         stage.tasks().placeBy(placer);
         timeline.begin(name, demands.size());

@@ -23,6 +23,9 @@ public interface Table {
     /** How many rows each partition has, if that is known without reading them. */
     Optional<List<Long>> rowsByPartition(Tuning tuning);
 
+    /** Whether it is known to give the same rows each time. Spark takes that for granted, even of a random function. */
+    boolean isRepeatable();
+
     /** Its size in files, or zero if that is unknown. */
     long storedBytes();
 }

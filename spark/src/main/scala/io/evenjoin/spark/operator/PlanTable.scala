@@ -11,6 +11,7 @@ import io.evenjoin.spark.scan.ParquetScan
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec
 import org.apache.spark.sql.types.StructType
 
 /**
@@ -29,6 +30,11 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
 
   override def rowsByPartition(tuning: Tuning): java.util.Optional[java.util.List[java.lang.Long]] =
     parquet.map(_.rowsByTask(tuning)).toJava
+
+  override def isRepeatable: Boolean = child.deterministic && child.collectLeaves().forall {
+    case _: FileSourceScanExec | _: BatchScanExec | _: RangeExec => true
+    case _ => false
+  }
 
   override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
 
