@@ -69,6 +69,11 @@
             <spark.blockManager.port>16000</spark.blockManager.port>
             <spark.port.maxRetries>199</spark.port.maxRetries>
           </systemPropertyVariables>
+          <environmentVariables>
+            <!-- For the workers of a local-cluster master. -->
+            <SPARK_HOME>${project.build.directory}/spark-home</SPARK_HOME>
+            <SPARK_LOCAL_IP>127.0.0.1</SPARK_LOCAL_IP>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>
