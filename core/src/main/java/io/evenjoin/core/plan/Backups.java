@@ -157,9 +157,10 @@ public final class Backups {
         return soFar.size() < MOST_PER_TASK && soFar.stream().allMatch(backup -> backup.since.compareTo(before) <= 0);
     }
 
+    /** Where tasks are fewer than workers, one alone exceeds the cap; but it weighs no more here than at its home. */
     private boolean fits(Worker worker, int task) {
         Burden after = burdens.get(worker).plus(demands.get(task));
-        return after.rows <= cap.rows && after.load <= cap.load;
+        return burdens.get(worker).load == 0 || (after.rows <= cap.rows && after.load <= cap.load);
     }
 
     private void charge(Worker worker, int task) {

@@ -66,6 +66,14 @@ class BackupsTest {
         assertThat(backups.due(ofSeconds(0), List.of(3), ALL, ALL_BUT_THE_LAST)).isEmpty();
     }
 
+    @Test
+    void backsUpOneOfTheFewTasksThatALossHasLeft() {
+        deal(2, Map.of());
+        dueAt(1, 1);
+
+        assertThat(dueAt(99, 1)).isEqualTo(Map.of(1, WORKERS.get(2)));
+    }
+
     private Map<Integer, Worker> dueAt(int second, Integer... unfinished) {
         return backups.due(ofSeconds(second), List.of(unfinished), ALL_BUT_THE_LAST, ALL);
     }
