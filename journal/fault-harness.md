@@ -39,6 +39,18 @@ addresses and ports, and an interrupted run leaves no process, mount or rule beh
 **A stock reader.** `cluster get` costs a JVM for each look, and is the product's own word. A plain HDFS client lists the
 folder every 20 ms, and DuckDB reads what it listed.
 
+**Racing overwrites.** Jobs on the workers take turns, so the racers run embedded, over the cluster's HDFS. Left alone they would still reach their
+commits seconds apart. They talk to the name node through a relay, which knows only the word `rename`. The checker orders them by their progress
+lines. We judged the scenario against builds with the commit's fixes taken out:
+
+| the relay | taken out | races | the loser moved the winner's result | the checker saw it | two winners |
+| --- | --- | --- | --- | --- | --- |
+| gathers the first renames, delays every other one | `7e137bb` | 10 | 3 | 1 | 0 |
+| **gathers the second ones too, and delays each by 0.1 s or more** | `7e137bb`, `f32dab4` | 20 | at least 12 | a reader found nothing in 12 | 3, all named |
+
+Two runs between those found nothing, because they tested the sound commit: we had replaced the storage jar, and the Spark jar holds a copy of it.
+The case that only `f32dab4` fixes needs a job that begins after the winner's commit, which this scenario has not.
+
 **Wrong guesses.**
 
 - We expected the bugs in the commit, and aimed most there. It had none. They were in timeouts, and in nodes *coming back*:
@@ -54,7 +66,7 @@ folder every 20 ms, and DuckDB reads what it listed.
   does not record that. It made some timings fail, and by accident tried a fault that the schedule lacks, a pause of every
   machine at once, which found bug 11. That is now in the deck.
 - We took a race for a new folder to stand for all races. The two that lost a result needed several overwriting jobs, and were found by
-  the commit's own tests. Racing overwrites belong in the deck, and need a checker that can order them.
+  the commit's own tests.
 
 **The runs before the audit.** Most shared an overloaded machine. A seed belongs to the harness of its time: those below 400 to `7afae80` or
 earlier, and 301 to 303 and 109 were replayed with that one.
