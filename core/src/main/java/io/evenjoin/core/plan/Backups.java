@@ -19,10 +19,10 @@ import java.util.stream.Stream;
  * waits out a time-out, and {@link Placement} has no room to give all its tasks a stand-in.
  *
  * <pre>
- *   worker A   [1][4][7]        |       |[6']
- *   worker B   [2][5][8]        |       |[9']
- *   worker C   [3......][6...............................]      9 has not begun
- *                               ^       ^ a grace later: half the time of an average task
+ *   worker A   [1][4][7][9']    |       |
+ *   worker B   [2][5][8]        |       |[6']
+ *   worker C   [3......][6...............................]      9 had not begun, so the first spare worker took it
+ *                               ^       ^ a grace later, half an average task's time, running tasks are late too
  *                               half the tasks have finished, and half the workers are spare
  * </pre>
  */
@@ -96,11 +96,13 @@ public final class Backups {
         List<Worker> spare = spare(left, idle, sound);
         boolean late = areLate(elapsed, left.size(), spare.size());
         Map<Integer, Worker> due = new LinkedHashMap<>();
-        // From the back, since a task's home works from the front.
-        for (int i = left.size() - 1; i >= 0 && !spare.isEmpty(); i--) {
-            int task = left.get(i);
+        Map<Integer, Integer> places = placesInQueues(left);
+        for (int task : left.stream()
+                .sorted(Comparator.comparing(places::get).reversed())
+                .toList()) {
             boolean orphaned = runners(task).noneMatch(sound::contains);
-            if (orphaned || (late && needsBackup(task, elapsed))) {
+            boolean waiting = (long) places.get(task) * workers.size() >= cores && !backups.containsKey(task);
+            if (orphaned || waiting || (late && needsBackup(task, elapsed))) {
                 Optional<Worker> choice =
                         spare.stream().filter(worker -> fits(worker, task)).findFirst();
                 if (choice.isEmpty() && orphaned) {
@@ -129,6 +131,14 @@ public final class Backups {
             grace = half.compareTo(LEAST_GRACE) > 0 ? half : LEAST_GRACE;
         }
         return tailSince != null && elapsed.compareTo(tailSince.plus(grace)) >= 0;
+    }
+
+    /** How many unfinished tasks are before each at its home. */
+    private Map<Integer, Integer> placesInQueues(List<Integer> left) {
+        Map<Worker, Integer> lengths = new HashMap<>();
+        Map<Integer, Integer> places = new HashMap<>();
+        left.forEach(task -> places.put(task, lengths.merge(placement.get(task).get(0), 1, Integer::sum) - 1));
+        return places;
     }
 
     /** The idle workers that no unfinished task waits for. */

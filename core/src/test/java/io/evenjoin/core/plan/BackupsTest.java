@@ -21,14 +21,13 @@ class BackupsTest {
     private Backups backups;
 
     @Test
-    void backsUpALateTaskAfterAGraceAndOnceMoreMuchLater() {
+    void backsUpAWaitingTaskAtOnceARunningOneAfterAGraceAndOnceMoreMuchLater() {
         deal(16, Map.of());
 
-        assertThat(dueAt(14, 11, 15)).isEmpty();
+        assertThat(dueAt(14, 11, 15)).containsOnlyKeys(15);
         assertThat(dueAt(15, 11, 15)).isEmpty();
         Map<Integer, Worker> first = dueAt(16, 11, 15);
-        assertThat(first).containsOnlyKeys(11, 15);
-        assertThat(first.values()).doesNotHaveDuplicates().isSubsetOf(ALL_BUT_THE_LAST);
+        assertThat(first).containsOnlyKeys(11);
 
         assertThat(dueAt(23, 11)).isEmpty();
         assertThat(dueAt(24, 11)).containsOnlyKeys(11).doesNotContainValue(first.get(11));
