@@ -20,6 +20,7 @@ import java.util.Optional;
 /** The cluster under test, and every way in which the harness reaches it. */
 record Cluster(Setup setup, Machines machines, List<Client> clients, Store store, String secret) {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final int USUAL_COPIES = 3;
 
     Client client(String name) {
         return clients.stream()
@@ -37,6 +38,10 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
         clients.get(0).put(tables.resolve("clicks"), Store.CLICKS);
         clients.get(0).put(tables.resolve("impressions"), Store.IMPRESSIONS);
         clients.get(0).pack();
+        spreadInput();
+    }
+
+    void spreadInput() throws IOException {
         store.setInputCopies(Math.min(majority() + 1, setup.workers().size()));
     }
 
@@ -65,7 +70,11 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
     }
 
     /** Turns a target such as "active master" into the machine that now plays that part. */
-    List<String> resolve(List<String> targets) throws IOException {
+    List<String> resolve(List<String> targets) throws IOException, InterruptedException {
+        if (targets.contains(Strike.HOLDERS)) {
+            return store.confineSomeInput(
+                    Math.min(USUAL_COPIES, (setup.workers().size() - 1) / 2));
+        }
         if (!targets.get(0).startsWith(Strike.ACTIVE)) {
             return targets;
         }

@@ -42,6 +42,9 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
                 .toList();
         try {
             List<Job> jobs = runUnderFaults();
+            if (episode.scenario() == Scenario.HIDDEN_INPUT) {
+                cluster.spreadInput();
+            }
             boolean whole = episode.strikes().isEmpty()
                     || recorder.record(cluster.awaitWhole()).found().isEmpty();
             if (whole) {
@@ -54,7 +57,7 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
         }
     }
 
-    private List<Job> runUnderFaults() throws IOException {
+    private List<Job> runUnderFaults() throws IOException, InterruptedException {
         List<List<String>> targets = new ArrayList<>();
         for (Strike strike : episode.strikes()) {
             targets.add(cluster.resolve(strike.machines()));

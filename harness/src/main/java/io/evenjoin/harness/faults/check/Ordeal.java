@@ -44,7 +44,7 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
                 && 2 * struck(setup.coordinators()) < setup.coordinators().size();
     }
 
-    /** Nothing is promised of the time that slow workers take. */
+    /** Nothing is promised of the time that a slow majority takes. */
     boolean timed() {
         return survivable() && faults.stream().noneMatch(fault -> fault.kind() == FaultKind.SLOW);
     }
@@ -81,7 +81,8 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
     long workersUpThroughout() {
         return job.way() == Way.EMBEDDED
                 ? 1
-                : setup.workers().size() - struck(setup.workers(), Set.of(FaultKind.SLOW, FaultKind.PAUSE));
+                : setup.workers().size()
+                        - struck(setup.workers(), Set.of(FaultKind.SLOW, FaultKind.CRAWL, FaultKind.PAUSE));
     }
 
     /** The faults that by themselves left the job without a majority of its workers. */

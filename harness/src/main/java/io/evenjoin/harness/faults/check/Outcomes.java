@@ -127,12 +127,19 @@ final class Outcomes {
     private static boolean lostRace(History history, Job job) {
         return job.reply().exitCode() == Reply.BAD_USAGE
                 && history.jobsFor(job.out())
-                        .filter(rival ->
-                                rival.reply().mayHaveCommitted() && !job.span().endsBefore(rival.span()))
+                        .filter(rival -> won(history, rival) && !job.span().endsBefore(rival.span()))
                         .filter(rival ->
                                 !job.request().overwrite() || rival.span().overlaps(job.span()))
                         .anyMatch(rival ->
                                 !rival.request().options().equals(job.request().options()));
+    }
+
+    /** One that died or does not know excuses a loser only if a reader saw its rows. */
+    private static boolean won(History history, Job job) {
+        return job.reply().committed()
+                || (job.reply().mayHaveCommitted()
+                        && history.readsOf(job.out())
+                                .anyMatch(read -> job.request().expected().equals(read.rows())));
     }
 
     /** A job that waits for its turn is owed the error as soon as one that runs. */

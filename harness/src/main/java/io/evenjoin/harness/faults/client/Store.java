@@ -25,6 +25,8 @@ public final class Store implements AutoCloseable {
     static final String PACKED = "/faults/packed";
     static final String RESULTS = "/faults/results";
 
+    private static final int SECONDS_TO_DROP_COPIES = 120;
+
     /** The name under which a table's metadata refers to three coordinators. */
     private static final String SERVICE = "evenjoin";
 
@@ -72,6 +74,20 @@ public final class Store implements AutoCloseable {
         for (FileStatus file : inputFiles()) {
             hdfs.setReplication(file.getPath(), (short) copies);
         }
+    }
+
+    /** Leaves one file of clicks with only so many copies, and returns the machines that hold its first block. */
+    public List<String> confineSomeInput(int copies) throws IOException, InterruptedException {
+        Path file = hdfs.listStatus(new Path(CLICKS))[0].getPath();
+        hdfs.setReplication(file, (short) copies);
+        for (int second = 0; second < SECONDS_TO_DROP_COPIES; second++) {
+            List<String> holders = List.of(hdfs.getFileBlockLocations(file, 0, 1)[0].getHosts());
+            if (holders.size() == copies) {
+                return holders;
+            }
+            Thread.sleep(1000);
+        }
+        throw new IOException("HDFS keeps more than " + copies + " copies of " + file);
     }
 
     public int fewestInputCopies() throws IOException {

@@ -19,6 +19,8 @@ public enum FaultKind {
     HANG_DISK,
     /** The machines run for a quarter of each tenth of a second. They are up, and count as up. */
     SLOW,
+    /** The machines run for a tenth of each half second: too often to seem silent. They count as up, but must not hold a job up. */
+    CRAWL,
     /** A freeze of every machine at once, clients too, as when their host stands still. */
     PAUSE,
     /** No packet passes between these machines and the others. */
@@ -29,6 +31,10 @@ public enum FaultKind {
     MUTE,
     /** Cut from the other workers only: heartbeats still reach the coordinators and the drivers. */
     PARTITION_PEERS,
+    /** Each is cut from some of the other workers, and still reaches the rest. */
+    CUT_LINKS,
+    /** The same, but the links come and go every few seconds. */
+    FLAP_LINKS,
     /** The renames of embedded jobs reach the name node together, and some of them late. No machine is down. */
     LATE_RENAMES
 }

@@ -25,7 +25,12 @@ public enum Query {
     FULL_FAR_TOO_LARGE("full", "", "--max-output-rows 1000"),
     /** Rows that are made twice after a fault must count once, and those that were lost with a worker must count. */
     RIGHT_IN_WINDOW_AT_LIMIT("right", Query.WINDOW, "--max-output-rows ALL"),
-    INNER_IN_WINDOW_ONE_OVER_LIMIT("inner", Query.WINDOW, "--max-output-rows ALL_BUT_ONE");
+    INNER_IN_WINDOW_ONE_OVER_LIMIT("inner", Query.WINDOW, "--max-output-rows ALL_BUT_ONE"),
+    /** Its buckets are too large for memory too. Only {@link Scenario#SECOND_ROUND} draws it. */
+    FULL_CRAMPED(
+            "full",
+            "",
+            Query.BLIND + " --conf=spark.evenjoin.maxBuckets=1 --conf=spark.evenjoin.taskMemoryBytes=1048576");
 
     private static final String PLACEHOLDER = "unknown-device";
 

@@ -3,6 +3,7 @@ package io.evenjoin.harness.faults.schedule;
 import io.evenjoin.harness.faults.history.Way;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The kinds of episode. */
@@ -27,8 +28,17 @@ public enum Scenario {
     BRIEF_MAJORITY(1),
     /** The moment that a job has committed, every machine loses power, and one of them its disk too. */
     BLACKOUT(1),
-    /** Every client overwrites one folder at the same moment. It is asked for by name, so that seeds keep their schedules. */
+    // The rest are asked for by name, so that seeds keep their schedules.
+    /** Every client overwrites one folder at the same moment. */
     OVERWRITE_RACE(0),
+    /** A worker or two lose some of their peers. It takes nine workers for one's tasks to be left to backups. */
+    BROKEN_LINKS(0),
+    /** One worker is so slow that its tasks are backed up, and now and then another fails meanwhile. */
+    STRAGGLER(0),
+    /** A job that needs a second round loses workers that hold copies of their buckets. */
+    SECOND_ROUND(0),
+    /** A minority that holds every copy of some input is away for a while. */
+    HIDDEN_INPUT(0),
     /** The faults come by other means, and are merged into the history afterwards. */
     OUTSIDE(0);
 
@@ -42,7 +52,9 @@ public enum Scenario {
     List<Way> ways() {
         return Stream.concat(Collections.nCopies(3, Way.FOLDER).stream(), Stream.of(Way.values()))
                 .filter(way -> way != Way.EMBEDDED)
-                .filter(way -> way != Way.REPORT || this == MINORITY || this == STAGGERED)
+                .filter(way -> way != Way.REPORT
+                        || Set.of(MINORITY, STAGGERED, BROKEN_LINKS, STRAGGLER).contains(this))
+                .filter(way -> way.detailed() || this != SECOND_ROUND)
                 .toList();
     }
 

@@ -56,7 +56,9 @@ public final class Schedule {
         Way way = overwrite ? asBefore : dice.oneOf(scenario.ways());
         boolean betweenRounds =
                 way.detailed() && drawn.stream().anyMatch(strike -> strike.moment() == Moment.NEXT_ROUND);
-        Query query = betweenRounds ? dice.oneOf(Query.withSecondRound()) : anyQuery(way);
+        Query query = scenario == Scenario.SECOND_ROUND
+                ? blindQuery()
+                : betweenRounds ? dice.oneOf(Query.withSecondRound()) : anyQuery(way);
         return overwrite
                 ? new Submission(clients.get(0), way, query, previous.out(), true)
                 : intoNew(clients.get(0), way, query);
@@ -96,8 +98,13 @@ public final class Schedule {
         return dice.oneOf(List.copyOf(EnumSet.range(Query.INNER, Query.FULL_WITHOUT_PLACEHOLDER)));
     }
 
+    private Query blindQuery() {
+        return dice.oneIn(2) ? Query.FULL_CRAMPED : dice.oneOf(Query.withSecondRound());
+    }
+
     private Query anyQuery(Way way) {
-        return dice.oneOf(
-                Stream.of(Query.values()).filter(query -> query.suits(way)).toList());
+        return dice.oneOf(Stream.of(Query.values())
+                .filter(query -> query != Query.FULL_CRAMPED && query.suits(way))
+                .toList());
     }
 }

@@ -12,6 +12,9 @@ public record Strike(FaultKind kind, List<String> machines, Moment moment, Durat
     /** Before a daemon's name, stands for whichever coordinator has the active one when the episode begins. */
     public static final String ACTIVE = "active ";
 
+    /** Stands for the few workers that are left with the only copies of an input block when the episode begins. */
+    public static final String HOLDERS = "holders of input";
+
     /** Stands for the way from embedded jobs to the name nodes. */
     public static final String RELAY = "relay";
 

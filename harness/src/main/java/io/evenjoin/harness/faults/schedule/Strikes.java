@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 record Strikes(Dice dice, Setup setup, List<String> clients) {
     private static final List<FaultKind> OUTAGES =
             List.of(KILL, FREEZE, POWER_LOSS, PARTITION, DEAFEN, MUTE, PARTITION_PEERS);
+    private static final List<FaultKind> LINK_FAULTS = List.of(FaultKind.CUT_LINKS, FaultKind.FLAP_LINKS);
     private static final List<Moment> WHILE_JOINING = List.copyOf(EnumSet.range(Moment.PROFILE, Moment.COMMIT));
     private static final List<Moment> WHILE_COMMITTING =
             List.copyOf(EnumSet.range(Moment.COMMIT, Moment.FOURTH_COMMIT_STEP));
@@ -62,6 +63,11 @@ record Strikes(Dice dice, Setup setup, List<String> clients) {
             case BRIEF_MAJORITY -> List.of(onMajority(minority, briefHold()));
             case BLACKOUT -> blackout();
             case OVERWRITE_RACE -> race();
+            case BROKEN_LINKS ->
+                List.of(aroundShuffle(dice.oneOf(LINK_FAULTS), workers(dice.oneIn(3) ? Math.min(2, minority) : 1)));
+            case STRAGGLER -> straggler(minority);
+            case SECOND_ROUND -> List.of(betweenRounds(workers(dice.between(1, minority))));
+            case HIDDEN_INPUT -> List.of(onHolders());
         };
     }
 
@@ -121,6 +127,35 @@ record Strikes(Dice dice, Setup setup, List<String> clients) {
     private List<Strike> race() {
         Strike late = new Strike(FaultKind.LATE_RENAMES, List.of(Strike.RELAY), Moment.START, Duration.ZERO, LASTING);
         return dice.oneIn(3) ? List.of(late, nearCommit(KILL, clients.get(0), Duration.ZERO)) : List.of(late);
+    }
+
+    private Strike aroundShuffle(FaultKind kind, List<String> workers) {
+        Moment moment = dice.oneOf(List.of(Moment.PROFILE, Moment.ROUTE, Moment.ROUTE, Moment.JOIN));
+        return new Strike(kind, workers, moment, delayInto(moment).dividedBy(2), LASTING);
+    }
+
+    private List<Strike> straggler(int minority) {
+        List<String> two = workers(2);
+        Strike crawl = aroundShuffle(FaultKind.CRAWL, two.subList(0, 1));
+        return minority > 1 && dice.oneIn(3)
+                ? List.of(crawl, onWorkers(dice.oneOf(OUTAGES), two.subList(1, 2)))
+                : List.of(crawl);
+    }
+
+    private Strike betweenRounds(List<String> workers) {
+        FaultKind kind = dice.oneOf(dice.oneIn(3) ? LINK_FAULTS : OUTAGES);
+        Moment moment = dice.oneIn(3) ? Moment.JOIN : Moment.NEXT_ROUND;
+        return new Strike(kind, workers, moment, delayInto(moment), anyHold());
+    }
+
+    /** They are back, and restarted, within the minute that a job waits for its input. */
+    private Strike onHolders() {
+        return new Strike(
+                dice.oneOf(List.of(KILL, FREEZE, POWER_LOSS, PARTITION)),
+                List.of(Strike.HOLDERS),
+                dice.oneOf(List.of(Moment.START, Moment.PROFILE, Moment.PROFILE)),
+                Duration.ZERO,
+                Duration.ofSeconds(dice.between(15, 30)));
     }
 
     private List<String> workers(int count) {

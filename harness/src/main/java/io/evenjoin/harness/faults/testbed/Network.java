@@ -56,6 +56,11 @@ final class Network {
         return () -> nft(receivers, "delete " + table);
     }
 
+    Runnable cutBothWays(List<String> side, List<String> otherSide) {
+        List<Runnable> mends = List.of(cut(otherSide, side), cut(side, otherSide));
+        return () -> mends.forEach(Runnable::run);
+    }
+
     private static void nft(List<String> machines, String rules) {
         machines.parallelStream()
                 .forEach(machine ->

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.evenjoin.harness.faults.client.Background;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,16 +19,18 @@ record Processes(List<String> machines) {
         Shell.run("while kill -KILL $(%s); do sleep 0.05; done".formatted(list()));
     }
 
-    /** Lets them run a quarter of the time for as long as {@code flag} exists. Returns what ends that. */
-    Runnable slowDown(Path flag) {
+    /** Stops and continues them in turn for as long as {@code flag} exists. Returns what ends that. */
+    Runnable slowDown(Path flag, Duration stopped, Duration running) {
         Shell.run("touch " + flag);
-        CompletableFuture<String> throttle = Background.start(() -> Shell.run("""
+        CompletableFuture<String> throttle = Background.start(
+                () -> Shell.run("""
                 while [ -e %s ]; do
                   pids=$(%s)
                   for cycle in {1..10}; do
-                    kill -STOP $pids || true; sleep 0.075; kill -CONT $pids || true; sleep 0.025
+                    [ -e %1$s ] || break
+                    kill -STOP $pids || true; sleep %s; kill -CONT $pids || true; sleep %s
                   done
-                done""".formatted(flag, list())));
+                done""".formatted(flag, list(), stopped.toMillis() / 1000.0, running.toMillis() / 1000.0)));
         return () -> {
             Shell.run("rm " + flag);
             throttle.join();

@@ -5,10 +5,12 @@ import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Setup;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -22,6 +24,7 @@ public final class Testbed implements Machines, AutoCloseable {
     private final Path folder;
     private final List<String> machines;
     private final Network network;
+    private final Links links;
     private final Relay relay;
     private final Map<String, Node> nodes = new LinkedHashMap<>();
 
@@ -36,6 +39,7 @@ public final class Testbed implements Machines, AutoCloseable {
                 .flatMap(List::stream)
                 .toList();
         this.network = new Network(machines, folder);
+        this.links = new Links(network, new Random(setup.seed()));
         this.relay = new Relay(setup.seed());
         // The second mount keeps our JVMs' files, which are named by process id, apart from those of other namespaces.
         Shell.run(
@@ -87,6 +91,7 @@ public final class Testbed implements Machines, AutoCloseable {
                 targets.stream().filter(nodes::containsKey).map(nodes::get).toList();
         List<String> others =
                 machines.stream().filter(machine -> !targets.contains(machine)).toList();
+        List<String> peers = others.stream().filter(setup.workers()::contains).toList();
         Processes processes = new Processes(targets);
         return switch (kind) {
             case KILL -> {
@@ -97,7 +102,8 @@ public final class Testbed implements Machines, AutoCloseable {
                 processes.signal("TERM");
                 yield () -> {};
             }
-            case SLOW -> processes.slowDown(folder.resolve("slow"));
+            case SLOW -> processes.slowDown(folder.resolve("slow"), Duration.ofMillis(75), Duration.ofMillis(25));
+            case CRAWL -> processes.slowDown(folder.resolve("crawl"), Duration.ofMillis(450), Duration.ofMillis(50));
             case FREEZE, PAUSE -> {
                 processes.signal("STOP");
                 yield () -> processes.signal("CONT");
@@ -127,13 +133,12 @@ public final class Testbed implements Machines, AutoCloseable {
                 yield () -> struck.forEach(node -> node.disk().answer());
             }
             case LATE_RENAMES -> relay.delayRenames(machines.size() - nodes.size());
-            case PARTITION -> cutBothWays(targets, others);
+            case PARTITION -> network.cutBothWays(targets, others);
             case DEAFEN -> network.cut(others, targets);
             case MUTE -> network.cut(targets, others);
-            case PARTITION_PEERS ->
-                cutBothWays(
-                        targets,
-                        others.stream().filter(setup.workers()::contains).toList());
+            case PARTITION_PEERS -> network.cutBothWays(targets, peers);
+            case CUT_LINKS -> links.cutSome(targets, peers);
+            case FLAP_LINKS -> links.flapSome(targets, peers);
         };
     }
 
@@ -174,11 +179,6 @@ public final class Testbed implements Machines, AutoCloseable {
 
     private Path nodeFolder(String name) {
         return folder.resolve("disks").resolve(name).resolve("node");
-    }
-
-    private Runnable cutBothWays(List<String> side, List<String> otherSide) {
-        List<Runnable> mends = List.of(network.cut(otherSide, side), network.cut(side, otherSide));
-        return () -> mends.forEach(Runnable::run);
     }
 
     private static void restart(List<Node> struck, Consumer<Node> beforeStart) {

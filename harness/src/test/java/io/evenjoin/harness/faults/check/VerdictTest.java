@@ -129,6 +129,13 @@ class VerdictTest {
     }
 
     @Test
+    void catchesAnOverwriteThatLostToARivalWhoseResultNeverShowed() {
+        story.overwrite(0, 10, INNER, KILLED).fault(9, 9, KILL, "client");
+        story.racer(10, 15, FULL, OCCUPIED).read(30, AUDIT, NOTHING);
+        assertBroken(Promise.SURVIVES_MINORITY, Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
     void catchesAZombiesLateEmptyFile() {
         story.job(0, 10, INNER, COMMITTED).poll(11, INNER, "a").audit(20, INNER, "a", "zombie");
         assertBroken(Promise.ONE_WINNER);
@@ -193,6 +200,18 @@ class VerdictTest {
     void catchesAJobThatWaitsForAFrozenWorker() {
         story.job(0, 81, INNER, COMMITTED).fault(5, 82, FREEZE, "w1").audit(90, INNER, "a");
         assertBroken(Promise.BOUNDED_DELAY);
+    }
+
+    @Test
+    void catchesAJobThatWaitsForACrawlingWorker() {
+        story.job(0, 81, INNER, COMMITTED).fault(5, 82, FaultKind.CRAWL, "w1").audit(90, INNER, "a");
+        assertBroken(Promise.BOUNDED_DELAY);
+    }
+
+    @Test
+    void catchesAJobFailedByAFlappingLink() {
+        story.job(0, 10, INNER, FAILED).fault(5, 11, FaultKind.FLAP_LINKS, "w1");
+        assertBroken(Promise.SURVIVES_MINORITY);
     }
 
     @Test

@@ -37,8 +37,9 @@ class ScheduleTest {
     private static List<Episode> episodes(long seed) {
         Setup setup = new Setup("abc", seed, List.of("c1"), List.of("w1", "w2", "w3", "w4", "w5"));
         Schedule schedule = new Schedule(setup, List.of("a", "b"), Scenario.deck());
-        return IntStream.rangeClosed(0, 200)
-                .mapToObj(i -> i < 200 ? schedule.next() : schedule.next(Scenario.OVERWRITE_RACE))
+        return IntStream.range(0, 300)
+                .mapToObj(
+                        i -> i < 200 ? schedule.next() : schedule.next(Scenario.values()[i % Scenario.values().length]))
                 .toList();
     }
 }
