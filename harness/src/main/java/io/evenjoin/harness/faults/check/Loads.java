@@ -2,6 +2,8 @@ package io.evenjoin.harness.faults.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Job;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -13,9 +15,35 @@ final class Loads {
     private Loads() {}
 
     static Stream<String> uneven(History history) {
+        return reports(history)
+                .flatMap(ordeal -> miscount(ordeal).or(() -> excess(ordeal)).map(flaw -> ordeal + " " + flaw).stream());
+    }
+
+    /** Each job that reports loads, with the faults under which they arose. */
+    static Stream<Ordeal> reports(History history) {
         return Ordeal.ofEachJob(history)
                 .filter(ordeal -> ordeal.job().stored() && ordeal.job().way().commandLine())
-                .flatMap(ordeal -> miscount(ordeal).or(() -> excess(ordeal)).map(flaw -> ordeal + " " + flaw).stream());
+                .map(ordeal -> ordeal.job().reply().alreadyCommitted() ? asMade(history, ordeal) : ordeal);
+    }
+
+    /** A repeat does no work, and tells the loads of the job that did. If that could be one of several, the least faulted counts. */
+    private static Ordeal asMade(History history, Ordeal repeat) {
+        return Ordeal.ofEachJob(history)
+                .filter(maker -> mayHaveMade(maker.job(), repeat.job()))
+                .max(Comparator.comparingLong(Ordeal::workersUpThroughout))
+                .map(maker -> new Ordeal(repeat.setup(), repeat.job(), maker.faults()))
+                .orElse(repeat);
+    }
+
+    private static boolean mayHaveMade(Job maker, Job repeat) {
+        String id = maker.reply().jobId();
+        return maker.out().equals(repeat.out())
+                && !repeat.span().endsBefore(maker.span())
+                && maker.reply().mayHaveCommitted()
+                && !maker.reply().alreadyCommitted()
+                && (id.isEmpty()
+                        ? maker.request().options().equals(repeat.request().options())
+                        : id.equals(repeat.reply().jobId()));
     }
 
     /**

@@ -50,10 +50,7 @@ final class Outcomes {
                 .filter(ordeal -> {
                     Reply reply = ordeal.job().reply();
                     return ordeal.job().request().tooLarge()
-                            ? reply.committed()
-                                    && !reply.summary()
-                                            .path("already_committed")
-                                            .asBoolean()
+                            ? reply.committed() && !reply.alreadyCommitted()
                             : reply.exitCode() == Reply.REFUSED;
                 })
                 .map(ordeal -> "%s has %d rows"

@@ -77,7 +77,7 @@ public final class Verdict {
                         .mapToDouble(ordeal -> ordeal.job().span().seconds())
                         .max()
                         .orElse(0),
-                Ordeal.ofEachJob(history).mapToDouble(Loads::ratio).max().orElse(0));
+                Loads.reports(history).mapToDouble(Loads::ratio).max().orElse(0));
     }
 
     private static Stream<String> stagesStruck(Ordeal ordeal) {

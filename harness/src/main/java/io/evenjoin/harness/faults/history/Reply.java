@@ -25,6 +25,16 @@ public record Reply(int exitCode, String lastLine, String message) {
         return exitCode == COMMITTED;
     }
 
+    /** Whether the job found its result there, and so did no work. */
+    public boolean alreadyCommitted() {
+        return summary().path("already_committed").asBoolean();
+    }
+
+    /** Of the job that made the result. Empty if the reply does not say. */
+    public String jobId() {
+        return summary().path("job_id").asText();
+    }
+
     /** False only where the product has said that it left no result. */
     public boolean mayHaveCommitted() {
         return exitCode < BAD_USAGE || exitCode > FAILED;

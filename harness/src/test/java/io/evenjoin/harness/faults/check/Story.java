@@ -57,6 +57,11 @@ final class Story {
                 0, "{\"rows\": 1000000, \"load_ratio\": %s, \"workers\": %s}".formatted(reportedRatio, workers), "");
     }
 
+    /** What a repeat of the command says. */
+    static Reply repeated(Reply reply) {
+        return new Reply(0, "{\"already_committed\": true, " + reply.lastLine().substring(1), "");
+    }
+
     Story job(int from, int until, Fingerprint expected, Reply reply) {
         return job(from, until, new Request(Way.FOLDER, "out", false, List.of(expected.hashSum()), expected), reply);
     }
