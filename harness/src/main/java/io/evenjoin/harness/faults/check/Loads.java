@@ -35,12 +35,13 @@ final class Loads {
                 .orElse(repeat);
     }
 
+    /** A job that reached its commit may have found its own result, whatever it says. */
     private static boolean mayHaveMade(Job maker, Job repeat) {
         String id = maker.reply().jobId();
         return maker.out().equals(repeat.out())
                 && !repeat.span().endsBefore(maker.span())
                 && maker.reply().mayHaveCommitted()
-                && !maker.reply().alreadyCommitted()
+                && (!maker.reply().alreadyCommitted() || maker.startOf("commit").isPresent())
                 && (id.isEmpty()
                         ? maker.request().options().equals(repeat.request().options())
                         : id.equals(repeat.reply().jobId()));

@@ -66,6 +66,12 @@ final class Story {
         return job(from, until, new Request(Way.FOLDER, "out", false, List.of(expected.hashSum()), expected), reply);
     }
 
+    /** The same command again, which finds the result of the job that gave this reply and does no work. */
+    Story repeat(int from, int until, Fingerprint expected, Reply reply) {
+        Request request = new Request(Way.FOLDER, "out", false, List.of(expected.hashSum()), expected);
+        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), List.of(), repeated(reply)));
+    }
+
     Story overwrite(int from, int until, Fingerprint expected, Reply reply) {
         return job(from, until, new Request(Way.FOLDER, "out", true, List.of(expected.hashSum()), expected), reply);
     }

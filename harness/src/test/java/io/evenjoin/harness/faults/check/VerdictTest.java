@@ -278,15 +278,23 @@ class VerdictTest {
     void acceptsARepeatThatTellsOfAJobWhichHadFewerWorkers() {
         Reply ofThree = committed(1.3, 420_000, 290_000, 290_000);
         story.job(0, 10, INNER, ofThree).fault(0, 11, KILL, "w1", "w2");
-        story.job(20, 25, INNER, Story.repeated(ofThree)).audit(26, INNER, "a");
+        story.repeat(20, 25, INNER, ofThree).audit(26, INNER, "a");
         assertBroken();
     }
 
     @Test
     void catchesAnUnevenJobThatOnlyItsRepeatTellsOf() {
         story.job(0, 10, INNER, KILLED).fault(9, 11, KILL, "client");
-        story.job(20, 25, INNER, Story.repeated(committed(1.3, 420_000, 290_000, 290_000)));
+        story.repeat(20, 25, INNER, committed(1.3, 420_000, 290_000, 290_000));
         story.fault(20, 25, KILL, "w1", "w2").audit(26, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesAnUnevenJobThatWorksAndThenCallsItselfARepeat() {
+        story.job(0, 10, INNER, KILLED).fault(5, 11, KILL, "client", "w1", "w2");
+        story.job(20, 30, INNER, Story.repeated(committed(1.3, 420_000, 290_000, 290_000)));
+        story.audit(31, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
     }
 
