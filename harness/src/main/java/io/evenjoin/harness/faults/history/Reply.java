@@ -16,7 +16,6 @@ public record Reply(int exitCode, String lastLine, String message) {
     public static final int REFUSED = 3;
     public static final int FAILED = 4;
     public static final int UNKNOWN = 5;
-    public static final int KILLED = 128 + 9;
 
     /** Not an exit code: the harness gave up waiting. */
     public static final int HUNG = -1;

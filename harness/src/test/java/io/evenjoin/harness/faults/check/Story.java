@@ -28,7 +28,7 @@ final class Story {
     static final Reply FAILED = failure(Reply.FAILED, "TOO_FEW_MACHINES");
     static final Reply OCCUPIED = failure(Reply.BAD_USAGE, "OUTPUT_EXISTS");
     static final Reply REFUSED = failure(Reply.REFUSED, "RESULT_TOO_LARGE");
-    static final Reply KILLED = new Reply(Reply.KILLED, "", "");
+    static final Reply KILLED = new Reply(128 + 9, "", "");
 
     private final List<Event> events = new ArrayList<>();
 
