@@ -99,3 +99,27 @@ earlier, and 301 to 303 and 109 were replayed with that one.
 | `6d94578` | 1 (`.ci/faults`) | 3 + 1 | 4 | none |
 | `6d94578` | 303, replayed | 5 + 1 | 35 | none |
 | `6d94578` | 1202, by the engine's authors | 5 + 1 | not recorded | bugs 16 and 17; none when replayed at `5a6203b` |
+
+## The last audit
+
+**The usual deck hardly reaches backups or relays.** On five workers any cut-off one has the whole stage placed anew, and its slow workers are a
+majority. In seeds 1301 and 1302, backups ended a stage in 2 of 118 applications, and a relay served in 1. With four new scenarios on 9 to 12 workers
+it was 108 and 38 of 193. The product logs neither, so its copy had more of Spark's logging: the scheduler's on the driver, and on executors the
+replies of the relay's server.
+
+**A reading of the race's checks** found one looser than before. An overwrite that exited with "already there" was excused by any rival that *may* have
+committed, such as a killed one. Now the rival must have committed, or a reader must have seen its rows. A race counts only if the loser began 2 s before
+the winner's commit; in seed 1303 all 24 losers did.
+
+| seed | options |
+| --- | --- |
+| 1301, 1302 | none; `--coordinators 3` |
+| 1303, 1309 | `--workers 3 --clients 3 --scenarios OVERWRITE_RACE` |
+| 1304 | `--workers 10 --scenarios B,B,B,S,S,S,R,R,H` |
+| 1305 | `--workers 12 --scenarios B,B,B,S,S,S,R,H,H` |
+| 1306 | `--workers 9 --coordinators 3 --scenarios B,B,S,S,R,H` |
+| 1307 | `--workers 9 --scale 8 --scenarios B,B,B,S,S,R,H` |
+| 1308 | `--workers 9 --scenarios MINORITY,STAGGERED` |
+| 15976 | `--workers 3 --scenarios DRIVER --episodes 5`; picked beforehand, for a schedule that cuts three batches off |
+
+B is `BROKEN_LINKS`, S `STRAGGLER`, R `SECOND_ROUND` and H `HIDDEN_INPUT`.
