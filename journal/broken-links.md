@@ -63,6 +63,10 @@ a backup only if all that it may run stays within 1.6 times the job's average (`
 
 Alone, backups made no visible difference on 16 workers (57.6 and 66.3 s before; 58.2, 57.8 and 52.3 s with them and our reader).
 
+At first a task was backed up only once half the workers were spare, and on 400 the last worker still ended 10 s after the median.
+Since `58c2c2b` a task that has not begun goes to the first spare worker. 16 workers went from 47.6, 44.6 and 42.9 s to 44.0, 42.6 and 40.6 s,
+but their times had been falling all along; on 400 the tail was 9 s and 10 s. So that change is reasoned, and not shown.
+
 ## Wrong guesses
 
 - *Cancelling running tasks is the largest cost.* One cancellation costs about 2 s a worker. It was their number, and the wait for each verdict.
@@ -70,8 +74,15 @@ Alone, backups made no visible difference on 16 workers (57.6 and 66.3 s before;
   400 workers each greeted 399 peers. They now take 8 s over it, and a suspect is tried by 16 lookouts and not by all. Fewer links broke
   afterwards, but we changed several things at once and cannot say that this was why.
 - *Any worker that has just reached the holder is as good a relay as another.* Each new one costs every reader a handshake.
+- *A second attempt is harmless, as a rerun is.* The first mapper's report counts, but Spark keeps the last one's output. A review showed that
+  a random UDF under the join then fails a query with no fault at all. Only mappers whose plan is deterministic get backups.
 
 ## Not solved
 
-A worker that is truly lost still stops everyone until its mappers have run again. HDFS has no relays: a read or a pipeline over a
-broken link waits out 10 s or more, and only a backup hides that. Relayed bytes travel twice, and `sent_ratio` does not count them, nor backups' bytes.
+- **HDFS has no relays.** A read or a pipeline over a broken link waits out 10 s or more. In two later runs that alone took the profile
+  from 4 s to 14 s, backups and all. Next we would give connections to data nodes a time-out of their own, and not wait for the whole sample.
+- **Meeting 399 peers costs a one-core worker about 5 s,** judging by its first routing task: 800 handshakes, and compiling their code.
+  A `batch` pays that once.
+- A worker that is truly lost still stops everyone until its mappers have run again.
+- A second round's routing gets no backups, and nor does a submission in which no task has finished yet.
+- Relayed bytes travel twice. Neither they nor a losing attempt's are in `sent_ratio` or the loads.

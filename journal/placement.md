@@ -25,6 +25,7 @@ that, Spark's ordinary first-come scheduling lets a fast worker take over the ta
 
 **What it costs.** Spark would hold a dead worker's tasks for it. So a supervisor watches the set of executors, and when
 one is lost cancels the job and submits its unfinished tasks, placed anew. Tasks running at that moment are lost with it.
+A slow worker keeps most of its tasks; that took [backups](broken-links.md#backups-after-all).
 Under plain SQL, with Spark's default wait of 3 s, the placement is only advice.
 
 **Measured.** On 16 real one-core machines, whose speeds differ, the load ratio was 1.08-1.10 on `nightly` 1 and 1.21-1.28 on

@@ -1,7 +1,7 @@
 # From 16 workers to 400
 
 Each worker had 5 million rows a side of `nightly`, so perfect scaling is the same time at every size. All figures are single
-runs on one-core virtual machines, read from Spark's event log; [the benchmarks](../docs/benchmarks.md#on-400-machines) list them.
+runs on one-core virtual machines, read from Spark's event log; [the benchmarks](../docs/benchmarks.md#on-400-machines) have the later ones.
 
 ## 100 workers: a block costs a millisecond, whatever it holds
 
@@ -48,12 +48,10 @@ it is HDFS's choice, and we have not tried it.
 
 The data nodes had just been restarted for both, which may have hidden a small gain.
 
-## What is left
+## What came of it
 
-- **Losing one worker cancels every running task,** and at this size a bucket runs for 12 s. That is the largest cost that we know
-  of: a join stage that lost no running task took 100 s, and those that did 108 to 151 s. Only tasks that need the lost worker should go.
-- **A hidden input block starts the job over,** instead of holding up the one task that needs it.
-- **Many keys that are hot in one table were slow on a cluster.** `lopsided` 0.25 had 1,024, and took 62 s on 32 workers where other
-  jobs of its size took 23 s. One worker served all their partners, and [no longer does](many-hot-keys.md).
-- **`verify` and `generate` ran on workers that were cut off,** and [no longer do](verify-on-workers.md).
+- We took the cancelling of running tasks for the largest cost that was left. It was [broken links and one slow machine](broken-links.md).
+- A hidden input block still started the job over, and a run with a tenth of the workers away took 491 s. A stage now keeps its finished
+  tasks and is submitted again (`run/Setbacks`), and such a run took 170 s. We did not look at whether that one met a hidden block.
+- [Many hot keys](many-hot-keys.md) and [`verify`](verify-on-workers.md) have entries of their own.
 - Whether it helps that executors connect to each other while they route is still not measured.

@@ -30,6 +30,7 @@ connection, which kernels make without either JVM's help, so a busy worker never
 workers with the most broken links until the rest can all reach each other. A frozen process does answer knocks, and is
 found by its silence. Both take about 7 s. We can be that hasty because the verdict is cheap to take back: the worker
 gets no tasks and its shuffle output is made again, but it is not killed. Each false alarm doubles that worker's grace.
+Among hundreds that was not cheap enough, and [the verdict is now two](broken-links.md).
 
 ## HDFS is the slower half
 
@@ -103,6 +104,6 @@ waited 30 s for it. A job now asks the missing workers whether they are on their
 
 ## Not covered
 
-A task that is stuck while its disk still takes writes, as on one bad sector, holds the job. A verdict of "cut off" drops that
-worker's shuffle output even if it is back a second later. A queued job sees only what the master sees: if most workers have
+A task that is stuck while its disk still takes writes, as on one bad sector, holds the job unless it gets a backup. A verdict of
+"lost" drops that worker's shuffle output even if it is back a second later. A queued job sees only what the master sees: if most workers have
 lost only each other, it finds that out at its turn, and takes its own patience then.
