@@ -36,11 +36,11 @@ class ReferenceTest {
     void everyQueryHasAnAnswerOfItsOwn() throws IOException, SQLException {
         Reference reference = new Reference(folder, 1, 1);
 
-        assertThat(
-                        EnumSet.complementOf(
-                                        EnumSet.of(Query.FULL_PACKED, Query.FULL_UNPROFILED, Query.FULL_FAR_TOO_LARGE))
-                                .stream()
-                                .map(reference::answer))
+        EnumSet<Query> fullByOtherMeans =
+                EnumSet.of(Query.FULL_PACKED, Query.FULL_UNPROFILED, Query.FULL_FAR_TOO_LARGE, Query.FULL_CRAMPED);
+
+        assertThat(fullByOtherMeans.stream().map(reference::answer)).containsOnly(reference.answer(Query.FULL));
+        assertThat(EnumSet.complementOf(fullByOtherMeans).stream().map(reference::answer))
                 .doesNotHaveDuplicates()
                 .allMatch(answer -> answer.rows() > 0);
     }
