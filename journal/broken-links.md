@@ -1,7 +1,7 @@
 # Among 400 machines, something is always slow or half connected
 
-**Problem.** 100 workers joined their 5 million rows a side each in 67 s, and 16 in 58 to 66 s. On 400 the same code did not
-finish: we stopped it after 250 s. Up to 56 machines had lost their links to *some* of the others, for seconds or minutes, and
+**Problem.** 100 workers joined their 5 million rows a side each in 67 s, and 16 in 58 to 66 s. On 400 that code, with backups added, did not
+finish: we stopped it after 250 s. By the network's own count, 56 machines had by then lost their links to *some* of the others, for seconds or minutes, and
 the lookouts' verdict changed 84 times. Each change cancelled every running task, 9,656 in all. For 18 s of the routing,
 a submission lasted 1 to 3 s and a task needed 3.
 
@@ -61,7 +61,7 @@ a backup only if all that it may run stays within 1.6 times the job's average (`
 | A job for every task, and our own scheduler | Milliseconds of the driver's one thread for each of 5,000 tasks. |
 | **A second job for the late tasks; the first result wins** | Chosen. A mapper's backup writes the shuffle itself, since Spark runs a map stage only whole. |
 
-Alone, backups made no visible difference on 16 workers (57.6 and 66.3 s before; 58.2, 57.8 and 52.3 s with them and our reader).
+Backups and our reader together made no clear difference on 16 workers: 57.6 and 66.3 s before, and 58.2, 57.8 and 52.3 s after.
 
 At first a task was backed up only once half the workers were spare, and on 400 the last worker still ended 10 s after the median.
 Since `58c2c2b` a task that has not begun goes to the first spare worker. 16 workers went from 47.6, 44.6 and 42.9 s to 44.0, 42.6 and 40.6 s,
