@@ -25,7 +25,7 @@ in turn would pay it seven times. Nor does it see a worker that has lost only it
 **Blaming by fetch failures** was our first plan for those. A failure comes only after the time-outs, names both ends
 alike, and makes Spark drop the shuffle output of the healthy end. We did not build it.
 
-**Lookouts** (`spark/lookout`) instead knock on two random peers a second, and on up to eight suspects. A knock is a TCP
+**Lookouts** (`spark/lookout`) instead knock on two random peers a second, and on the suspects. A knock is a TCP
 connection, which kernels make without either JVM's help, so a busy worker never looks cut off. The driver removes the
 workers with the most broken links until the rest can all reach each other. A frozen process does answer knocks, and is
 found by its silence. Both take about 7 s. We can be that hasty because the verdict is cheap to take back: the worker

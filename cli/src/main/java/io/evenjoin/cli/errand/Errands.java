@@ -1,10 +1,10 @@
 package io.evenjoin.cli.errand;
 
 import io.evenjoin.cli.session.SparkSettings;
-import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.rows.Frozen;
+import io.evenjoin.spark.run.MappedRdd;
 import io.evenjoin.spark.watch.Watchdog;
 import io.evenjoin.storage.store.Daemons;
-import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +13,7 @@ import java.util.stream.IntStream;
 import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.SparkSession;
-import scala.collection.Iterator;
 import scala.jdk.javaapi.FutureConverters;
-import scala.runtime.AbstractFunction1;
-import scala.runtime.BoxedUnit;
 
 /**
  * Runs work that is no join on the workers. It needs no even load, so Spark places it; but among hundreds of machines
@@ -39,9 +36,8 @@ public final class Errands implements AutoCloseable {
             "spark.speculation.efficiency.enabled", "false",
             "spark.task.maxFailures", "10",
             "spark.locality.wait.node", "1s",
-            // Making a worker's blocks again takes less time than waiting for it, by default 30 s four times.
-            "spark.shuffle.io.connectionTimeout", "10s",
-            "spark.shuffle.io.maxRetries", "1");
+            // Making a worker's blocks again takes less time than waiting for it, otherwise 30 s for each try.
+            "spark.shuffle.io.connectionTimeout", "10s");
 
     private final SparkSession spark;
     private final Sideline sideline;
@@ -69,13 +65,13 @@ public final class Errands implements AutoCloseable {
         sideline.close();
     }
 
-    private final class Errand<T> {
-        private final JavaRDD<T> tasks;
-        private final Map<Integer, T> results = new ConcurrentSkipListMap<>();
+    private static final class Errand<T> {
+        private final MappedRdd<T, T> tasks;
+        private final Map<Integer, Frozen<T>> results = new ConcurrentSkipListMap<>();
         private SimpleFutureAction<?> job;
 
         Errand(JavaRDD<T> tasks) {
-            this.tasks = tasks;
+            this.tasks = new MappedRdd<>(tasks.rdd(), (values, context) -> values);
             job = submitUnfinished();
         }
 
@@ -88,7 +84,7 @@ public final class Errands implements AutoCloseable {
                     .exceptionally(thrownBelow -> null)
                     .join();
             job.value().get().get();
-            return List.copyOf(results.values());
+            return results.values().stream().map(Frozen::thaw).toList();
         }
 
         private SimpleFutureAction<?> submitUnfinished() {
@@ -96,25 +92,7 @@ public final class Errands implements AutoCloseable {
                     .filter(task -> !results.containsKey(task))
                     .boxed()
                     .toList();
-            return spark.sparkContext()
-                    .submitJob(
-                            tasks.rdd(),
-                            new OnlyValue<T>(),
-                            Expressions.<Object>seq(unfinished),
-                            (index, result) -> {
-                                results.putIfAbsent(unfinished.get((Integer) index), result);
-                                return BoxedUnit.UNIT;
-                            },
-                            () -> BoxedUnit.UNIT);
-        }
-    }
-
-    private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, T> implements Serializable {
-        private static final long serialVersionUID = 1;
-
-        @Override
-        public T apply(Iterator<T> values) {
-            return values.next();
+            return tasks.submit(unfinished, results::putIfAbsent);
         }
     }
 }

@@ -52,7 +52,7 @@ public final class MappedRdd<A, B> extends RDD<B> {
     }
 
     /** Starts a job for some partitions, each of which has one value. */
-    SimpleFutureAction<?> submit(List<Integer> partitions, BiConsumer<Integer, Frozen<B>> onValue) {
+    public SimpleFutureAction<?> submit(List<Integer> partitions, BiConsumer<Integer, Frozen<B>> onValue) {
         return context()
                 .submitJob(
                         this,
