@@ -20,12 +20,12 @@ import scala.jdk.javaapi.FutureConverters;
  * some are always failing, and it must not wait for those.
  *
  * <pre>
- *   a worker is cut off       --> the Sideline takes its tasks away
+ *   a worker is cut off       --> the failure detector takes its tasks away
  *   a task hangs nonetheless  --> Spark starts a second attempt elsewhere
  *   Spark gives the job up    --> only its unfinished tasks are submitted again
  * </pre>
  */
-public final class Errands implements AutoCloseable {
+public final class Errands {
     private static final Map<String, String> SETTINGS = Map.of(
             "spark.speculation", "true",
             "spark.speculation.interval", "1s",
@@ -40,12 +40,10 @@ public final class Errands implements AutoCloseable {
             "spark.shuffle.io.connectionTimeout", "10s");
 
     private final SparkSession spark;
-    private final Sideline sideline;
 
     /** The session must have been started with {@link #settings}. */
     public Errands(SparkSession spark) {
         this.spark = spark;
-        sideline = new Sideline(spark.sparkContext());
     }
 
     public static SparkSettings settings(SparkSettings given) {
@@ -58,11 +56,6 @@ public final class Errands implements AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> Watchdog.watchReading(spark, errand::await),
                 work -> Daemons.named("errand").newThread(work).start());
-    }
-
-    @Override
-    public void close() {
-        sideline.close();
     }
 
     private static final class Errand<T> {

@@ -41,9 +41,10 @@ record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Workload.R
                 Workload.TABLES.stream().map(table -> new Path(out, table)).toList();
         requireFree(files, tables);
         Path staging = new Path(out, "_generating-" + UUID.randomUUID());
-        try (Errands errands = new Errands(spark)) {
-            List<String> winners =
-                    errands.start(slices(context, staging.toString())).join();
+        try {
+            List<String> winners = new Errands(spark)
+                    .start(slices(context, staging.toString()))
+                    .join();
             for (String table : Workload.TABLES) {
                 gather(files, winners, new Path(staging, table));
             }

@@ -95,10 +95,8 @@ public final class VerifyCommand implements Callable<Integer> {
     private Verdict verifyOnWorkers(Console console, SparkSettings settings) throws Exception {
         try (Session session = new Session(Errands.settings(settings))) {
             session.awaitWorkers(console::tell);
-            try (Errands errands = new Errands(session.spark())) {
-                return verify(
-                        console, session.hadoop(), Optional.of(new Workers(session.spark(), errands)), session::stop);
-            }
+            Workers workers = new Workers(session.spark(), new Errands(session.spark()));
+            return verify(console, session.hadoop(), Optional.of(workers), session::stop);
         }
     }
 

@@ -30,6 +30,7 @@ public final class Reachability implements DriverPlugin {
             Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-reachability"));
     private final Patrol patrol = new Patrol();
     private SparkContext spark;
+    private SchedulerControl scheduler;
 
     Reachability() {}
 
@@ -68,6 +69,7 @@ public final class Reachability implements DriverPlugin {
     @SuppressWarnings("FutureReturnValueIgnored") // It fails only once Spark has stopped.
     public void registerMetrics(String applicationId, PluginContext context) {
         if (!spark.isLocal()) {
+            scheduler = new SchedulerControl(spark);
             timer.scheduleWithFixedDelay(() -> tick(registered(spark)), 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
         }
     }
@@ -97,6 +99,7 @@ public final class Reachability implements DriverPlugin {
             cutOff = now;
             LoggerFactory.getLogger(Reachability.class).warn("Executors now lost: " + lost + "; cut off: " + now);
         }
+        scheduler.apply(cutOff, lost);
     }
 
     private static Set<String> registered(SparkContext spark) {
