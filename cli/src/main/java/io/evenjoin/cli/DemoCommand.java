@@ -89,6 +89,7 @@ final class DemoCommand implements Callable<Integer> {
         console.conclude(Summary.withStatus("verified")
                 .with("rows", manifest.rows())
                 .withUptime()
-                .withRounded("load_ratio", report.loadRatio()));
+                .withRounded("load_ratio", report.loadRatio())
+                .withRounded("byte_load_ratio", report.byteLoadRatio()));
     }
 }

@@ -16,9 +16,10 @@ public record JoinSummary(Committed committed, String out) {
         if (committed.alreadyThere()) {
             return "Nothing to do: %s already holds this join's %s rows.".formatted(out, Units.count(manifest.rows()));
         }
-        String load = " The busiest of %d workers had %s times the average load."
-                .formatted(report.workers().size(), Units.ratio(report.loadRatio()));
-        return "Committed %s rows (%s) to %s.%s"
+        String load = " The busiest of %d workers had %s times the average load in rows, and %s in bytes."
+                .formatted(
+                        report.workers().size(), Units.ratio(report.loadRatio()), Units.ratio(report.byteLoadRatio()));
+        return "Committed %s rows (%s) to %s.%s%s"
                 .formatted(
                         Units.count(manifest.rows()),
                         (manifest.packed()
@@ -26,7 +27,10 @@ public record JoinSummary(Committed committed, String out) {
                                         : "")
                                 + Units.bytes((double) manifest.bytes()),
                         out,
-                        report.workers().size() > 1 ? load : "");
+                        report.workers().size() > 1 ? load : "",
+                        report.loadWarning()
+                                .map(warning -> "\nwarning: " + warning)
+                                .orElse(""));
     }
 
     public Summary json() {
@@ -49,6 +53,10 @@ public record JoinSummary(Committed committed, String out) {
                 .with("rows", committed.manifest().rows())
                 .with("stored_rows", committed.manifest().storedRows())
                 .withRounded("load_ratio", committed.manifest().report().loadRatio())
+                .withRounded("byte_load_ratio", committed.manifest().report().byteLoadRatio())
+                .with(
+                        "warnings",
+                        committed.manifest().report().loadWarning().stream().toList())
                 .with("out", out)
                 .with("job_id", committed.manifest().jobId())
                 .with("already_committed", committed.alreadyThere());

@@ -52,6 +52,12 @@ record ReportPage(String name, Manifest manifest, boolean redacted) {
         parts.put("job", job());
         parts.put("figures", figures());
         parts.put("measuredRatio", Html.of("%.2f", report().loadRatio()));
+        parts.put("measuredByteRatio", Html.of("%.2f", report().byteLoadRatio()));
+        parts.put(
+                "loadWarning",
+                report().loadWarning()
+                        .map(warning -> Html.of("<p><b>%s</b></p>", warning))
+                        .orElse(Html.of("")));
         parts.put("measured", measured.svg());
         parts.put("plainRatio", Html.of("%.1f", plain.worstRatio()));
         parts.put("plain", plain.svg());

@@ -54,7 +54,7 @@ class JoinCommandTest {
         JsonNode summary = run.succeeded();
         assertThat(summary.fieldNames())
                 .toIterable()
-                .contains("status", "rows", "seconds", "load_ratio", "workers", "keys");
+                .contains("status", "rows", "seconds", "load_ratio", "byte_load_ratio", "warnings", "workers", "keys");
         assertThat(summary.get("status").asText()).isEqualTo("committed");
         assertThat(summary.get("rows").asLong()).isEqualTo(6);
         assertThat(summary.findValues("rows_out").stream()

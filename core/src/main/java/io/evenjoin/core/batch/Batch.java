@@ -32,4 +32,25 @@ public record Batch(int rows, List<Column> columns) {
         }
         return bytes;
     }
+
+    /** The memory that the rows at {@code positions[from .. to)} would take as a batch of their own. */
+    public long sizeBytes(int[] positions, int from, int to) {
+        long bytes = 0;
+        for (Column column : columns) {
+            if (column instanceof BytesColumn values) {
+                bytes += (long) (to - from) * Integer.BYTES + totalLength(values.offsets(), positions, from, to);
+            } else {
+                bytes += (long) (to - from) * Long.BYTES;
+            }
+        }
+        return bytes;
+    }
+
+    private static long totalLength(int[] offsets, int[] positions, int from, int to) {
+        long length = 0;
+        for (int i = from; i < to; i++) {
+            length += offsets[positions[i] + 1] - offsets[positions[i]];
+        }
+        return length;
+    }
 }

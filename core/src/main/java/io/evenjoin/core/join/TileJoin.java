@@ -21,7 +21,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -45,6 +45,7 @@ public final class TileJoin {
     private final Map<Parcel.Id, RoaringBitmap> matched = new HashMap<>();
     private final List<KeyCount> passedOn = new ArrayList<>();
     private long pairs;
+    private double bytesEmitted;
     private PackedRows packed = PackedRows.NONE;
 
     private static final class Counter {
@@ -63,6 +64,10 @@ public final class TileJoin {
     }
 
     public Pieces join(Iterator<Block> blocks) {
+        return counting(piecesOf(blocks), piece -> bytesEmitted += piece.bytes());
+    }
+
+    private Pieces piecesOf(Iterator<Block> blocks) {
         Fetch fetch = tile.fetch();
         if (tile instanceof TilePlan.Bucket bucket) {
             List<Both<Spool>> parts = Workspace.workingBytes(fetch.rows(), fetch.bytes()) > workspace.workingBytes()
@@ -92,7 +97,8 @@ public final class TileJoin {
                 matched,
                 passedOn,
                 workspace.spilledBytes(),
-                packed);
+                packed,
+                bytesEmitted);
     }
 
     private void count(Both<Spool> received) {
@@ -158,9 +164,9 @@ public final class TileJoin {
 
     private Pieces store(long product, Side side, Spool spool) {
         Iterator<Batch> batches = spool.batches();
-        return counting(() -> batches.hasNext() ? new PackedChunk(product, side, batches.next()) : null, rows -> {
-            packed = packed.plus(new PackedRows(rows, BigInteger.ZERO));
-            counters.on(side).settled += rows;
+        return counting(() -> batches.hasNext() ? new PackedChunk(product, side, batches.next()) : null, chunk -> {
+            packed = packed.plus(new PackedRows(chunk.rows(), BigInteger.ZERO));
+            counters.on(side).settled += chunk.rows();
         });
     }
 
@@ -173,7 +179,7 @@ public final class TileJoin {
             return Pieces.NONE;
         }
         counters.on(side).settled += join.settledRows(side);
-        return counting(join.alone(side), rows -> counters.on(side).alone += rows);
+        return counting(join.alone(side), piece -> counters.on(side).alone += piece.rows());
     }
 
     private SpoolJoin spoolJoin(Both<Spool> spools) {
@@ -184,11 +190,11 @@ public final class TileJoin {
         return spools.left().workingBytes() + spools.right().workingBytes();
     }
 
-    private static Pieces counting(Pieces pieces, LongConsumer counter) {
+    private static Pieces counting(Pieces pieces, Consumer<Piece> counter) {
         return () -> {
             Piece piece = pieces.next();
             if (piece != null) {
-                counter.accept(piece.rows());
+                counter.accept(piece);
             }
             return piece;
         };

@@ -15,6 +15,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param pairs the pairs emitted, apart from packed ones
  * @param matched for a side that this tile does not own, the rows that found a match here
  * @param passedOn the keys left for the next round
+ * @param bytesEmitted the sum of its pieces' {@link io.evenjoin.core.result.Piece#bytes}
  */
 public record TileOutcome(
         long pairs,
@@ -22,7 +23,8 @@ public record TileOutcome(
         Map<Parcel.Id, RoaringBitmap> matched,
         List<KeyCount> passedOn,
         long spilledBytes,
-        PackedRows packed)
+        PackedRows packed,
+        double bytesEmitted)
         implements Serializable {
     public TileOutcome(
             long pairs,
@@ -30,7 +32,7 @@ public record TileOutcome(
             Map<Parcel.Id, RoaringBitmap> matched,
             List<KeyCount> passedOn,
             long spilledBytes) {
-        this(pairs, rows, matched, passedOn, spilledBytes, PackedRows.NONE);
+        this(pairs, rows, matched, passedOn, spilledBytes, PackedRows.NONE, 0);
     }
 
     /**

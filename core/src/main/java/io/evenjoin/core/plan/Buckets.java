@@ -16,8 +16,7 @@ public record Buckets(JoinSpec spec, Limits limits, ShuffleCounts counts) {
         double maxKeyPairs = maxKeyPairs(buckets);
         return buckets.stream()
                 .filter(fetch -> fetch.rows() > 0)
-                .map(fetch ->
-                        Task.of(new TilePlan.Bucket(fetch, maxKeyPairs, List.of()), (double) fetch.rows(), List.of()))
+                .map(fetch -> Task.of(new TilePlan.Bucket(fetch, maxKeyPairs, List.of()), fetch.volume(), List.of()))
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package io.evenjoin.core.plan;
 
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.shuffle.Fetch;
 import java.util.List;
 
 /**
@@ -7,10 +9,24 @@ import java.util.List;
  *
  * @param rows the rows that it reads
  * @param pairs the rows that it emits
+ * @param bytes the size of both, or zero if nothing is known of it
  * @param holders the workers or hosts that have its rows on their own disks
  */
-public record Demand(long rows, double pairs, List<String> holders) {
+public record Demand(long rows, double pairs, double bytes, List<String> holders) {
     private static final int PRODUCT_RATIO = 4;
+
+    /** Of a task that reads these rows, and emits none. */
+    public Demand(Fetch fetch, List<String> holders) {
+        this(fetch.rows(), 0, (double) fetch.bytes(), holders);
+    }
+
+    public Demand(long rows, double pairs, List<String> holders) {
+        this(rows, pairs, 0, holders);
+    }
+
+    public Volume volume() {
+        return new Volume(load(), bytes);
+    }
 
     public double load() {
         return (double) rows + pairs;

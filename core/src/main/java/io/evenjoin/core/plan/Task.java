@@ -1,5 +1,7 @@
 package io.evenjoin.core.plan;
 
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.shuffle.Fetch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -13,7 +15,14 @@ public record Task(List<TilePlan> tiles, Demand demand) {
     private static final int MAX_PACKED_PARCELS = 1024;
 
     public static Task of(TilePlan tile, double pairs, List<String> holders) {
-        return new Task(List.of(tile), new Demand(tile.fetch().rows(), pairs, holders));
+        return of(tile, tile.fetch().output(pairs), holders);
+    }
+
+    public static Task of(TilePlan tile, Volume output, List<String> holders) {
+        Fetch fetch = tile.fetch();
+        return new Task(
+                List.of(tile),
+                new Demand(fetch.rows(), output.rows(), (double) fetch.bytes() + output.bytes(), holders));
     }
 
     /** Merges light tasks that want the same worker, since each task costs a launch and a file. */
@@ -63,6 +72,9 @@ public record Task(List<TilePlan> tiles, Demand demand) {
         return new Task(
                 both,
                 new Demand(
-                        demand.rows() + other.demand.rows(), demand.pairs() + other.demand.pairs(), demand.holders()));
+                        demand.rows() + other.demand.rows(),
+                        demand.pairs() + other.demand.pairs(),
+                        demand.bytes() + other.demand.bytes(),
+                        demand.holders()));
     }
 }

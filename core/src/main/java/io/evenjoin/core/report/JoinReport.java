@@ -1,6 +1,8 @@
 package io.evenjoin.core.report;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 
 /**
  * What a join did, from measured counts in the attempts that won.
@@ -18,21 +20,47 @@ public record JoinReport(
         long spilledBytes,
         long shuffledBytes,
         double sentRatio) {
+    private static final double PROMISED_RATIO = 2.0;
+
+    /** In a smaller job, the least task is too large a part of a worker's share. */
+    private static final long MIN_PROMISED_ROWS = 100_000;
 
     /**
-     * The busiest worker's load over the average of the workers that were up for the whole job. If those are no majority,
+     * The busiest worker's load, in rows, over the average of the workers that were up for the whole job. If those are no majority,
      * the average is of all: a lone survivor would else be its own average.
      */
     public double loadRatio() {
-        List<WorkerLoad> steady =
-                workers.stream().filter(WorkerLoad::upThroughout).toList();
-        double average = (2 * steady.size() > workers.size() ? steady : workers)
-                .stream().mapToLong(WorkerLoad::load).average().orElse(0);
-        long most = workers.stream().mapToLong(WorkerLoad::load).max().orElse(0);
-        return average == 0 ? 1 : most / average;
+        return ratio(WorkerLoad::load);
+    }
+
+    /** The same in bytes, where another worker may be the busiest. */
+    public double byteLoadRatio() {
+        return ratio(WorkerLoad::loadBytes);
+    }
+
+    /** What to tell the user, if the job was large enough for the load bound and missed it. */
+    public Optional<String> loadWarning() {
+        boolean missed = Math.max(loadRatio(), byteLoadRatio()) > PROMISED_RATIO;
+        return missed && average(WorkerLoad::load) >= MIN_PROMISED_ROWS
+                ? Optional.of(
+                        "The load was uneven: the busiest worker had %s times the average in rows and %s in bytes, where the bound is 2. This affects the time only, not the result."
+                                .formatted(Units.ratio(loadRatio()), Units.ratio(byteLoadRatio())))
+                : Optional.empty();
     }
 
     public long keysOn(KeyPath path) {
         return hotKeys.stream().filter(key -> key.path() == path).count();
+    }
+
+    private double ratio(ToDoubleFunction<WorkerLoad> load) {
+        double average = average(load);
+        return average == 0 ? 1 : workers.stream().mapToDouble(load).max().orElseThrow() / average;
+    }
+
+    private double average(ToDoubleFunction<WorkerLoad> load) {
+        List<WorkerLoad> steady =
+                workers.stream().filter(WorkerLoad::upThroughout).toList();
+        return (2 * steady.size() > workers.size() ? steady : workers)
+                .stream().mapToDouble(load).average().orElse(0);
     }
 }

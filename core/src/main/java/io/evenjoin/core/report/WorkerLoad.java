@@ -4,11 +4,15 @@ package io.evenjoin.core.report;
  * One worker's load: rows it read (scanned or received) plus rows it emitted.
  *
  * @param bytesIn the size of the rows read, as column batches
- * @param bytesOut the size that the rows emitted would have as column batches, at each side's mean row size
+ * @param bytesOut the size that the rows emitted would have as column batches, without their padding
  */
 public record WorkerLoad(
         String id, String host, boolean upThroughout, long rowsIn, long rowsOut, long bytesIn, long bytesOut) {
     public long load() {
         return Math.addExact(rowsIn, rowsOut);
+    }
+
+    public double loadBytes() {
+        return (double) bytesIn + (double) bytesOut;
     }
 }

@@ -20,4 +20,9 @@ public record PackedChunk(long product, Side side, Batch batch) implements Piece
     public long rows() {
         return batch.rows();
     }
+
+    @Override
+    public double bytes() {
+        return (double) batch.sizeBytes(0, batch.rows());
+    }
 }

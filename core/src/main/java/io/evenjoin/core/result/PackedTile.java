@@ -14,4 +14,9 @@ public record PackedTile(Tile tile) implements Piece {
     public long rows() {
         return (long) tile.left().rows() + tile.right().rows();
     }
+
+    @Override
+    public double bytes() {
+        return tile.left().bytes() + tile.right().bytes();
+    }
 }

@@ -24,4 +24,13 @@ public record Pairs(Batch left, int[] leftRows, Batch right, int[] rightRows, in
     public long rows() {
         return count;
     }
+
+    @Override
+    public double bytes() {
+        return (double) (bytes(left, leftRows) + bytes(right, rightRows));
+    }
+
+    private long bytes(Batch batch, int[] positions) {
+        return count == 0 || positions[0] == PADDING ? 0 : batch.sizeBytes(positions, 0, count);
+    }
 }

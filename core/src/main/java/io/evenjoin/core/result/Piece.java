@@ -13,4 +13,7 @@ public sealed interface Piece permits Pairs, Tile, PackedTile, PackedChunk {
 
     /** The number of rows that this piece adds to the result's files. */
     long rows();
+
+    /** The size that those rows would have as column batches, without their padding. */
+    double bytes();
 }

@@ -13,6 +13,10 @@ public record Tile(Chunk left, Chunk right) implements Piece {
         public int rows() {
             return to - from;
         }
+
+        public double bytes() {
+            return (double) batch.sizeBytes(positions, from, to);
+        }
     }
 
     public Chunk chunk(Side side) {
@@ -27,5 +31,10 @@ public record Tile(Chunk left, Chunk right) implements Piece {
     @Override
     public long rows() {
         return (long) left.rows() * right.rows();
+    }
+
+    @Override
+    public double bytes() {
+        return left.bytes() * right.rows() + right.bytes() * left.rows();
     }
 }

@@ -1,12 +1,11 @@
 package io.evenjoin.core.round;
 
-import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.plan.Worker;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.core.shuffle.ShuffleCounts;
-import io.evenjoin.core.shuffle.Tally;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +25,10 @@ public final class Loads {
                     rowsIn + other.rowsIn, rowsOut + other.rowsOut, bytesIn + other.bytesIn, bytesOut + other.bytesOut);
         }
 
+        Volume volume() {
+            return new Volume((double) (rowsIn + rowsOut), (double) bytesIn + bytesOut);
+        }
+
         WorkerLoad of(Worker worker, boolean upThroughout) {
             return new WorkerLoad(worker.id(), worker.host(), upThroughout, rowsIn, rowsOut, bytesIn, (long) bytesOut);
         }
@@ -36,18 +39,10 @@ public final class Loads {
     }
 
     void addTile(String worker, TilePlan tile, TileOutcome outcome) {
-        double bytesOut = 0;
-        for (Side side : Side.values()) {
-            Tally read = tile.fetch().expected().on(side);
-            double rows = (double) (outcome.pairs()
-                    + outcome.packed().stored()
-                    + outcome.rows().on(side).alone());
-            bytesOut += rows * read.bytes() / Math.max(1, read.rows());
-        }
         add(
                 worker,
                 new Load(
-                        tile.fetch().rows(), outcome.rowsEmitted(), tile.fetch().bytes(), bytesOut));
+                        tile.fetch().rows(), outcome.rowsEmitted(), tile.fetch().bytes(), outcome.bytesEmitted()));
     }
 
     synchronized void add(String worker, Load load) {
@@ -59,6 +54,13 @@ public final class Loads {
         Map<String, Long> loads = new HashMap<>();
         all().forEach((worker, load) -> loads.put(worker, load.rowsIn() + load.rowsOut()));
         return loads;
+    }
+
+    /** By worker name, in rows and in bytes. */
+    public Map<String, Volume> volumes() {
+        Map<String, Volume> volumes = new HashMap<>();
+        all().forEach((worker, load) -> volumes.put(worker, load.volume()));
+        return volumes;
     }
 
     /** Every worker that the job has had, idle ones included. */

@@ -52,6 +52,6 @@ record Recut(Planner planner, Limits limits, ShuffleCounts counts) {
 
     private Source source(Side side, List<Parcel> chunk, List<String> holders) {
         Fetch fetch = counts.fetch(side, chunk);
-        return new Source(fetch, new Demand(fetch.rows(), 0, holders));
+        return new Source(fetch, new Demand(fetch, holders));
     }
 }

@@ -171,7 +171,7 @@ final class Round {
                 workload.learn(key.hash(), planner.spec().pairs(key.leftRows(), key.rightRows()));
             }
             // The worker has kept a copy of the bucket, if it could.
-            sources.add(new Source(tile.fetch(), new Demand(tile.fetch().rows(), 0, List.of(worker))));
+            sources.add(new Source(tile.fetch(), new Demand(tile.fetch(), List.of(worker))));
         }
     }
 }

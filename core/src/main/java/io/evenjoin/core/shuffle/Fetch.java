@@ -2,6 +2,7 @@ package io.evenjoin.core.shuffle;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.Serializable;
@@ -22,6 +23,16 @@ public record Fetch(int round, List<Span> spans, int parcels, Both<Tally> expect
 
     public long bytes() {
         return expected.left().bytes() + expected.right().bytes();
+    }
+
+    public Volume volume() {
+        return expected.left().volume().plus(expected.right().volume());
+    }
+
+    /** So many result rows, at the mean width of these rows on each side that has any. */
+    public Volume output(double rows) {
+        Both<Double> widths = expected.map(side -> (double) side.bytes() / (double) Math.max(1, side.rows()));
+        return new Volume(rows, rows * (widths.left() + widths.right()));
     }
 
     /** Hands over every block, and then throws unless they add up to what the mappers first reported. */

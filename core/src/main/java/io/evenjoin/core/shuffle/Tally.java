@@ -1,5 +1,6 @@
 package io.evenjoin.core.shuffle;
 
+import io.evenjoin.core.batch.Volume;
 import java.io.Serializable;
 
 /**
@@ -10,6 +11,10 @@ import java.io.Serializable;
  */
 public record Tally(long rows, long bytes, long fingerprint) implements Serializable {
     public static final Tally NONE = new Tally(0, 0, 0);
+
+    public Volume volume() {
+        return new Volume((double) rows, (double) bytes);
+    }
 
     public Tally plus(Tally other) {
         return new Tally(rows + other.rows, bytes + other.bytes, fingerprint + other.fingerprint);

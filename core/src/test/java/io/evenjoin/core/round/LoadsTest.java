@@ -59,6 +59,25 @@ class LoadsTest {
         assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 0L, 100L);
     }
 
+    @Test
+    void aJobThatIsUnevenInBytesAloneSaysSo() {
+        loads.add("0@a", new Loads.Load(100_000, 0, 5_000_000, 3_000_000));
+        loads.add("1@b", new Loads.Load(100_000, 0, 1_000_000, 0));
+        loads.add("2@c", new Loads.Load(100_000, 0, 1_000_000, 0));
+
+        assertThat(report().loadRatio()).isEqualTo(1.0);
+        assertThat(report().loadWarning().orElseThrow()).contains("1.00 times the average in rows and 2.40 in bytes");
+    }
+
+    @Test
+    void aSmallJobIsNotWarnedOf() {
+        read("0@a", 299_999);
+        assertThat(report().loadWarning()).isEmpty();
+
+        read("0@a", 1);
+        assertThat(report().loadWarning()).isPresent();
+    }
+
     private void read(String executor, long rows) {
         loads.add(executor, new Loads.Load(rows, 0, 0, 0));
     }

@@ -199,7 +199,8 @@ final class CountingCluster implements Stages {
                 matched,
                 List.of(),
                 0,
-                new PackedRows(tile instanceof TilePlan.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO));
+                new PackedRows(tile instanceof TilePlan.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO),
+                0);
     }
 
     private List<KeyCount> keysIn(Fetch fetch) {

@@ -40,6 +40,7 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.internal.SQLConf;
+import org.slf4j.LoggerFactory;
 
 /** One execution of the operator, on the driver. */
 public final class JoinRun implements AutoCloseable {
@@ -215,7 +216,7 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private JoinReport report(SparkStages<?> stages) {
-        return new JoinReport(
+        JoinReport report = new JoinReport(
                 ledger.counts(),
                 ledger.loads().report(roster.attendance()),
                 ledger.hotKeys(),
@@ -224,6 +225,8 @@ public final class JoinRun implements AutoCloseable {
                 ledger.spilledBytes(),
                 stages.shuffledBytes(),
                 ledger.sentRatio(stages.copies().refetchedBytes()));
+        report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
+        return report;
     }
 
     private static final class Discard implements PieceSink<Boolean> {

@@ -27,6 +27,7 @@ object JoinMetrics {
     Metric("rowsPadded", "rows with padding", _.counts.padding),
     Metric("rounds", "rounds", _.rounds.toLong),
     Metric("loadPercent", "busiest worker's load, % of the average", report => (100 * report.loadRatio).round),
+    Metric("byteLoadPercent", "busiest worker's load in bytes, % of the average", report => (100 * report.byteLoadRatio).round),
     Metric("shuffledBytes", "shuffle bytes fetched", _.shuffledBytes, SQLMetrics.createSizeMetric(_, _)),
     Metric("spilledBytes", "spill size", _.spilledBytes, SQLMetrics.createSizeMetric(_, _)))
 

@@ -1,0 +1,31 @@
+package io.evenjoin.core.batch;
+
+import java.io.Serializable;
+
+/** An amount of rows and their size as column batches: the two measures in which load is bounded. */
+public record Volume(double rows, double bytes) implements Serializable {
+    public static final Volume NONE = new Volume(0, 0);
+    public static final Volume UNLIMITED = new Volume(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+
+    public Volume plus(Volume other) {
+        return new Volume(rows + other.rows, bytes + other.bytes);
+    }
+
+    public Volume times(double factor) {
+        return new Volume(rows * factor, bytes * factor);
+    }
+
+    /** The greater of the two in each measure. */
+    public Volume atLeast(Volume other) {
+        return new Volume(Math.max(rows, other.rows), Math.max(bytes, other.bytes));
+    }
+
+    /** How many times the other this is, in the measure where that is more. */
+    public double over(Volume other) {
+        return Math.max(rows / Math.max(1, other.rows), bytes / Math.max(1, other.bytes));
+    }
+
+    public boolean exceeds(Volume other) {
+        return rows > other.rows || bytes > other.bytes;
+    }
+}
