@@ -24,9 +24,11 @@ That left the three outcomes to us. Two traps, both found by reading and both no
 
 - A *refusal* can answer a client library's own repeat of a swap that succeeded. So the job looks for its snapshot after
   every exception.
-- Not finding it proves nothing if the client was paused while others appended and expired it: its files are then live,
-  and cleaning up would destroy the table. The job cleans up only if its sequence number is still free, or a rival's.
-  (Tables of format version 1 have no sequence numbers, so there a failed swap is always of unknown outcome.)
+- Not finding it proves nothing if the client was paused while others appended and expired it. The job says that it lost only
+  if its sequence number is still free, or a rival's. (Tables of format version 1 have no sequence numbers, so there a failed
+  swap is always of unknown outcome.)
+
+We missed a third, [requests that arrive late](unknown-outcomes.md). A job now deletes nothing once it has sent its swap.
 
 ## Durability
 

@@ -1,23 +1,21 @@
 package io.evenjoin.iceberg;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Map;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.iceberg.CatalogUtil;
-import org.apache.iceberg.jdbc.JdbcCatalog;
-import org.apache.iceberg.rest.RESTCatalog;
-import org.apache.iceberg.rest.RESTCatalogAdapter;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A REST catalog is sent changes and conditions instead of a pointer. Iceberg's own server logic answers, without HTTP. */
-class RestTableCommitTest extends TableCommitContract {
-    public static final class InProcess extends RESTCatalog {
-        public InProcess() {
-            super(properties -> new RESTCatalogAdapter(
-                    CatalogUtil.loadCatalog(JdbcCatalog.class.getName(), "server", properties, new Configuration())));
-        }
-    }
-
+class RestTableCommitTest extends TableFaultContract {
     @Override
     Map<String, String> store() {
-        return Map.of("catalog-impl", InProcess.class.getName());
+        return Map.of("catalog-impl", FaultyCatalog.Rest.class.getName());
+    }
+
+    /** Shows that the contract's late swaps do arrive here, where a JDBC catalog refuses them all. */
+    @ParameterizedTest
+    @EnumSource(names = {"COLUMN", "PROPERTY", "ROLLBACK"})
+    void theCatalogAcceptsASwapAfterOtherChanges(Change change) {
+        assertThat(arrives(overwriteDelayedPast(change))).isTrue();
     }
 }

@@ -6,12 +6,23 @@ import static io.evenjoin.iceberg.Warehouse.records;
 import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.RowCounts;
+import io.evenjoin.iceberg.write.TableOutput;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;
+import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.commit.IfExists;
+import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.commit.PendingCommit;
+import io.evenjoin.storage.commit.StagingArea;
+import io.evenjoin.storage.parquet.NewFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -19,9 +30,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.apache.iceberg.types.Types;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -32,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What holds for a commit to a table, wherever its files are. */
 abstract class TableCommitContract {
-    private static final int INNER_ROWS = 3000;
+    static final int INNER_ROWS = 3000;
     static final int FULL_ROWS = 3050;
 
     private static Dataset<Row> left;
@@ -111,6 +124,56 @@ abstract class TableCommitContract {
                 .hasSize(earlier.size() + committed.manifest().files().size());
     }
 
+    /** One attempt has its file open across the commit, and one begins after it. */
+    @Test
+    void aZombieAttemptLeavesNoFile() throws IOException {
+        TableOutput output =
+                new TableOutput(warehouse.tables(), RESULT, join("full").schema());
+        Input input = new Input("table", 1, 1, "digest");
+        StagingArea staging;
+        NewFile open;
+        try (PendingCommit commit = (PendingCommit) output.admit(new Job(input, input, Map.of()), IfExists.KEEP)) {
+            staging = commit.staging();
+            open = staging.filesOf(FileKind.PLAIN, "early").create();
+            open.stream().write(1);
+            commit.publish(List.of(), emptyReport(), step -> {});
+        }
+        Throwable unused = catchThrowable(open.stream()::close);
+        Throwable late = catchThrowable(
+                () -> staging.filesOf(FileKind.PLAIN, "late").create().stream().close());
+
+        assertThat(dataFiles()).isEmpty();
+        assertThat(late).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aColumnThatIsAddedDuringTheJobMakesItLose() {
+        create("inner");
+        List<String> earlier = dataFiles();
+        Runnable addColumn = () -> warehouse
+                .result()
+                .updateSchema()
+                .addColumn("added", Types.LongType.get())
+                .commit();
+        assertFails(ErrorCode.OUTPUT_EXISTS, () -> run("full", true, at("commit", addColumn)));
+
+        assertThat(dataFiles()).containsExactlyInAnyOrderElementsOf(earlier);
+    }
+
+    @Test
+    void commitsToAnotherBranchDuringTheJobAreKept() {
+        create("inner");
+        run("full", true, at("commit", () -> {
+            warehouse.result().newAppend().toBranch("audit").commit();
+            warehouse.result().newAppend().toBranch("audit").commit();
+        }));
+
+        assertThat(rows()).isEqualTo(FULL_ROWS);
+        assertThat(warehouse.result().snapshots())
+                .extracting(Snapshot::sequenceNumber)
+                .containsExactly(1L, 2L, 3L, 4L);
+    }
+
     @Test
     void ofTwoThatCreateOneWinsAndTheOtherCleansUp() {
         assertFails(ErrorCode.OUTPUT_EXISTS, () -> run("full", false, at("commit: checked", () -> create("inner"))));
@@ -169,6 +232,10 @@ abstract class TableCommitContract {
 
     private static WriteRequest request(String how, boolean overwrite) {
         return new WriteRequest(RESULT, overwrite, "left", "right", Map.of("how", how));
+    }
+
+    private static JoinReport emptyReport() {
+        return new JoinReport(new RowCounts(0, 0, 0, 0, 0, 0), List.of(), List.of(), List.of(), 1, 0, 0, 1);
     }
 
     private static JoinProgress at(String stage, Runnable event) {

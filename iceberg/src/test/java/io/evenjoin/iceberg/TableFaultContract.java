@@ -2,6 +2,7 @@ package io.evenjoin.iceberg;
 
 import static io.evenjoin.iceberg.Warehouse.RESULT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.report.JoinProgress;
@@ -9,17 +10,87 @@ import io.evenjoin.iceberg.catalog.Tables;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PendingUpdate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The same, when the catalog's answer to the swap is lost or wrong. */
+/** The same, when the swap is delayed or repeated, or the catalog's answer to it is lost or wrong. */
 abstract class TableFaultContract extends TableCommitContract {
+    /** What others do to the table while a swap is on its way. */
+    enum Change {
+        COLUMN,
+        PROPERTY,
+        OTHER_BRANCH,
+        /** A rival's snapshot is current when the job looks, and is rolled back before the swap arrives. */
+        ROLLBACK
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSwapThatIsDelayedPastOtherChangesFindsItsFiles(Change change) {
+        int expected = arrives(overwriteDelayedPast(change)) ? FULL_ROWS : INNER_ROWS;
+        assertThat(rows()).isEqualTo(expected);
+
+        run("full", true, JoinProgress.NONE);
+        assertThat(rows()).isEqualTo(FULL_ROWS);
+    }
+
+    @Test
+    void soDoesOneThatCreatesATableAfterARivalsWasDropped() {
+        AtomicReference<Runnable> underWay = new AtomicReference<>();
+        warehouse.onNextSwap(swap -> {
+            underWay.set(swap);
+            create("inner");
+            throw new IllegalStateException("Timed out");
+        });
+        assertFails(ErrorCode.COMMIT_UNKNOWN, () -> create("full"));
+        warehouse.catalog().dropTable(Tables.identifier(RESULT), false);
+        underWay.get().run();
+
+        assertThat(rows()).isEqualTo(FULL_ROWS);
+    }
+
+    /** A client library or a proxy has sent the swap twice. The second copy is refused, and the first is still on its way. */
+    @Test
+    void aRefusalDoesNotProveThatNoCopyOfTheSwapWillArrive() {
+        create("inner");
+        long before = warehouse.result().currentSnapshot().snapshotId();
+        AtomicReference<Runnable> underWay = new AtomicReference<>();
+        warehouse.onNextSwap(swap -> {
+            underWay.set(swap);
+            warehouse.result().newAppend().commit();
+            swap.run();
+        });
+        assertFails(ErrorCode.OUTPUT_EXISTS, () -> run("full", true, JoinProgress.NONE));
+        warehouse.result().manageSnapshots().rollbackTo(before).commit();
+
+        int expected = arrives(underWay.get()) ? FULL_ROWS : INNER_ROWS;
+        assertThat(rows()).isEqualTo(expected);
+    }
+
+    @Test
+    void aCopyOfAnEarlierSwapMayOvertakeTheNext() {
+        create("inner");
+        warehouse.onNextSwap(first -> {
+            warehouse.onNextSwap(second -> {
+                first.run();
+                second.run();
+            });
+            throw new CommitFailedException("The answer to a repeat of the request");
+        });
+
+        assertThat(run("full", true, JoinProgress.NONE).alreadyThere()).isFalse();
+        assertThat(rows()).isEqualTo(FULL_ROWS);
+    }
+
     @Test
     void aSwapThatSucceededCountsWhateverItsAnswer() {
-        warehouse.catalog().onNextSwap(swap -> {
+        warehouse.onNextSwap(swap -> {
             swap.run();
             throw new CommitFailedException("The answer to a repeat of the request");
         });
@@ -31,7 +102,7 @@ abstract class TableFaultContract extends TableCommitContract {
     @Test
     void afterAnUnknownOutcomeTheSwapMayStillArrive() {
         AtomicReference<Runnable> underWay = new AtomicReference<>();
-        warehouse.catalog().onNextSwap(swap -> {
+        warehouse.onNextSwap(swap -> {
             underWay.set(swap);
             throw new IllegalStateException("Timed out");
         });
@@ -67,8 +138,40 @@ abstract class TableFaultContract extends TableCommitContract {
         assertThat(rows()).isEqualTo(FULL_ROWS);
     }
 
+    /** Returns the swap, which the job has given up waiting for. */
+    Runnable overwriteDelayedPast(Change change) {
+        create("inner");
+        Table table = warehouse.result();
+        long before = table.currentSnapshot().snapshotId();
+        AtomicReference<Runnable> underWay = new AtomicReference<>();
+        warehouse.onNextSwap(swap -> {
+            underWay.set(swap);
+            make(change, table);
+            throw new IllegalStateException("Timed out");
+        });
+        assertFails(ErrorCode.COMMIT_UNKNOWN, () -> run("full", true, JoinProgress.NONE));
+        if (change == Change.ROLLBACK) {
+            table.manageSnapshots().rollbackTo(before).commit();
+        }
+        return underWay.get();
+    }
+
+    static boolean arrives(Runnable swap) {
+        return catchThrowable(swap::run) == null;
+    }
+
+    private static void make(Change change, Table table) {
+        PendingUpdate<?> update = switch (change) {
+            case COLUMN -> table.updateSchema().addColumn("added", Types.LongType.get());
+            case PROPERTY -> table.updateProperties().set("team", "ads");
+            case OTHER_BRANCH -> table.newAppend().toBranch("audit");
+            case ROLLBACK -> table.newAppend();
+        };
+        update.commit();
+    }
+
     private void expireOurSnapshotBeforeItsAnswer() {
-        warehouse.catalog().onNextSwap(swap -> {
+        warehouse.onNextSwap(swap -> {
             swap.run();
             Table table = warehouse.result();
             long ours = table.currentSnapshot().snapshotId();

@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.io.CloseableIterable;
@@ -40,7 +42,7 @@ record Warehouse(Tables tables) {
 
     static Warehouse in(Path folder, Map<String, String> overrides) {
         Map<String, String> properties = new HashMap<>(Map.of(
-                "catalog-impl", FaultyCatalog.class.getName(),
+                "catalog-impl", FaultyCatalog.Jdbc.class.getName(),
                 "uri", "jdbc:sqlite:" + folder.resolve("catalog.db"),
                 "warehouse", folder.resolve("warehouse").toString()));
         properties.putAll(overrides);
@@ -58,8 +60,12 @@ record Warehouse(Tables tables) {
         return records;
     }
 
-    FaultyCatalog catalog() {
-        return (FaultyCatalog) tables.catalog();
+    Catalog catalog() {
+        return tables.catalog();
+    }
+
+    void onNextSwap(Consumer<Runnable> fault) {
+        ((FaultyCatalog) catalog()).onNextSwap(fault);
     }
 
     Table result() {

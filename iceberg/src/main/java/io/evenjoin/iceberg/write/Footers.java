@@ -24,7 +24,7 @@ record Footers(JobFiles folder, Table table) {
         MetricsConfig wanted = MetricsConfig.forTable(table);
         return FooterReader.map(
                 files,
-                file -> folder.io().newInputFile(folder.location(file.name()), file.bytes()),
+                file -> table.io().newInputFile(folder.location(file.name()), file.bytes()),
                 (file, footer) -> describe(file, footer, wanted));
     }
 

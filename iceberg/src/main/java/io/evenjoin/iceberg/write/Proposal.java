@@ -63,7 +63,7 @@ record Proposal(BaseTransaction transaction, Optional<TableMetadata> base) {
         transaction.underlyingOps().commit(base.orElse(null), transaction.currentMetadata());
     }
 
-    /** Only once it is certain that the swap has not happened and never will. */
+    /** Only if the swap has not been sent. */
     void discard() {
         Snapshot snapshot = transaction.currentMetadata().currentSnapshot();
         if (snapshot != null) {

@@ -44,6 +44,10 @@ public final class SnapshotManifest {
         }
     }
 
+    static boolean isOf(Snapshot snapshot, String jobId) {
+        return snapshot.summary() != null && jobId.equals(snapshot.summary().get(JOB_ID));
+    }
+
     static Map<String, String> summary(Manifest manifest) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (OutputStream json = new GZIPOutputStream(bytes)) {
@@ -59,7 +63,7 @@ public final class SnapshotManifest {
         try (CloseableIterable<FileScanTask> tasks =
                 table.newScan().useSnapshot(snapshot.snapshotId()).planFiles()) {
             tasks.forEach(task -> files.add(new DataFile(
-                    JobFiles.nameOf(task.file().location()), task.file().recordCount(), task.length())));
+                    DataFile.baseName(task.file().location()), task.file().recordCount(), task.length())));
         }
         return files;
     }

@@ -12,13 +12,13 @@ import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.ResultLayout;
-import io.evenjoin.storage.store.DurableFolder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -32,30 +32,32 @@ import org.slf4j.LoggerFactory;
  * One job's way from its files to a snapshot.
  *
  * <pre>
- *   delete the losers' files --> read the winners' footers, write manifests --> swap the catalog's pointer
- *                          STAGED                                       CHECKED                     PUBLISHED
+ *   delete the losers' files --> read footers, write manifests --> look for a rival --> swap the catalog's pointer
+ *                          STAGED                           CHECKED                                      PUBLISHED
  * </pre>
  *
- * The swap is the commit. If it throws, the job looks at the table:
+ * The swap is the commit. <b>Once it has been sent, nothing is deleted.</b> A copy of the request may be on its way for
+ * any time, and no state of the table proves that it will be refused: a rival's snapshot can be rolled back, and a
+ * rival's table dropped. If the swap throws, the job looks at the table only to choose its answer:
  *
  * <pre>
- *   it has our snapshot           committed after all
- *   other rows than we found      a rival has won, so our swap never can: clean up
- *   the same rows, swap rejected  only its properties or history changed: propose again
- *   anything else, or no answer   unknown, since the swap may still arrive: all stays as it is
+ *   it has our snapshot                      committed after all
+ *   swap refused, other rows or columns      a rival has won
+ *   swap refused, the same rows and columns  only its properties or history changed: propose again
+ *   anything else                            unknown
  * </pre>
  */
 final class TableCommit implements PendingCommit {
-    private static final int SWAPS = 5;
+    private static final int ATTEMPTS = 5;
 
     private final TableOutput output;
     private final Job job;
     private final String jobId = UUID.randomUUID().toString();
     private final Optional<Content> replaced;
     private final JobFiles folder;
-    private final Optional<DurableFolder> durable;
     private Proposal proposal;
-    private boolean mayBeCommitted;
+    private boolean swapSent;
+    private Optional<RuntimeException> refusal = Optional.empty();
 
     /** Equal as long as a table has the same rows and columns, and has given out no new field id. */
     private record Content(UUID table, Optional<Long> snapshot, int schemaId, int lastFieldId) {
@@ -73,21 +75,12 @@ final class TableCommit implements PendingCommit {
         this.job = job;
         this.replaced = found.map(Content::of);
         this.proposal = output.propose(found);
-        this.folder =
-                new JobFiles(proposal.io(), proposal.table().locationProvider().newDataLocation(jobId));
-        try {
-            this.durable = output.durable(folder.folder());
-            if (durable.isPresent()) {
-                durable.get().make();
-            }
-        } catch (IOException e) {
-            throw StorageFailure.opening(folder.folder(), e);
-        }
+        this.folder = output.beginFiles(proposal, jobId);
     }
 
     @Override
     public StagingArea staging() {
-        return folder;
+        return folder.staging();
     }
 
     /** Readers find a column by its field id, which outlives a change of its name. */
@@ -106,38 +99,38 @@ final class TableCommit implements PendingCommit {
         steps.accept(CommitStep.STAGED);
         var listed = new Footers(folder, proposal.table()).describe(winners);
         Map<String, String> summary = SnapshotManifest.summary(manifest);
-        for (int swaps = 1; ; swaps++) {
-            Snapshot snapshot = proposal.fill(listed, summary);
-            steps.accept(CommitStep.CHECKED);
-            Optional<Rejection> rejection = swap(snapshot);
-            if (rejection.isEmpty()) {
-                steps.accept(CommitStep.PUBLISHED);
-                return new Committed(manifest, false);
+        for (int attempt = 1; ; attempt++) {
+            Optional<Table> found = look();
+            if (hasOurSnapshot(found)) {
+                break;
             }
-            Optional<Table> found = rejection.get().found();
-            if (found.isPresent() && !holdsWhatWeFound(found)) {
+            if (found.isPresent() && !isUnchanged(found)) {
                 return output.earlierResult(job, found.get(), "was taken during this job by");
             }
-            if (found.isEmpty() || swaps == SWAPS) {
-                throw StorageFailure.committing(output, rejection.get().reason());
+            renewProposal(found, attempt);
+            Snapshot snapshot = proposal.fill(listed, summary);
+            steps.accept(CommitStep.CHECKED);
+            // A job that sees its rival before it sends anything can still clean up.
+            if (isUnchanged(look()) && swap(snapshot)) {
+                break;
             }
-            proposal.discard();
-            proposal = output.propose(found);
         }
+        steps.accept(CommitStep.PUBLISHED);
+        return new Committed(manifest, false);
     }
 
     @Override
     public void close() {
-        if (mayBeCommitted) {
+        if (swapSent) {
             return;
         }
         boolean interrupted = Thread.interrupted();
         try {
             folder.delete();
             proposal.discard();
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             LoggerFactory.getLogger(TableCommit.class)
-                    .warn("Files that no snapshot names remain in " + folder.folder(), e);
+                    .warn("Files that no snapshot names remain in " + folder.location(""), e);
         } finally {
             if (interrupted) {
                 Thread.currentThread().interrupt();
@@ -147,46 +140,60 @@ final class TableCommit implements PendingCommit {
 
     private void keepOnly(List<DataFile> winners) {
         try {
-            folder.deleteAllBut(winners.stream().map(DataFile::name).collect(toSet()));
-            if (durable.isPresent()) {
-                durable.get().confirm();
-            }
+            folder.keepOnly(winners.stream().map(DataFile::name).collect(toSet()));
         } catch (IOException e) {
             throw StorageFailure.committing(output, e);
         }
     }
 
-    /** A swap that has certainly not happened, and the table as it was just after. */
-    private record Rejection(RuntimeException reason, Optional<Table> found) {}
-
-    private Optional<Rejection> swap(Snapshot snapshot) {
-        mayBeCommitted = true;
-        try {
-            proposal.swap();
-            return Optional.empty();
-        } catch (RuntimeException failure) {
-            Optional<Table> found = lookAfter(failure);
-            if (found.map(table -> table.snapshot(snapshot.snapshotId())).isPresent()) {
-                return Optional.empty();
-            }
-            boolean mayStillArrive = !(failure instanceof CleanableFailure) && holdsWhatWeFound(found);
-            if (mayStillArrive
-                    || found.filter(table -> mayHaveExpired(snapshot, table)).isPresent()) {
-                throw StorageFailure.unknown(output, failure);
-            }
-            mayBeCommitted = false;
-            return Optional.of(new Rejection(failure, found));
+    /** Builds on the table's present history and properties. A new table is proposed only once. */
+    private void renewProposal(Optional<Table> found, int attempt) {
+        if (found.isPresent() && attempt <= ATTEMPTS) {
+            proposal = output.propose(found);
+        } else if (replaced.isPresent() || attempt > 1) {
+            throw StorageFailure.committing(
+                    output,
+                    refusal.orElseGet(() -> new IllegalStateException("Another program dropped or changed it")));
         }
     }
 
-    /** Even a rejection needs the look: it may answer a client's own repeat of a swap that had succeeded. */
-    private Optional<Table> lookAfter(RuntimeException failure) {
+    /** False if the catalog refused it. */
+    private boolean swap(Snapshot snapshot) {
+        swapSent = true;
+        try {
+            proposal.swap();
+            return true;
+        } catch (RuntimeException failure) {
+            // Even a refusal needs the look: it may answer a repeat of a swap that had succeeded.
+            Optional<Table> found = look();
+            if (hasOurSnapshot(found)) {
+                return true;
+            }
+            if (!(failure instanceof CleanableFailure)
+                    || found.filter(table -> mayHaveExpired(snapshot, table)).isPresent()) {
+                throw StorageFailure.unknown(output, failure);
+            }
+            refusal = Optional.of(failure);
+            return false;
+        }
+    }
+
+    private Optional<Table> look() {
         try {
             return output.find();
         } catch (RuntimeException silence) {
-            failure.addSuppressed(silence);
-            throw StorageFailure.unknown(output, failure);
+            throw swapSent ? StorageFailure.unknown(output, silence) : StorageFailure.committing(output, silence);
         }
+    }
+
+    private boolean hasOurSnapshot(Optional<Table> found) {
+        return found.stream()
+                .flatMap(table -> StreamSupport.stream(table.snapshots().spliterator(), false))
+                .anyMatch(snapshot -> SnapshotManifest.isOf(snapshot, jobId));
+    }
+
+    private boolean isUnchanged(Optional<Table> found) {
+        return found.map(Content::of).equals(replaced);
     }
 
     /**
@@ -201,9 +208,5 @@ final class TableCommit implements PendingCommit {
         List<Snapshot> history = metadata.snapshots();
         return history.stream().anyMatch(other -> other.sequenceNumber() > ours.sequenceNumber())
                 && history.stream().noneMatch(other -> other.sequenceNumber() == ours.sequenceNumber());
-    }
-
-    private boolean holdsWhatWeFound(Optional<Table> found) {
-        return found.map(Content::of).equals(replaced);
     }
 }

@@ -11,6 +11,7 @@ import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.Job;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.Output;
+import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.store.DurableFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -74,7 +75,7 @@ public final class TableOutput implements Output {
     public long freeBytes(long wantedBytes) {
         try {
             Optional<DurableFolder> folder = durable(propose(find()).table().location());
-            return folder.isPresent() ? folder.get().freeBytes(wantedBytes) : Long.MAX_VALUE;
+            return folder.isPresent() ? folder.get().store().freeBytes(wantedBytes) : Long.MAX_VALUE;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -94,8 +95,16 @@ public final class TableOutput implements Output {
                 .orElseGet(() -> Proposal.toCreate(tables.catalog(), name, schema));
     }
 
-    Optional<DurableFolder> durable(String folder) throws IOException {
-        return DurableFolder.at(new Path(folder), tables.hadoop());
+    JobFiles beginFiles(Proposal proposal, String jobId) {
+        String folder = proposal.table().locationProvider().newDataLocation(jobId);
+        try {
+            Optional<DurableFolder> durable = durable(folder.substring(0, folder.lastIndexOf('/')));
+            return durable.isPresent()
+                    ? FileSystemFiles.begin(durable.get().store(), folder, jobId, tables.hadoop())
+                    : ObjectStoreFiles.begin(proposal.io(), folder);
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
     }
 
     /** The table's rows, if they are just the result of the same job. */
@@ -109,6 +118,10 @@ public final class TableOutput implements Output {
             throw exists(holds + " the result of " + difference.get());
         }
         return new Committed(manifest, true);
+    }
+
+    private Optional<DurableFolder> durable(String folder) throws IOException {
+        return DurableFolder.at(new Path(folder), tables.hadoop());
     }
 
     private EvenJoinException exists(String problem) {

@@ -70,7 +70,7 @@ public final class Commit implements PendingCommit {
 
     @Override
     public Staging staging() {
-        return Staging.of(store.root(), folder, destination.hadoop());
+        return Staging.of(store.root(), folder.attempts(), folder.jobId(), destination.hadoop());
     }
 
     @Override

@@ -13,20 +13,20 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * The staging area of a {@link Commit}.
+ * A staging folder on a local disk or HDFS. Tasks cannot create it, and so can write nothing once it is gone.
  *
  * @param hadoopSettings those that are not Hadoop's defaults. They are few enough to travel with each task, whereas a
  *     broadcast might have to be fetched from a worker that has since been cut off.
  */
 public record Staging(URI root, String folder, String jobId, Map<String, String> hadoopSettings)
         implements StagingArea {
-    static Staging of(URI root, JobFolder folder, Configuration hadoop) {
+    public static Staging of(URI root, String folder, String jobId, Configuration hadoop) {
         Map<String, String> settings = new HashMap<>();
         if (!Store.isLocal(root)) {
             hadoop.forEach(setting -> settings.put(setting.getKey(), setting.getValue()));
             Defaults.HADOOP.forEach(setting -> settings.remove(setting.getKey(), setting.getValue()));
         }
-        return new Staging(root, folder.attempts(), folder.jobId(), settings);
+        return new Staging(root, folder, jobId, settings);
     }
 
     /** @param attemptName unique within the job */

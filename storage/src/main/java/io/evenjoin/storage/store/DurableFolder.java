@@ -9,14 +9,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
 /** A local or HDFS folder whose files are as durable as a result's, for a commit that is not a rename. */
-public final class DurableFolder {
+public record DurableFolder(Store store) {
     private static final Set<String> SCHEMES = Set.of(Location.LOCAL, "hdfs");
-
-    private final Store store;
-
-    private DurableFolder(Store store) {
-        this.store = store;
-    }
 
     /** Empty on other file systems, where durability is the store's own business. */
     public static Optional<DurableFolder> at(Path folder, Configuration hadoop) throws IOException {
@@ -48,14 +42,5 @@ public final class DurableFolder {
                 store.force("");
             }
         };
-    }
-
-    /** Makes sure that its files, all closed, still have the copies that a commit needs. */
-    public void confirm() throws IOException {
-        store.listDurable(".");
-    }
-
-    public long freeBytes(long wantedBytes) throws IOException {
-        return store.freeBytes(wantedBytes);
     }
 }
