@@ -51,7 +51,7 @@ public final class Folder implements Iterator<Batch> {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        Groups groups = new Groups(fold, spec.shapes());
+        Groups groups = new Groups(fold, spec);
         do {
             groups.add(waiting);
             waiting = null;

@@ -11,6 +11,7 @@ import io.evenjoin.core.fold.Strips.Strip;
 import io.evenjoin.core.key.Numbering;
 import io.evenjoin.core.result.Pairs;
 import io.evenjoin.core.result.Tile.Chunk;
+import io.evenjoin.core.spec.JoinSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,13 +28,15 @@ final class Groups {
     private final List<Totals> totals;
     private long[] rows = new long[0];
 
-    Groups(Fold fold, Both<List<Shape>> shapes) {
+    Groups(Fold fold, JoinSpec spec) {
         this.fold = fold;
         Both<List<Shape>> grouping = Both.of(side ->
-                fold.groups().on(side).stream().map(shapes.on(side)::get).toList());
+                fold.groups().on(side).stream().map(spec.shapes().on(side)::get).toList());
         gathered = grouping.map(ofSide -> new BatchBuilder(ofSide, 0));
-        numbering = new Numbering(Stream.concat(grouping.left().stream(), grouping.right().stream())
-                .toList());
+        numbering = new Numbering(
+                Stream.concat(grouping.left().stream(), grouping.right().stream())
+                        .toList(),
+                spec.hash());
         totals = fold.totals().stream().map(Totals::new).toList();
     }
 

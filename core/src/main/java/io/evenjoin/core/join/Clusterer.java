@@ -53,7 +53,7 @@ record Clusterer(JoinSpec spec, Workspace workspace) {
                 hashes = new long[2 * batch.rows()];
                 positions = new int[hashes.length];
             }
-            spec.keys().on(side).hash(batch, Key.ROUTING_SEED, hashes);
+            spec.hashKeys(side, batch, hashes);
             int[] ends = sortByPart(hashes, batch.rows(), parts, positions);
             for (int part = 0; part < parts; part++) {
                 builders[part].gather(batch, positions, part == 0 ? 0 : ends[part - 1], ends[part]);

@@ -3,7 +3,6 @@ package io.evenjoin.core.join;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyGroups;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.KeySampler;
@@ -50,14 +49,14 @@ record HeavyKeys(JoinSpec spec, double maxPairs) {
         BatchBuilder row = new BatchBuilder(spec.shapes().left(), 1);
         row.gather(join.wholeBatch(Side.LEFT), new int[] {leftRow}, 0, 1);
         long[] hash = new long[1];
-        spec.keys().left().hash(row.build(), Key.ROUTING_SEED, hash);
+        spec.hashKeys(Side.LEFT, row.build(), hash);
         return hash[0];
     }
 
     private List<KeyCount> sampled(Both<Spool> spools) {
         List<Profile> profiles = new ArrayList<>();
         for (Side side : Side.values()) {
-            KeySampler sampler = new KeySampler(side, spec.keys().on(side), 1);
+            KeySampler sampler = new KeySampler(side, spec.keys().on(side), spec.hash(), 1);
             spools.on(side).batches().forEachRemaining(sampler::add);
             profiles.add(sampler.profile());
         }

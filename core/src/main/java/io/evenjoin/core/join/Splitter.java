@@ -99,7 +99,7 @@ record Splitter(JoinSpec spec, Workspace workspace) {
         void add(Side side, Batch batch) {
             long[] hashes = new long[batch.rows()];
             int[] slots = new int[batch.rows()];
-            spec.keys().on(side).hash(batch, Key.ROUTING_SEED, hashes);
+            spec.hashKeys(side, batch, hashes);
             for (int row = 0; row < batch.rows(); row++) {
                 slots[row] = partOfHash.applyAsInt(hashes[row]);
             }

@@ -89,7 +89,7 @@ final class SpoolJoin {
     private KeyGroups groups(Both<Slice> chosen) {
         if (!chosen.equals(groupedSlices)) {
             groups = null;
-            groups = KeyGroups.of(Both.of(side -> spools.on(side).load(chosen.on(side))), spec.keys());
+            groups = KeyGroups.of(Both.of(side -> spools.on(side).load(chosen.on(side))), spec.keys(), spec.hash());
             groupedSlices = chosen;
         }
         return groups;

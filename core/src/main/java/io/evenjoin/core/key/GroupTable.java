@@ -37,6 +37,24 @@ final class GroupTable {
         return result;
     }
 
+    /** Begins a group that has no cell, since {@link Collisions} finds it. */
+    int newGroup(int firstRow) {
+        firstRows[groups++] = firstRow;
+        firstRows[groups] = NO_ROW;
+        return groups - 1;
+    }
+
+    /** Begins a group for a key that is known to be new. Returns false if another key has its cell. */
+    boolean insertNew(long hash, int row) {
+        newGroup(row);
+        int cell = cellOf(hash);
+        if (cells[cell] != 0) {
+            return false;
+        }
+        cells[cell] = (hash & UPPER_HALF) | groups;
+        return true;
+    }
+
     /** Returns each row's group, or {@link #groups} if it has none. */
     int[] find(long[] hashes, int rows) {
         int[] result = new int[rows];

@@ -4,6 +4,8 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.Collisions.Candidates;
+import java.util.List;
 
 /**
  * The rows of two batches, grouped by key. Grouping both sides, rather than probing row by row, gives every key's exact
@@ -15,7 +17,7 @@ import io.evenjoin.core.batch.Side;
  * </pre>
  *
  * The table compares hashes only, so that its loop is short and many cache misses overlap. The keys themselves are
- * compared afterwards, a column at a time; if two differed, it all starts again with another hash function.
+ * compared afterwards, a column at a time; those that differ get their groups from {@link Collisions}.
  */
 public record KeyGroups(int count, Both<Members> members) {
     /** Group {@code g} has the rows at {@code positions[starts[g] .. starts[g + 1])}, in the batch's order. */
@@ -26,41 +28,28 @@ public record KeyGroups(int count, Both<Members> members) {
     }
 
     /** Neither batch may have a row that is {@link Key#unmatchable}, unless the other batch is empty. */
-    public static KeyGroups of(Both<Batch> batches, Both<Key> keys) {
+    public static KeyGroups of(Both<Batch> batches, Both<Key> keys, KeyHash routingHash) {
         Side build = batches.left().rows() < batches.right().rows() ? Side.LEFT : Side.RIGHT;
         Side probe = build.other();
+        KeyHash hash = routingHash.remixed();
         long[] hashes = new long[batches.on(probe).rows()];
-        for (long attempt = 1; ; attempt++) {
-            long seed = Key.mix(attempt);
-            GroupTable table = new GroupTable(batches.on(build).rows());
-            keys.on(build).hash(batches.on(build), seed, hashes);
-            int[] built = table.insert(hashes, batches.on(build).rows());
-            keys.on(probe).hash(batches.on(probe), seed, hashes);
-            int[] probed = table.find(hashes, batches.on(probe).rows());
-            Both<int[]> groups = Both.of(side -> side == build ? built : probed);
-            if (keysAgree(batches, keys, build, build, built, table)
-                    && keysAgree(batches, keys, probe, build, probed, table)) {
-                return new KeyGroups(table.groups(), groups.map(ofRows -> sort(ofRows, table.groups())));
-            }
-        }
+        Both<List<Column>> columns = Both.of(side -> keys.on(side).columns(batches.on(side)));
+        GroupTable table = new GroupTable(batches.on(build).rows());
+        Collisions collisions = new Collisions(table);
+
+        hash.hash(keys.on(build), batches.on(build), hashes);
+        int[] built = table.insert(hashes, batches.on(build).rows());
+        collisions.insert(new Candidates(columns.on(build), columns.on(build), table.firstRowOfEach(built)), built);
+
+        hash.hash(keys.on(probe), batches.on(probe), hashes);
+        int[] probed = table.find(hashes, batches.on(probe).rows());
+        collisions.find(new Candidates(columns.on(probe), columns.on(build), table.firstRowOfEach(probed)), probed);
+
+        return new KeyGroups(table.groups(), Both.of(side -> sort(side == build ? built : probed, table.groups())));
     }
 
     public long pairs(int group) {
         return (long) members.left().rows(group) * members.right().rows(group);
-    }
-
-    private static boolean keysAgree(
-            Both<Batch> batches, Both<Key> keys, Side side, Side build, int[] groups, GroupTable table) {
-        int[] firstRows = table.firstRowOfEach(groups);
-        for (int part = 0; part < keys.left().parts().size(); part++) {
-            Column own = batches.on(side).column(keys.on(side).parts().get(part).column());
-            Column first =
-                    batches.on(build).column(keys.on(build).parts().get(part).column());
-            if (!Agreement.holds(own, first, firstRows)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** A counting sort. Rows in no group carry the number {@code count}, and end up last. */

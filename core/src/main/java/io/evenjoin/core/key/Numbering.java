@@ -3,21 +3,24 @@ package io.evenjoin.core.key;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.key.Collisions.Candidates;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Numbers the distinct rows of batch after batch, in the order that they come. Null is a value like any other. As in
- * {@link KeyGroups}, hashes are looked up first and keys compared afterwards; if two differed, the hash function changes.
+ * Numbers the distinct rows of batch after batch, from zero. Null is a value like any other. As in {@link KeyGroups},
+ * hashes are looked up first and keys compared afterwards.
  */
 public final class Numbering {
     private final Key key;
+    private final KeyHash hash;
     private final BatchBuilder keys;
     private GroupTable table = new GroupTable(0);
+    private Collisions collisions = new Collisions(table);
     private long[] hashes = new long[0];
-    private long attempt = 1;
 
-    public Numbering(List<Shape> shapes) {
+    public Numbering(List<Shape> shapes, KeyHash routingHash) {
+        hash = routingHash.remixed();
         key = new Key(IntStream.range(0, shapes.size())
                 .mapToObj(column -> new Key.Part(column, true))
                 .toList());
@@ -41,40 +44,27 @@ public final class Numbering {
         if (size() + batch.rows() > hashes.length) {
             rebuild(2 * size() + batch.rows());
         }
-        while (true) {
-            int known = size();
-            int[] numbers = insert(batch);
-            keys.gather(batch, table.firstRows(), known, size());
-            if (agree(batch, numbers)) {
-                return numbers;
-            }
-            attempt++;
-            rebuild(hashes.length);
-        }
+        hash.hash(key, batch, hashes);
+        int known = size();
+        int[] numbers = table.insert(hashes, batch.rows());
+        keys.gather(batch, table.firstRows(), known, size());
+        int withCells = size();
+        collisions.insert(new Candidates(batch.columns(), keys().columns(), numbers), numbers);
+        keys.gather(batch, table.firstRows(), withCells, size());
+        return numbers;
     }
 
-    private int[] insert(Batch batch) {
-        key.hash(batch, Key.mix(attempt), hashes);
-        return table.insert(hashes, batch.rows());
-    }
-
-    private boolean agree(Batch batch, int[] numbers) {
-        Batch known = keys();
-        return IntStream.range(0, known.columns().size())
-                .allMatch(column -> Agreement.holds(batch.column(column), known.column(column), numbers));
-    }
-
-    /** The known keys all differ, so they keep their numbers unless two share a hash. */
+    /** The known keys all differ, so they keep their numbers. */
     private void rebuild(int capacity) {
         Batch known = keys();
         hashes = new long[capacity];
-        while (true) {
-            table = new GroupTable(capacity);
-            insert(known);
-            if (size() == known.rows()) {
-                return;
+        table = new GroupTable(capacity);
+        collisions = new Collisions(table);
+        hash.hash(key, known, hashes);
+        for (int number = 0; number < known.rows(); number++) {
+            if (!table.insertNew(hashes[number], number)) {
+                collisions.put(known.columns(), number, number);
             }
-            attempt++;
         }
     }
 }

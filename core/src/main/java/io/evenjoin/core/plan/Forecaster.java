@@ -22,7 +22,7 @@ public record Forecaster(Planner planner, Profile profile) {
 
     /** What the second pass must count. */
     public KeyCensus.Request request() {
-        return new KeyCensus.Request(frequentKeys(), oneIn());
+        return new KeyCensus.Request(planner.spec().hash(), frequentKeys(), oneIn());
     }
 
     public Forecast forecast(KeyCensus census, int workers) {

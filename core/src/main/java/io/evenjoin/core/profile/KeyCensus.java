@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.key.KeyIndex;
 import io.evenjoin.core.key.KeyLabels;
 import java.io.Serializable;
@@ -21,7 +22,7 @@ public record KeyCensus(
         implements Serializable {
 
     /** @param oneIn a power of two */
-    public record Request(long[] hashes, long oneIn) implements Serializable {}
+    public record Request(KeyHash function, long[] hashes, long oneIn) implements Serializable {}
 
     public static KeyCensus take(Request request, Side side, Key key, KeyLabels labeller, Iterator<Batch> batches) {
         KeyIndex index = new KeyIndex(request.hashes());
@@ -32,7 +33,7 @@ public record KeyCensus(
         while (batches.hasNext()) {
             Batch batch = batches.next();
             long[] hashes = new long[batch.rows()];
-            key.hash(batch, Key.ROUTING_SEED, hashes);
+            request.function().hash(key, batch, hashes);
             boolean[] unmatchable = key.unmatchable(batch);
             for (int row = 0; row < batch.rows(); row++) {
                 int chosen = index.indexOf(hashes[row]);

@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ public final class KeySampler {
 
     private final Side side;
     private final Key key;
+    private final KeyHash hash;
     private long[] samples = new long[1024];
     private long[] hashes = new long[0];
     private int sampleCount;
@@ -27,9 +29,10 @@ public final class KeySampler {
     private long rows;
     private long strideStart;
 
-    public KeySampler(Side side, Key key, int stride) {
+    public KeySampler(Side side, Key key, KeyHash hash, int stride) {
         this.side = side;
         this.key = key;
+        this.hash = hash;
         this.stride = stride;
     }
 
@@ -37,7 +40,7 @@ public final class KeySampler {
         if (hashes.length < batch.rows()) {
             hashes = new long[batch.rows()];
         }
-        key.hash(batch, Key.ROUTING_SEED, hashes);
+        hash.hash(key, batch, hashes);
         boolean[] unmatchable = key.unmatchable(batch);
         for (long next = nextRow(); next < rows + batch.rows(); next = nextRow()) {
             int row = (int) (next - rows);
@@ -84,13 +87,13 @@ public final class KeySampler {
         return strideStart + Key.reduce(Key.mix(strideStart + 1), (int) stride);
     }
 
-    private void keep(long hash) {
+    private void keep(long sample) {
         if (sampleCount == MAX_SAMPLES) {
             thin();
         } else if (sampleCount == samples.length) {
             samples = Arrays.copyOf(samples, 2 * sampleCount);
         }
-        samples[sampleCount++] = hash;
+        samples[sampleCount++] = sample;
     }
 
     private void thin() {

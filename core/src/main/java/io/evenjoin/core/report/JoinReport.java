@@ -10,6 +10,7 @@ import java.util.function.ToDoubleFunction;
  * @param workers every worker that the job had at some time
  * @param hotKeys heaviest first
  * @param sentRatio the bytes sent, over those that a plain hash shuffle would send
+ * @param seed that of the job's hash function, with which a run can be repeated
  */
 public record JoinReport(
         RowCounts counts,
@@ -19,7 +20,8 @@ public record JoinReport(
         int rounds,
         long spilledBytes,
         long shuffledBytes,
-        double sentRatio) {
+        double sentRatio,
+        long seed) {
     private static final double PROMISED_RATIO = 2.0;
 
     /** In a smaller job, the least task is too large a part of a worker's share. */

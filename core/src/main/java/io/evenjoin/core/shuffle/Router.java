@@ -45,7 +45,7 @@ final class Router {
             slots = new int[batch.rows()];
         }
         Key key = spec.keys().on(side);
-        key.hash(batch, Key.ROUTING_SEED, hashes);
+        spec.hashKeys(side, batch, hashes);
         bandValues = spec.band().bounds().stream()
                 .map(bound -> bound.values(side, batch))
                 .toArray(long[][]::new);
@@ -127,7 +127,7 @@ final class Router {
         BatchBuilder hot = new BatchBuilder(spec.shapes().on(side), count);
         hot.gather(batch, hotRows, 0, count);
         KeyGroups groups = KeyGroups.of(
-                Both.of(each -> hot.build()), Both.of(each -> spec.keys().on(side)));
+                Both.of(each -> hot.build()), Both.of(each -> spec.keys().on(side)), spec.hash());
         KeyGroups.Members members = groups.members().left();
         for (int group = 0; group < groups.count(); group++) {
             for (int i = members.starts()[group] + 1; i < members.starts()[group + 1]; i++) {

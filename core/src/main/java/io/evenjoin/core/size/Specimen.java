@@ -4,7 +4,6 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Packer;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.JoinSpec;
 import java.io.Serializable;
 import java.util.HashMap;
@@ -31,7 +30,7 @@ public record Specimen(int rows, byte[] packed) implements Serializable {
         while (!owed.isEmpty() && batches.hasNext()) {
             Batch batch = batches.next();
             long[] hashes = new long[batch.rows()];
-            spec.keys().on(side).hash(batch, Key.ROUTING_SEED, hashes);
+            spec.hashKeys(side, batch, hashes);
             owed.replaceAll((hash, rows) -> rows - gather(batch, hashes, hash, rows, taken.get(hash)));
             owed.entrySet()
                     .removeIf(key ->

@@ -1,8 +1,11 @@
 package io.evenjoin.core.spec;
 
+import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyHash;
 import java.io.Serializable;
 import java.util.List;
 
@@ -10,6 +13,7 @@ import java.util.List;
  * A join, with SQL's types and expressions taken out.
  *
  * @param filtered whether pairs must also pass a condition that only the caller can evaluate
+ * @param hash drawn at random for each job, so that nobody can choose keys that travel together
  */
 public record JoinSpec(
         JoinType type,
@@ -18,11 +22,12 @@ public record JoinSpec(
         Band band,
         boolean filtered,
         Tuning tuning,
-        Packing packing)
+        Packing packing,
+        KeyHash hash)
         implements Serializable {
-    public JoinSpec(
-            JoinType type, Both<List<Shape>> shapes, Both<Key> keys, Band band, boolean filtered, Tuning tuning) {
-        this(type, shapes, keys, band, filtered, tuning, Packing.NONE);
+    /** Gives each row its routing hash, which decides where it goes and names its key in profiles and plans. */
+    public void hashKeys(Side side, Batch batch, long[] hashes) {
+        hash.hash(keys.on(side), batch, hashes);
     }
 
     /** Whether rows with equal keys may still fail to match. */

@@ -83,7 +83,7 @@ class LoadsTest {
     }
 
     private JoinReport report() {
-        return new JoinReport(null, loads.report(attendance), List.of(), List.of(), 1, 0, 0, 1);
+        return new JoinReport(null, loads.report(attendance), List.of(), List.of(), 1, 0, 0, 1, 1);
     }
 
     private static List<Worker> executors(String... names) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.key.Key;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.result.PackedChunk;
@@ -71,7 +70,7 @@ class ExactnessTest {
         List<Row> rows =
                 List.of(new Row(2L, Row.collidingTwin(2, 2), 0, 0, 0), new Row(3L, Row.collidingTwin(3, 2), 1, 0, 0));
 
-        Row.key(false).hash(Row.batch(rows), Key.ROUTING_SEED, hashes);
+        Row.HASH.hash(Row.key(false), Row.batch(rows), hashes);
 
         assertThat(hashes[0]).isEqualTo(hashes[1]);
     }

@@ -40,14 +40,15 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
                 condition.band(),
                 condition.isFiltered(),
                 tuning,
-                packing);
+                packing,
+                Row.HASH);
     }
 
     Profile profile() {
         List<Profile> parts = new ArrayList<>();
         for (Side side : Side.values()) {
             for (List<Row> file : tables.on(side).files()) {
-                KeySampler sampler = new KeySampler(side, Row.key(nullsEqual), tuning.sampleStride());
+                KeySampler sampler = new KeySampler(side, Row.key(nullsEqual), Row.HASH, tuning.sampleStride());
                 Table.batches(file, tuning.batchRows()).forEachRemaining(sampler::add);
                 parts.add(sampler.profile());
             }

@@ -8,6 +8,7 @@ import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.LongColumnBuilder;
 import io.evenjoin.core.batch.Shape;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyHash;
 import java.util.Arrays;
 import java.util.List;
 
@@ -21,6 +22,9 @@ import java.util.List;
 record Row(Long key, long twin, int id, long time, long end) {
     static final List<Shape> SHAPES =
             List.of(Shape.LONG, Shape.LONG, Shape.BYTES, Shape.LONG, Shape.LONG, Shape.LONG, Shape.BYTES);
+    /** Only adds a key's parts before it mixes them, so that keys can be made to collide. */
+    static final KeyHash HASH = new KeyHash(1, 1, 1L << 40);
+
     static final int ID = 3;
     static final int TIME = 4;
     static final int END = 5;
@@ -32,7 +36,7 @@ record Row(Long key, long twin, int id, long time, long end) {
 
     /** The second part that gives every key the same routing hash as the others of its group of {@code size}. */
     static long collidingTwin(long key, int size) {
-        return Key.mix(Key.ROUTING_SEED + key / size * size) - Key.mix(Key.ROUTING_SEED + key);
+        return size - 1L - Math.floorMod(key, size);
     }
 
     static Batch batch(List<Row> rows) {

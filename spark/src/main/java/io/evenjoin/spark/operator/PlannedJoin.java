@@ -97,7 +97,7 @@ public final class PlannedJoin {
         }
     }
 
-    /** Trusts the given profile instead of taking one. A wrong one costs time, and changes no result. */
+    /** Trusts the given profile instead of taking one. A wrong one, or one of another seed, changes no result. */
     public <R extends Serializable> JoinOutcome<R> run(Profile profile, SinkFactory<R> sinks, JoinProgress progress) {
         try (JoinRun run = newRun(progress)) {
             return run.join(profile, sinks);

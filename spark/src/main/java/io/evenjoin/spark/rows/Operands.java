@@ -2,6 +2,7 @@ package io.evenjoin.spark.rows;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.join.PairFilter;
+import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.result.Pairs;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
@@ -20,7 +21,7 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
  */
 public record Operands(JoinType type, Both<SideLayout> layouts, Band band, List<Expression> residual)
         implements Serializable {
-    public JoinSpec spec(Tuning tuning, Packing packing) {
+    public JoinSpec spec(Tuning tuning, Packing packing, KeyHash hash) {
         return new JoinSpec(
                 type,
                 layouts.map(SideLayout::shapes),
@@ -28,7 +29,8 @@ public record Operands(JoinType type, Both<SideLayout> layouts, Band band, List<
                 band,
                 !residual.isEmpty(),
                 tuning,
-                packing);
+                packing,
+                hash);
     }
 
     /** For use in one task. */

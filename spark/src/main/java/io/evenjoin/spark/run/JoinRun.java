@@ -3,6 +3,7 @@ package io.evenjoin.spark.run;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.fold.Fold;
+import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.plan.Forecaster;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeyCensus;
@@ -27,6 +28,7 @@ import io.evenjoin.spark.rows.PieceRows;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.watch.MissingInput;
 import io.evenjoin.spark.watch.Quorum;
 import java.io.Serializable;
@@ -72,7 +74,9 @@ public final class JoinRun implements AutoCloseable {
         this.operands = operands;
         this.tables = tables;
         roster = new Roster(spark, Quorum.forPlacing(spark, conf));
-        spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()), packing);
+        long seed = Setting.SEED.number(conf);
+        KeyHash hash = seed == 0 ? KeyHash.random() : KeyHash.of(seed);
+        spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()), packing, hash);
         ledger = new Ledger(spec);
         timeline = new Timeline(spark, progress);
         supervisor = new Supervisor(spark, roster, ledger.loads(), timeline, MissingInput.patience(spark, conf));
@@ -80,10 +84,11 @@ public final class JoinRun implements AutoCloseable {
 
     public Profile profile() {
         int stride = spec.tuning().sampleStride();
+        KeyHash hash = spec.hash();
         Both<SideLayout> keys = operands.layouts().map(SideLayout::keysOnly);
         Scans scans = Scans.of(spark, tables, keys, spec.tuning(), Coverage.SAMPLE);
         List<Profile> parts = new ArrayList<>(passOver("profile", scans, keys, (rows, layout) -> {
-            KeySampler sampler = new KeySampler(rows.side(), layout.key(), stride);
+            KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride);
             rows.batches().forEachRemaining(sampler::add);
             return sampler.profile();
         }));
@@ -224,7 +229,8 @@ public final class JoinRun implements AutoCloseable {
                 ledger.rounds(),
                 ledger.spilledBytes(),
                 stages.shuffledBytes(),
-                ledger.sentRatio(stages.copies().refetchedBytes()));
+                ledger.sentRatio(stages.copies().refetchedBytes()),
+                spec.hash().seed());
         report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
         return report;
     }

@@ -30,6 +30,10 @@ public enum Setting {
             "patienceSeconds",
             "60",
             "How long a committed join waits for missing workers, input or name node; for input, once more for every 100 workers."),
+    SEED(
+            "seed",
+            "0",
+            "Seeds the hash of keys, to repeat a run whose report names its seed; 0 draws one for each join."),
     CORES("cores", "0", "How many tasks at once to plan for; 0 asks the cluster."),
     TASK_MEMORY_BYTES(
             "taskMemoryBytes", "0", "The memory that one task may use; 0 is its core's share of the executor's.");

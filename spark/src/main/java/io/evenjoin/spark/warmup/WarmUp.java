@@ -7,6 +7,7 @@ import io.evenjoin.core.join.TileJoin;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.join.Workspace;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.plan.Task;
 import io.evenjoin.core.plan.TilePlan;
@@ -25,6 +26,7 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultWriter;
@@ -69,7 +71,14 @@ public final class WarmUp implements Stages {
     private WarmUp(Both<InputFile> tables, Key key, Configuration hadoop) {
         this.tables = tables;
         this.spec = new JoinSpec(
-                JoinType.FULL, Both.of(side -> MadeUpTable.SHAPES), Both.of(side -> key), Band.NONE, false, TUNING);
+                JoinType.FULL,
+                Both.of(side -> MadeUpTable.SHAPES),
+                Both.of(side -> key),
+                Band.NONE,
+                false,
+                TUNING,
+                Packing.NONE,
+                KeyHash.of(1));
         this.hadoop = hadoop;
     }
 
@@ -136,7 +145,7 @@ public final class WarmUp implements Stages {
     }
 
     private Profile profile(Side side) {
-        KeySampler sampler = new KeySampler(side, spec.keys().on(side), TUNING.sampleStride());
+        KeySampler sampler = new KeySampler(side, spec.keys().on(side), spec.hash(), TUNING.sampleStride());
         try (SplitReader rows = scan(side)) {
             rows.forEachRemaining(sampler::add);
         }

@@ -57,6 +57,7 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
     static Trial of(SparkSession parent, Tables tables, Query query, Map<Setting, Integer> sizes) {
         SparkSession spark = parent.newSession();
         sizes.forEach((setting, value) -> spark.conf().set(setting.key(), (long) value));
+        spark.conf().set(Setting.SEED.key(), query.sql().hashCode() | 1L);
         for (Side side : Side.values()) {
             spark.read().parquet(tables.path(side)).createOrReplaceTempView(side.of("l", "r"));
         }

@@ -1,0 +1,112 @@
+package io.evenjoin.core.key;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Words;
+import java.io.Serializable;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/**
+ * One job's hash function for keys: a polynomial hash modulo the prime 2^61 - 1 (Carter and Wegman), then {@link Key#mix}.
+ * Keys come from outside, so no two of them may collide under every seed.
+ *
+ * <pre>
+ *   key      ( 'abcdefghijk',                7,       null             )
+ *   words      'abcdefgh'   'ijk'            7        0       0
+ *   tags       NO_TAG       LAST_WORD + 3    NO_TAG   NO_TAG  NULL
+ *
+ *   for each word:   h = h * point + (its low 60 bits) + (its tag and its high 4 bits) * tagWeight
+ * </pre>
+ *
+ * The tags make the words of different keys differ, so their hashes are different polynomials in {@code point} and
+ * {@code tagWeight}. With those two drawn at random, keys of n words collide with a probability of at most n / 2^52.
+ */
+public record KeyHash(long seed, long point, long tagWeight) implements Serializable {
+    private static final int PRIME_BITS = 61;
+    private static final long PRIME = (1L << PRIME_BITS) - 1;
+
+    /** These two keep every sum below 2^63. */
+    private static final int LOW_BITS = 60;
+
+    private static final int TAG_WEIGHT_BITS = 52;
+
+    private static final int NO_TAG = 0;
+    private static final int NULL = 1;
+    private static final int LAST_WORD = 2;
+
+    public static KeyHash of(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        return new KeyHash(seed, random.nextLong(1L << LOW_BITS), random.nextLong(1L << TAG_WEIGHT_BITS));
+    }
+
+    /** Its seed is positive, and small enough for readers that take every JSON number as a double. */
+    public static KeyHash random() {
+        return of(new SecureRandom().nextLong(1, 1L << 53));
+    }
+
+    /** A function for a table inside a task, all of whose rows may agree in some bits of this one. */
+    KeyHash remixed() {
+        return new KeyHash(Key.mix(~seed), point, tagWeight);
+    }
+
+    /** Hashes every row of the batch into {@code hashes}. */
+    public void hash(Key key, Batch batch, long[] hashes) {
+        Arrays.fill(hashes, 0, batch.rows(), 1);
+        for (Key.Part part : key.parts()) {
+            Column column = batch.column(part.column());
+            if (column instanceof BytesColumn values) {
+                addBytes(values, batch.rows(), hashes);
+            } else {
+                addLongs(((LongColumn) column).values(), batch.rows(), hashes);
+            }
+            if (part.nullsEqual() && column.nulls() != null) {
+                addNulls(column.nulls(), batch.rows(), hashes);
+            }
+        }
+        finish(batch.rows(), hashes);
+    }
+
+    private void addLongs(long[] values, int rows, long[] hashes) {
+        for (int i = 0; i < rows; i++) {
+            hashes[i] = add(hashes[i], values[i], NO_TAG);
+        }
+    }
+
+    private void addBytes(BytesColumn column, int rows, long[] hashes) {
+        int[] offsets = column.offsets();
+        byte[] bytes = column.bytes();
+        for (int i = 0; i < rows; i++) {
+            int at = offsets[i];
+            int end = offsets[i + 1];
+            long hash = hashes[i];
+            for (; end - at > Long.BYTES; at += Long.BYTES) {
+                hash = add(hash, Words.get(bytes, at), NO_TAG);
+            }
+            hashes[i] = add(hash, Words.get(bytes, at) & Words.mask(end - at), LAST_WORD + end - at);
+        }
+    }
+
+    private void addNulls(boolean[] nulls, int rows, long[] hashes) {
+        for (int i = 0; i < rows; i++) {
+            hashes[i] = nulls[i] ? add(hashes[i], 0, NULL) : hashes[i];
+        }
+    }
+
+    private void finish(int rows, long[] hashes) {
+        for (int i = 0; i < rows; i++) {
+            hashes[i] = Key.mix(hashes[i] + seed);
+        }
+    }
+
+    /** 2^61 is 1 modulo the prime, so the product's upper bits are simply added to its lower ones. */
+    private long add(long hash, long word, long tag) {
+        long low = hash * point;
+        long high = Math.multiplyHigh(hash, point) << (Long.SIZE - PRIME_BITS) | low >>> PRIME_BITS;
+        long tagged = tag << (Long.SIZE - LOW_BITS) | word >>> LOW_BITS;
+        return (low & PRIME) + high + (word & ((1L << LOW_BITS) - 1)) + tagged * tagWeight;
+    }
+}
