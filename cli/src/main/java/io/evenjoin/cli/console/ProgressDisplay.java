@@ -1,7 +1,6 @@
 package io.evenjoin.cli.console;
 
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.core.report.Units;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -12,8 +11,6 @@ public final class ProgressDisplay implements JoinProgress, AutoCloseable {
     private static final String ERASE_LINE = "\r\033[K";
     private static final long REDRAW_NANOS = Duration.ofMillis(100).toNanos();
     private static final long PLAIN_LINE_NANOS = Duration.ofSeconds(5).toNanos();
-    /** Before this, an estimate of the time left would be noise. */
-    private static final double FIRST_ESTIMATE_FRACTION = 0.05;
 
     public enum Style {
         BAR,
@@ -28,7 +25,7 @@ public final class ProgressDisplay implements JoinProgress, AutoCloseable {
     private final PrintWriter err;
     private final Style style;
     private final LongSupplier nanoClock;
-    private long startNanos;
+    private Pace pace;
     private long shownNanos;
     private String shownStage;
 
@@ -41,17 +38,17 @@ public final class ProgressDisplay implements JoinProgress, AutoCloseable {
     @Override
     public synchronized void update(String stage, double fractionOfJob) {
         long now = nanoClock.getAsLong();
-        // The pace is measured from the last stage that begins at zero: starting Spark says nothing about it.
-        if (shownStage == null || (fractionOfJob == 0 && !stage.equals(shownStage))) {
-            startNanos = now;
+        double fraction = Math.max(0, Math.min(1, fractionOfJob));
+        if (!stage.equals(shownStage)) {
+            pace = new Pace();
         }
+        pace.record(now, fraction);
         if (stage.equals(shownStage) && now - shownNanos < (style == Style.BAR ? REDRAW_NANOS : PLAIN_LINE_NANOS)) {
             return;
         }
         shownStage = stage;
         shownNanos = now;
-        double fraction = Math.max(0, Math.min(1, fractionOfJob));
-        String text = "%3d%%  %s%s".formatted((int) (100 * fraction), stage, timeLeft(fraction, now - startNanos));
+        String text = "%3d%%  %s%s".formatted((int) (100 * fraction), stage, pace.remark(now));
         err.print(style == Style.BAR ? ERASE_LINE + bar(fraction) + " " + text : text + System.lineSeparator());
         err.flush();
     }
@@ -67,12 +64,5 @@ public final class ProgressDisplay implements JoinProgress, AutoCloseable {
     private static String bar(double fraction) {
         int done = (int) (fraction * BAR_CELLS);
         return "[" + "#".repeat(done) + ".".repeat(BAR_CELLS - done) + "]";
-    }
-
-    private static String timeLeft(double fraction, long elapsedNanos) {
-        if (fraction < FIRST_ESTIMATE_FRACTION || fraction == 1 || elapsedNanos == 0) {
-            return "";
-        }
-        return ", about " + Units.time(Duration.ofNanos((long) (elapsedNanos * (1 - fraction) / fraction))) + " left";
     }
 }

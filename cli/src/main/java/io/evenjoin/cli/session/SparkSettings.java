@@ -58,6 +58,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             "spark.driver.port", "15800",
             "spark.blockManager.port", "16000",
             "spark.port.maxRetries", "199",
+            // Heartbeats bring the progress of running tasks.
+            "spark.executor.heartbeatInterval", "1s",
             // Nothing crosses the network, so its native library and a thread for each core would only take time.
             "spark.io.mode.default", "NIO",
             "spark.rpc.io.threads", "1",

@@ -28,6 +28,7 @@ public final class Rounds {
         while (true) {
             ledger.open(counts);
             Round round = new Round(planner, workload, counts, ledger);
+            stages.expect(workload.pairs());
             round.run(stages);
             ledger.close();
             if (round.passedOn().isEmpty()) {

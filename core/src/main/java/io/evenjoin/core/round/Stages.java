@@ -22,6 +22,9 @@ public interface Stages {
 
     ShuffleCounts routeAgain(Routes routes, List<Source> sources);
 
+    /** Told after each routing how many pairs the heavy keys that are known by then have in all, in whichever round. */
+    default void expect(double pairs) {}
+
     /** Returns one result for each task, in order. */
     List<Finished> join(String stage, List<Task> tasks);
 }

@@ -28,10 +28,15 @@ final class Workload {
         pairsByKey.put(hash, pairs);
     }
 
+    double pairs() {
+        return pairsByKey.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+
     Limits limits() {
-        double pairs =
-                pairsByKey.values().stream().mapToDouble(Double::doubleValue).sum();
         return Limits.of(
-                spec.tuning(), input.routes().buckets(), input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT), pairs);
+                spec.tuning(),
+                input.routes().buckets(),
+                input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT),
+                pairs());
     }
 }

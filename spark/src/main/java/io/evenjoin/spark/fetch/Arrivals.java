@@ -121,6 +121,7 @@ final class Arrivals implements Iterator<List<Block>> {
                     .wrapStream(consignment.parcels().get(i).id(), new ByteArrayInputStream(parcels[i])))) {
                 while (true) {
                     blocks.add(Block.readFrom(input));
+                    metrics.incRecordsRead(1);
                 }
             } catch (EOFException noFurtherBlock) {
                 // If it was cut short, the tally of the fetch shows that.

@@ -78,7 +78,7 @@ public final class JoinRun implements AutoCloseable {
         KeyHash hash = seed == 0 ? KeyHash.random() : KeyHash.of(seed);
         spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()), packing, hash);
         ledger = new Ledger(spec);
-        timeline = new Timeline(spark, progress);
+        timeline = new Timeline(spark, spec, progress);
         supervisor = new Supervisor(spark, roster, ledger.loads(), timeline, MissingInput.patience(spark, conf));
     }
 
@@ -206,7 +206,8 @@ public final class JoinRun implements AutoCloseable {
         return new SparkStages<>(
                 spark,
                 supervisor,
-                new SparkStages.Setup<>(spec, operands, scans, scans.demands(rowsByScanTask), outlet));
+                new SparkStages.Setup<>(
+                        spec, operands, scans, scans.demands(rowsByScanTask), outlet, timeline::expect));
     }
 
     public Planner planner(Profile profile) {

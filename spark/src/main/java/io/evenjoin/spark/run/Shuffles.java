@@ -3,17 +3,20 @@ package io.evenjoin.spark.run;
 import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.spark.fetch.ParcelReader;
+import io.evenjoin.spark.rows.Iterators;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
+import org.apache.spark.executor.TempShuffleReadMetrics;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.shuffle.ShuffleHandle;
 import org.apache.spark.shuffle.ShuffleWriteProcessor;
 import scala.Option;
 import scala.Product2;
+import scala.Tuple2;
 
 /** The shuffles of a join's rounds so far, as its tasks read them. A slot is a partition of Spark's. */
 record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
@@ -32,7 +35,22 @@ record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
                 MappedRdd.anyTag());
     }
 
+    /** Spark counts a block as one record. Its other rows are added, here and in {@link #read}. */
+    static Product2<Integer, Block> record(Block block, TaskContext context) {
+        context.taskMetrics()
+                .shuffleWriteMetrics()
+                .incRecordsWritten(block.header().rows() - 1L);
+        return new Tuple2<>(block.header().slot(), block);
+    }
+
     Iterator<Block> read(Fetch fetch, TaskContext context) {
-        return new ParcelReader(byRound.get(fetch.round() - 1), context).read(fetch.spans());
+        TempShuffleReadMetrics metrics = context.taskMetrics().createTempShuffleReadMetrics();
+        Iterator<Block> blocks = new ParcelReader(byRound.get(fetch.round() - 1), context).read(fetch.spans());
+        return Iterators.thenRun(
+                Iterators.map(blocks, block -> {
+                    metrics.incRecordsRead(block.header().rows() - 1L);
+                    return block;
+                }),
+                context.taskMetrics()::mergeShuffleReadMetrics);
     }
 }

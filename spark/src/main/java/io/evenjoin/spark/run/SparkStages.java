@@ -17,6 +17,7 @@ import io.evenjoin.spark.run.TaskWork.Rows;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleConsumer;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
@@ -34,7 +35,13 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final BucketCopies copies;
     private long shuffledBytes;
 
-    record Setup<R>(JoinSpec spec, Operands operands, Scans scans, List<Demand> scanDemands, Outlet<R> outlet) {}
+    record Setup<R>(
+            JoinSpec spec,
+            Operands operands,
+            Scans scans,
+            List<Demand> scanDemands,
+            Outlet<R> outlet,
+            DoubleConsumer expectedPairs) {}
 
     SparkStages(SparkContext spark, Supervisor supervisor, Setup<R> setup) {
         this.spark = spark;
@@ -69,6 +76,11 @@ final class SparkStages<R extends Serializable> implements Stages {
                 sources.stream().map(Source::demand).toList());
         copies.removeAll();
         return counts;
+    }
+
+    @Override
+    public void expect(double pairs) {
+        setup.expectedPairs().accept(pairs);
     }
 
     @Override
@@ -112,7 +124,8 @@ final class SparkStages<R extends Serializable> implements Stages {
                 setup.operands(),
                 new Shuffles(
                         shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()),
-                copies);
+                copies,
+                spark.longAccumulator(StageProgress.PAIRS_TRIED));
     }
 
     void removeShuffles() {

@@ -51,7 +51,7 @@ final class Supervisor {
     void run(String name, Stage stage, List<Demand> demands) {
         Placer placer = new Placer(demands, stage::unfinished, roster, loads);
         stage.tasks().placeBy(placer);
-        timeline.begin(name, demands.size());
+        timeline.begin(name, demands);
         Setbacks setbacks = new Setbacks(name, demands.size(), roster.usable().size(), patienceWithInput);
         int welcomed = 0;
         for (Change change = Change.NONE; !demands.isEmpty(); ) {
@@ -85,7 +85,7 @@ final class Supervisor {
             throws InterruptedException {
         while (!submission.await(POLL)) {
             List<Integer> unfinished = stage.unfinished();
-            timeline.advance(unfinished.size());
+            timeline.advance(unfinished);
             Change change = roster.change(welcomed);
             if (change != Change.NONE
                     && submission

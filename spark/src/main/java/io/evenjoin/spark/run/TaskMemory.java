@@ -1,6 +1,7 @@
 package io.evenjoin.spark.run;
 
 import org.apache.spark.TaskContext;
+import org.apache.spark.executor.TaskMetrics;
 import org.apache.spark.memory.MemoryConsumer;
 import org.apache.spark.memory.MemoryMode;
 
@@ -20,6 +21,9 @@ public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
             memory.close();
         });
         memory.acquireMemory(bytes);
+        TaskMetrics metrics = context.taskMetrics();
+        metrics.setPeakExecutionMemory(Math.max(
+                metrics.peakExecutionMemory(), context.taskMemoryManager().getMemoryConsumptionForThisTask()));
         return memory;
     }
 

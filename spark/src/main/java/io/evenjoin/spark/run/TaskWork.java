@@ -25,11 +25,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.util.LongAccumulator;
 import scala.Product2;
-import scala.Tuple2;
 
 /** What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle. */
-record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopies copies) implements Serializable {
+record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopies copies, LongAccumulator pairsTried)
+        implements Serializable {
     /** With less a task would only crawl, so it takes this much even if the memory manager has none to grant. */
     private static final long MIN_WORKSPACE_BYTES = 4 << 20;
 
@@ -50,12 +51,10 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
-        return Iterators.thenRun(
-                Iterators.map(blocks, block -> new Tuple2<>(block.header().slot(), block)), () -> {
-                    reports.add(
-                            new MapReports.Entry(Roster.self().name(), Mapper.report(context.partitionId(), mappers)));
-                    memory.close();
-                });
+        return Iterators.thenRun(Iterators.map(blocks, block -> Shuffles.record(block, context)), () -> {
+            reports.add(new MapReports.Entry(Roster.self().name(), Mapper.report(context.partitionId(), mappers)));
+            memory.close();
+        });
     }
 
     /** Rows of an earlier round, in their stable order. The workspace lasts as long as the task. */
@@ -77,7 +76,11 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
 
     /** The pieces of each tile in turn. */
     Pieces join(Iterator<TilePlan> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
-        PairFilter filter = operands.filter();
+        PairFilter condition = operands.filter();
+        PairFilter filter = candidates -> {
+            pairsTried.add(candidates.count());
+            return condition.retain(candidates);
+        };
         return Pieces.ofEach(() -> tiles, tile -> {
             long wanted = Workspace.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
             TaskMemory memory =
@@ -95,7 +98,7 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
                     copies.keep(tile.fetch(), held);
                 }
                 outcomes.accept(join.outcome());
-                context.taskMetrics().incDiskBytesSpilled(workspace.spilledBytes());
+
                 workspace.close();
                 memory.close();
             });
@@ -112,6 +115,9 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
                         .createTempLocalBlock()
                         ._2());
         context.addTaskCompletionListener(ended -> {
+            // Blocks are spilled as they were held, so the two sizes are the same.
+            context.taskMetrics().incMemoryBytesSpilled(workspace.spilledBytes());
+            context.taskMetrics().incDiskBytesSpilled(workspace.spilledBytes());
             workspace.close();
         });
         return workspace;

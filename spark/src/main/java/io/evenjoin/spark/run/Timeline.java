@@ -1,10 +1,11 @@
 package io.evenjoin.spark.run;
 
+import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.core.spec.JoinSpec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,11 +23,19 @@ final class Timeline extends SparkListener implements AutoCloseable {
     /** Marks our Spark jobs among those of other joins in the same application. */
     private static final String PROPERTY = "evenjoin.run";
 
-    /** How much of a typical job is done when a stage ends. Any other stage takes half of what is left. */
-    private static final Map<String, Double> DONE_AFTER =
-            Map.of("profile", 0.1, "count", 0.15, "weigh", 0.17, "route 1", 0.45, "join 1", 0.94);
+    /** How much of a typical job is done when its input is routed, when it is joined, and when the commit begins. */
+    private static final double ROUTED = 0.45;
+
+    private static final double JOINED = 0.94;
+    private static final double COMMITTING = 0.97;
+
+    /** How many pairs take about as long as one row that is read: under a condition, and in tiles. */
+    private static final double TESTED_PAIRS_PER_ROW = 8;
+
+    private static final double TILED_PAIRS_PER_ROW = 1024;
 
     private final SparkContext spark;
+    private final double pairsPerRow;
     private final JoinProgress progress;
     private final String id = UUID.randomUUID().toString();
     private final long startNanos = System.nanoTime();
@@ -34,28 +43,39 @@ final class Timeline extends SparkListener implements AutoCloseable {
     private final AtomicInteger failures = new AtomicInteger();
     private final List<StageSpan> spans = new ArrayList<>();
     private StageSpan current;
+    private StageProgress running;
     private double doneBefore;
     private double doneAfter;
+    private double pairsExpected;
+    private double pairsBegun;
 
-    Timeline(SparkContext spark, JoinProgress progress) {
+    Timeline(SparkContext spark, JoinSpec spec, JoinProgress progress) {
         this.spark = spark;
+        pairsPerRow = spec.conditional() ? TESTED_PAIRS_PER_ROW : TILED_PAIRS_PER_ROW;
         this.progress = progress;
         spark.addSparkListener(this);
     }
 
-    void begin(String stage, int tasks) {
+    void expect(double pairs) {
+        pairsExpected = pairs;
+    }
+
+    void begin(String stage, List<Demand> demands) {
         spark.setLocalProperty(PROPERTY, id);
-        current = new StageSpan(stage, elapsedMillis(), 0, tasks, 0);
+        current = new StageSpan(stage, elapsedMillis(), 0, demands.size(), 0);
+        running = new StageProgress(spark, demands, pairsPerRow);
         doneBefore = doneAfter;
-        doneAfter = Math.max(doneBefore, DONE_AFTER.getOrDefault(stage, (1 + doneBefore) / 2));
+        pairsBegun += demands.stream().mapToDouble(Demand::pairs).sum();
+        doneAfter += shareOfJob(stage);
         progress.update(stage, doneBefore);
     }
 
-    void advance(int tasksLeft) {
-        progress.update(current.name(), doneAfter - (doneAfter - doneBefore) * tasksLeft / current.tasks());
+    void advance(List<Integer> unfinished) {
+        progress.update(current.name(), doneBefore + (doneAfter - doneBefore) * running.share(unfinished));
     }
 
     void end() {
+        running.close();
         spans.add(new StageSpan(
                 current.name(), current.startMillis(), elapsedMillis(), current.tasks(), failures.getAndSet(0)));
     }
@@ -82,8 +102,24 @@ final class Timeline extends SparkListener implements AutoCloseable {
 
     @Override
     public void close() {
+        if (running != null) {
+            running.close();
+        }
         spark.setLocalProperty(PROPERTY, null);
         spark.removeSparkListener(this);
+    }
+
+    /** A stage of the rounds shares what is left with the pairs that wait for later rounds. */
+    private double shareOfJob(String stage) {
+        if (!stage.contains(" ")) {
+            return stage.equals("profile") ? 0.1 : 0.02;
+        }
+        if (stage.equals("route 1")) {
+            return ROUTED - doneBefore;
+        }
+        double laterWork = Math.max(0, pairsExpected - pairsBegun) / pairsPerRow;
+        double left = Math.max(JOINED - doneBefore, (COMMITTING - doneBefore) / 2);
+        return left * running.plannedWork() / Math.max(1, running.plannedWork() + laterWork);
     }
 
     private long elapsedMillis() {

@@ -13,10 +13,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.broadcast.Broadcast;
+import org.apache.spark.deploy.SparkHadoopUtil;
+import org.apache.spark.executor.InputMetrics;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
 import org.apache.spark.util.TaskCompletionListener;
+import scala.Function0;
 
 /**
  * Reads one task's parts. A batch's columns have up to three sources, which keep in step.
@@ -57,6 +60,9 @@ record TaskReader(
         private final SplitReader reader;
         private final RowBatcher constants = batcher(partitionSchema);
         private final RowBatcher converted = batcher(others == null ? new StructType() : others.schema());
+        private final InputMetrics metrics = TaskContext.get().taskMetrics().inputMetrics();
+        private final long earlierBytes = metrics.bytesRead();
+        private final Function0<Object> bytesRead = SparkHadoopUtil.get().getFSBytesReadOnThreadCallback();
         private SparkColumns.Rows otherRows;
         private long leftInPart;
 
@@ -86,6 +92,8 @@ record TaskReader(
             columns.addAll(fromSpark.columns());
             columns.addAll(constants.build().columns());
             leftInPart -= fromSpark.rows();
+            metrics.incRecordsRead(fromSpark.rows());
+            metrics.setBytesRead(earlierBytes + (Long) bytesRead.apply());
             return new Batch(fromSpark.rows(), wanted.stream().map(columns::get).toList());
         }
 

@@ -10,6 +10,7 @@ import io.evenjoin.storage.store.Daemons;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.TaskContext;
+import org.apache.spark.executor.OutputMetrics;
 
 /** Gives each attempt of a task a writer into the job's staging folder. */
 @SuppressWarnings("NonApiType") // A receipt must be serialisable.
@@ -17,8 +18,9 @@ record StagedSinks(StagingArea staging, ResultFormat format) implements SinkFact
     @Override
     public PieceSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
         TaskMemory memory = TaskMemory.reserve(TaskContext.get(), Math.min(memoryBytes, format.writerMemoryBytes()));
+        OutputMetrics metrics = TaskContext.get().taskMetrics().outputMetrics();
         PieceSink<ArrayList<DataFile>> writer =
-                format.writer(kind -> staging.filesOf(kind, attemptName), memory.getUsed());
+                format.writer(kind -> new CountedFiles(staging.filesOf(kind, attemptName), metrics), memory.getUsed());
         return staging.isLocal() ? writer : new RemoteSink(writer);
     }
 

@@ -27,14 +27,17 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   private lazy val counts = JoinMetrics.create(sparkContext)
   @volatile private var hotKeys = Map.empty[String, SQLMetric]
 
+  /** Those of the latest run. */
+  @transient @volatile private var tables: Both[PlanTable] = _
+
   override def metrics: Map[String, SQLMetric] = counts ++ hotKeys
 
   @transient lazy val operands: Operands =
     new OnClause(condition, new Both(Expressions.list(left.output), Expressions.list(right.output))).operands(joinType)
 
   def newRun(packing: Packing, progress: JoinProgress): JoinRun = {
-    val tables = new Both(table(left, Side.LEFT), table(right, Side.RIGHT))
-    new JoinRun(sparkContext, conf, operands, tables, packing, progress)
+    tables = new Both(table(left, Side.LEFT), table(right, Side.RIGHT))
+    new JoinRun(sparkContext, conf, operands, tables.map[Table](table => table), packing, progress)
   }
 
   /** Where one of its columns is in the sides' batches. */
@@ -51,6 +54,8 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
     try {
       hotKeys = JoinMetrics.ofKeys(sparkContext, conf, report)
       JoinMetrics.post(sparkContext, metrics, report)
+      tables.left.show(report.counts.left)
+      tables.right.show(report.counts.right)
     } catch {
       case NonFatal(failure) => logWarning("The SQL tab will lack this join's figures", failure)
     }
@@ -58,7 +63,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   override protected def doExecute(): RDD[InternalRow] =
     newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output), show)
 
-  private def table(child: SparkPlan, side: Side): Table = {
+  private def table(child: SparkPlan, side: Side): PlanTable = {
     val layout = operands.layouts.on(side)
     val droppedIfNull =
       if (joinType.keepsUnmatched(side)) Nil

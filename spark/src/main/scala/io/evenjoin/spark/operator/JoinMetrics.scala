@@ -50,10 +50,15 @@ object JoinMetrics {
 
   def post(spark: SparkContext, metrics: Map[String, SQLMetric], report: JoinReport): Unit = {
     all.foreach(metric => metrics(metric.key).set(metric.value(report)))
-    val execution = spark.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)
-    if (metrics.size > all.size) SqlTab.redraw(spark, execution)
-    SQLMetrics.postDriverMetricUpdates(spark, execution, metrics.values.toSeq)
+    if (metrics.size > all.size) SqlTab.redraw(spark, execution(spark))
+    post(spark, metrics.values)
   }
+
+  /** Sends values that were set on the driver to the SQL tab. */
+  def post(spark: SparkContext, metrics: Iterable[SQLMetric]): Unit =
+    SQLMetrics.postDriverMetricUpdates(spark, execution(spark), metrics.toSeq)
+
+  private def execution(spark: SparkContext): String = spark.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)
 
   /** A key comes from the data, and Spark's page takes a label for markup. */
   private def harmless(key: String, conf: SQLConf): String =

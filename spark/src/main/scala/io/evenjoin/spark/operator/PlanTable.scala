@@ -25,7 +25,7 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
 
   override def scan(columns: java.util.List[Attribute], tuning: Tuning, coverage: Table.Coverage): RDD[Batch] = {
     val stored = if (files.isEmpty) columns else Expressions.list(columns.asScala.toSeq.map(origin(child, _)))
-    parquet.map(_.batches(stored, tuning, coverage)).getOrElse(throughSpark(stored, tuning.batchRows))
+    parquet.map(_.batches(stored, tuning, coverage)).getOrElse(throughSpark(stored, tuning.batchRows, coverage))
   }
 
   override def rowsByPartition(tuning: Tuning): java.util.Optional[java.util.List[java.lang.Long]] =
@@ -38,8 +38,15 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
 
   override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
 
-  private def throughSpark(columns: java.util.List[Attribute], batchRows: Int): RDD[Batch] = {
-    val source = child.session.withActive(files.map(narrowed(_, AttributeSet(columns.asScala))).getOrElse(child))
+  /** Gives the nodes that never ran the metrics that they would have had. The scan's listing has set those of its files. */
+  def show(rows: Long): Unit = files.foreach { scan =>
+    val bypassed = child.collect { case node if parquet.nonEmpty || (node ne scan) => node.metrics }
+    bypassed.flatMap(_.get("numOutputRows")).foreach(_.set(rows))
+    JoinMetrics.post(child.session.sparkContext, bypassed.flatMap(_.values).filter(_.value > 0))
+  }
+
+  private def throughSpark(columns: java.util.List[Attribute], batchRows: Int, coverage: Table.Coverage): RDD[Batch] = {
+    val source = child.session.withActive(files.map(narrowed(_, AttributeSet(columns.asScala), coverage)).getOrElse(child))
     val input = Expressions.list(source.output)
     val fields = Expressions.list(columns.asScala.toSeq.map(Expressions.bind(_, input).asInstanceOf[BoundReference]))
     val rows =
@@ -72,10 +79,13 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     case _ => origin(plan.children.head, column)
   }
 
-  /** The profile reads only the keys. Partition and metadata columns cost nothing, and stay. */
-  private def narrowed(scan: FileSourceScanExec, wanted: AttributeSet): FileSourceScanExec = {
+  /**
+   * The profile reads only the keys, through a copy whose metrics nobody sees. Partition and metadata columns cost nothing,
+   * and stay.
+   */
+  private def narrowed(scan: FileSourceScanExec, wanted: AttributeSet, coverage: Table.Coverage): FileSourceScanExec = {
     val (stored, free) = scan.output.splitAt(scan.requiredSchema.length)
-    if (stored.forall(wanted.contains)) {
+    if (stored.forall(wanted.contains) && coverage == Table.Coverage.ALL) {
       scan
     } else {
       val kept = stored.indices.filter(index => wanted.contains(stored(index)))

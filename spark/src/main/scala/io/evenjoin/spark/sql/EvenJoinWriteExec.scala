@@ -1,26 +1,44 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.operator.{EvenJoinExec, JoinMetrics}
+import io.evenjoin.storage.parquet.DataFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
+import org.apache.spark.sql.execution.datasources.BasicWriteJobStatsTracker
+import org.apache.spark.sql.execution.metric.SQLMetric
+import scala.jdk.CollectionConverters._
 
 /** Runs the [[EvenJoinExec]] under it as the command line does: into the tile writer, and then one atomic commit. */
 case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) extends UnaryExecNode {
   @transient private lazy val written: Array[InternalRow] = operator.whenReady {
-    operator.show(direct.run(session, operator).manifest.report)
+    val manifest = direct.run(session, operator).manifest
+    operator.show(manifest.report)
+    show(manifest.files.asScala.toSeq)
     forgetOldFiles()
     Array.empty
   }
 
   override def output: Seq[Attribute] = Nil
 
+  /** Those of Spark's own write, under its names, but for the times of commit steps that we do not have. */
+  override lazy val metrics: Map[String, SQLMetric] =
+    BasicWriteJobStatsTracker.metrics -- Seq(BasicWriteJobStatsTracker.TASK_COMMIT_TIME, BasicWriteJobStatsTracker.JOB_COMMIT_TIME)
+
   override def executeCollect(): Array[InternalRow] = written
 
   override protected def doExecute(): RDD[InternalRow] = sparkContext.parallelize(written.toSeq, 1)
 
   private def operator = child.asInstanceOf[EvenJoinExec]
+
+  private def show(files: Seq[DataFile]): Unit = {
+    metrics("numFiles").set(files.size.toLong)
+    metrics("numOutputBytes").set(files.map(_.bytes).sum)
+    metrics("numOutputRows").set(files.map(_.rows).sum)
+    metrics("numParts").set(files.filter(_.liesInFolder).map(file => file.name.stripSuffix(file.baseName)).distinct.size.toLong)
+    JoinMetrics.post(sparkContext, metrics.values)
+  }
 
   private def forgetOldFiles(): Unit = {
     val path = direct.write.outputPath

@@ -18,6 +18,7 @@ final class ResultFiles implements AutoCloseable {
     private final List<DataFile> finished = new ArrayList<>();
     private Optional<ParquetFile> open = Optional.empty();
     private long expectedRows;
+    private long announcedBytes;
     private boolean largestGroups;
 
     ResultFiles(ResultLayout layout, FileSource source, Limits limits) {
@@ -46,7 +47,9 @@ final class ResultFiles implements AutoCloseable {
         columns.addAll(otherSide);
         columns.sort(Comparator.comparingInt(ColumnChunk::ordinal));
         try {
-            fileWithRoomFor(rows).writeRowGroup(columns, rows);
+            ParquetFile file = fileWithRoomFor(rows);
+            file.writeRowGroup(columns, rows);
+            announce(rows, file.bytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -96,8 +99,16 @@ final class ResultFiles implements AutoCloseable {
 
     private void finishOpenFile() throws IOException {
         if (open.isPresent()) {
-            finished.add(open.get().finish());
+            DataFile file = open.get().finish();
+            finished.add(file);
+            announce(0, file.bytes());
+            announcedBytes = 0;
             open = Optional.empty();
         }
+    }
+
+    private void announce(long rows, long fileBytes) {
+        source.written(rows, fileBytes - announcedBytes);
+        announcedBytes = fileBytes;
     }
 }

@@ -1,0 +1,20 @@
+package io.evenjoin.spark.write;
+
+import io.evenjoin.storage.parquet.FileSource;
+import io.evenjoin.storage.parquet.NewFile;
+import java.io.IOException;
+import org.apache.spark.executor.OutputMetrics;
+
+/** Files whose rows and bytes are added to a task's output metrics as they are written. */
+record CountedFiles(FileSource files, OutputMetrics metrics) implements FileSource {
+    @Override
+    public NewFile create() throws IOException {
+        return files.create();
+    }
+
+    @Override
+    public void written(long rows, long bytes) {
+        metrics.setRecordsWritten(metrics.recordsWritten() + rows);
+        metrics.setBytesWritten(metrics.bytesWritten() + bytes);
+    }
+}
