@@ -47,10 +47,10 @@
       <version>3.54.1.0</version>
       <scope>runtime</scope>
     </dependency>
-    <!-- For SqlProgram, which runs on the jars of the evenjoin under test. -->
+    <!-- For the Spark programs and their listener, which run on the jars of the evenjoin under test. -->
     <dependency>
       <groupId>org.apache.spark</groupId>
-      <artifactId>spark-sql-api_2.13</artifactId>
+      <artifactId>spark-sql_2.13</artifactId>
       <version>${spark.version}</version>
       <scope>provided</scope>
     </dependency>

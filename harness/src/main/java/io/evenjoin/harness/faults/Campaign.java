@@ -1,5 +1,6 @@
 package io.evenjoin.harness.faults;
 
+import io.evenjoin.harness.faults.client.Client;
 import io.evenjoin.harness.faults.client.Reference;
 import io.evenjoin.harness.faults.client.ResultReader;
 import io.evenjoin.harness.faults.client.Store;
@@ -9,6 +10,7 @@ import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.schedule.Episode;
 import io.evenjoin.harness.faults.schedule.Scenario;
 import io.evenjoin.harness.faults.schedule.Schedule;
+import io.evenjoin.harness.faults.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +68,7 @@ final class Campaign {
 
         boolean whole = recorder().record(cluster.awaitWhole()).found().isEmpty();
         cluster.machines().backUp();
-        for (int i = 0; whole && i < episodes && Span.since(startMillis).seconds() < 60 * minutes; i++) {
+        for (int i = 0; whole && mayBegin(i, startMillis); i++) {
             whole = play(cluster, reference, schedule.next());
         }
         if (whole && !cluster.inspectStaging().found().isEmpty()) {
@@ -79,8 +81,27 @@ final class Campaign {
         }
     }
 
+    boolean mayBegin(int episode, long startMillis) {
+        return episode < episodes && Span.since(startMillis).seconds() < 60 * minutes;
+    }
+
+    int scale() {
+        return scale;
+    }
+
     List<String> clientNames() {
         return numbered("client", clients);
+    }
+
+    Client client(Testbed testbed, String name, List<String> nameNodes) {
+        return new Client(
+                name,
+                Testbed.enter(name),
+                launcher(),
+                testbed.client(name),
+                testbed.secretFile(),
+                catalogFile(),
+                nameNodes);
     }
 
     Path folder() {

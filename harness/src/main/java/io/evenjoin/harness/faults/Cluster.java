@@ -31,14 +31,18 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
 
     /** The promises hold for input that is still readable, so it gets more copies than a minority can take down. */
     void load(Path tables) throws IOException, InterruptedException {
-        Inspection started = awaitWhole(0);
-        if (!started.found().isEmpty()) {
-            throw new IOException("The cluster did not start: " + started.found());
-        }
+        awaitStart();
         clients.get(0).put(tables.resolve("clicks"), Store.CLICKS);
         clients.get(0).put(tables.resolve("impressions"), Store.IMPRESSIONS);
         clients.get(0).pack();
         spreadInput();
+    }
+
+    void awaitStart() throws IOException, InterruptedException {
+        Inspection started = awaitWhole(0);
+        if (!started.found().isEmpty()) {
+            throw new IOException("The cluster did not start: " + started.found());
+        }
     }
 
     void spreadInput() throws IOException {
@@ -82,7 +86,7 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
         return List.of(clients.get(0).status().activeHost(daemon).orElseThrow());
     }
 
-    private Inspection awaitWhole(int inputCopies) throws InterruptedException {
+    Inspection awaitWhole(int inputCopies) throws InterruptedException {
         long startMillis = System.currentTimeMillis();
         Optional<String> lack = lack(inputCopies);
         while (lack.isPresent() && Span.since(startMillis).seconds() < PATIENCE.toSeconds()) {

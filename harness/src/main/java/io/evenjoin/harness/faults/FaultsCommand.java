@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "faults",
         description = "Records clients and readers while machines fail, and checks the record against each promise.",
-        subcommands = {RunCommand.class, WatchCommand.class})
+        subcommands = {RunCommand.class, SqlCommand.class, WatchCommand.class})
 public final class FaultsCommand {
     @Command(description = "Merges histories and lists of faults, and holds them against each promise.")
     static int check(@Parameters(arity = "1..*", paramLabel = "FILE") List<Path> files) throws IOException {

@@ -8,7 +8,6 @@ import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.schedule.Scenario;
 import io.evenjoin.harness.faults.testbed.Testbed;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -46,32 +45,14 @@ final class RunCommand implements Callable<Integer> {
                 Store store = new Store(setup.coordinators(), campaign.catalogFile())) {
             List<String> nameNodes = testbed.relayedNameNodes();
             List<Client> clients = campaign.clientNames().stream()
-                    .map(name -> client(testbed, name, nameNodes))
+                    .map(name -> campaign.client(testbed, name, nameNodes))
                     .toList();
-            campaign.play(
-                    new Cluster(
-                            setup,
-                            testbed,
-                            clients,
-                            store,
-                            Files.readString(testbed.secretFile()).strip()),
-                    deck);
+            campaign.play(new Cluster(setup, testbed, clients, store, testbed.secret()), deck);
             long startMillis = System.currentTimeMillis();
             List<String> exposed = testbed.filesWithSecret();
             campaign.recorder()
                     .record(new Inspection(Inspection.Subject.EXPOSED_SECRETS, Span.since(startMillis), exposed));
         }
         return FaultsCommand.check(List.of(campaign.recorder().file()));
-    }
-
-    private Client client(Testbed testbed, String name, List<String> nameNodes) {
-        return new Client(
-                name,
-                Testbed.enter(name),
-                campaign.launcher(),
-                testbed.client(name),
-                testbed.secretFile(),
-                campaign.catalogFile(),
-                nameNodes);
     }
 }

@@ -59,11 +59,16 @@ final class Outcomes {
 
     static Stream<String> late(History history) {
         return Ordeal.ofEachJob(history).filter(Ordeal::timed).flatMap(ordeal -> {
-            double limitSeconds = 2 * calmSeconds(history, ordeal.job().client()) + ALLOWED_DELAY_SECONDS;
+            double limitSeconds =
+                    allowedSeconds(calmSeconds(history, ordeal.job().client()));
             return ordeal.job().span().seconds() > limitSeconds
                     ? Stream.of("%s was allowed %.0f s".formatted(ordeal, limitSeconds))
                     : Stream.empty();
         });
+    }
+
+    static double allowedSeconds(double calmSeconds) {
+        return 2 * calmSeconds + ALLOWED_DELAY_SECONDS;
     }
 
     static Stream<String> unclear(History history) {

@@ -7,21 +7,26 @@ import java.util.stream.Stream;
 
 /** Each promise that a history is held against. docs/promises.md has their sources and the figures. */
 public enum Promise {
-    EXACT("a committed job holds exactly the true result", Results::wrongAfterCommit),
-    ALL_OR_NOTHING("readers see nothing or a whole result", Results::partlyVisible),
-    ONE_WINNER(
-            "a result never changes unless it is overwritten",
-            history -> Stream.concat(Results.changed(history), Races.wonTwice(history))),
+    EXACT("a committed job holds exactly the true result", Results::wrongAfterCommit, Statements::wrong),
+    ALL_OR_NOTHING("readers see nothing or a whole result", Results::partlyVisible, Statements::partlyVisible),
+    ONE_WINNER("a result never changes unless it is overwritten", Results::changed, Races::wonTwice),
     DURABLE("a committed result survives", Results::lost),
-    SURVIVES_MINORITY("a minority never fails a job, and running it again settles it", Outcomes::failedWithoutCause),
+    SURVIVES_MINORITY(
+            "a minority never fails a job, and running it again settles it",
+            Outcomes::failedWithoutCause,
+            Statements::commandFailed),
     REFUSES("a result over its limit is refused, and no other", Outcomes::misjudgedSize),
     PATIENT("jobs wait while the only coordinator restarts", Outcomes::failedByRestart),
-    BOUNDED_DELAY("such a job takes at most twice its calm time plus 60 s", Outcomes::late),
-    EXPLICIT_FAILURE("too few machines is exit code 4 within two minutes, never a hang", Outcomes::unclear),
+    BOUNDED_DELAY("such a job takes at most twice its calm time plus 60 s", Outcomes::late, Statements::late),
+    EXPLICIT_FAILURE(
+            "too few machines is exit code 4 within two minutes, never a hang", Outcomes::unclear, Statements::hung),
     EVEN_LOAD("no worker has more than twice the average load", Loads::uneven),
     REJOINS("a machine that comes back serves again", found(Inspection.Subject.MACHINES_STILL_DOWN)),
     TIDY("abandoned staging files are removed", found(Inspection.Subject.ABANDONED_FILES)),
-    DISCREET("the secret shows in no process list, log or manifest", found(Inspection.Subject.EXPOSED_SECRETS));
+    DISCREET("the secret shows in no process list, log or manifest", found(Inspection.Subject.EXPOSED_SECRETS)),
+    ONE_VERSION("a result is of one version of its input, or the error is INPUT_CHANGED", Statements::ofTwoVersions),
+    NO_WORSE("with the jar, Spark finishes whatever it finishes without", Statements::worseThanControl),
+    TAKEN_OVER("a hinted join, and a write directly over it, are evenjoin's", Statements::notOurs);
 
     private interface Check {
         Stream<String> violations(History history);
@@ -30,11 +35,11 @@ public enum Promise {
     private final String statement;
 
     @SuppressWarnings("ImmutableEnumChecker") // Every check is a pure function.
-    private final Check check;
+    private final List<Check> checks;
 
-    Promise(String statement, Check check) {
+    Promise(String statement, Check... checks) {
         this.statement = statement;
-        this.check = check;
+        this.checks = List.of(checks);
     }
 
     public String statement() {
@@ -43,7 +48,10 @@ public enum Promise {
 
     /** The evidence for each violation in the history. */
     public List<String> violations(History history) {
-        return check.violations(history).distinct().toList();
+        return checks.stream()
+                .flatMap(check -> check.violations(history))
+                .distinct()
+                .toList();
     }
 
     private static Check found(Inspection.Subject subject) {

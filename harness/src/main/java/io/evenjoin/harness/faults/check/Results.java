@@ -50,7 +50,7 @@ final class Results {
     }
 
     static Stream<String> partlyVisible(History history) {
-        return history.all(Read.class)
+        return history.readsOfJobs()
                 .filter(read -> switch (read.sight()) {
                     case NOTHING -> false;
                     case ROWS -> !isSomeJobsResult(history, read);
@@ -118,7 +118,7 @@ final class Results {
     }
 
     private static Stream<Read> sightings(History history) {
-        return history.all(Read.class).filter(read -> read.sight() == Sight.ROWS);
+        return history.readsOfJobs().filter(read -> read.sight() == Sight.ROWS);
     }
 
     private static Stream<Read> readsAfter(History history, Job job) {

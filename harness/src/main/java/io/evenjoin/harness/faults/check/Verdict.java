@@ -3,6 +3,7 @@ package io.evenjoin.harness.faults.check;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.evenjoin.harness.faults.history.Execution;
 import io.evenjoin.harness.faults.history.Fault;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
@@ -36,7 +37,13 @@ public final class Verdict {
     }
 
     public void print(PrintStream out) {
-        printCoverage(out);
+        printSetup(out);
+        if (history.jobs().findAny().isPresent()) {
+            printJobs(out);
+        }
+        if (history.executions().findAny().isPresent()) {
+            printStatements(out);
+        }
         violations.forEach((promise, found) -> {
             out.printf("%-6s %-17s %s%n", found.isEmpty() ? "kept" : "BROKEN", promise, promise.statement());
             found.forEach(evidence -> out.print(evidence.indent(9)));
@@ -44,7 +51,7 @@ public final class Verdict {
         out.printf("promises: %d passed, %d failed%n", violations.size() - broken().size(), broken().size());
     }
 
-    private void printCoverage(PrintStream out) {
+    private void printSetup(PrintStream out) {
         Setup setup = history.setup();
         out.printf(
                 "commit %s, seed %d, %d workers, %d coordinators%n",
@@ -52,6 +59,9 @@ public final class Verdict {
                 setup.seed(),
                 setup.workers().size(),
                 setup.coordinators().size());
+    }
+
+    private void printJobs(PrintStream out) {
         out.printf(
                 "%d jobs, %d of them faulted; %d reads%n",
                 history.jobs().count(), faulted.size(), history.all(Read.class).count());
@@ -78,6 +88,30 @@ public final class Verdict {
                         .max()
                         .orElse(0),
                 Loads.reports(history).mapToDouble(Loads::ratio).max().orElse(0));
+    }
+
+    private void printStatements(PrintStream out) {
+        List<Trial> ours = Trial.ours(history).toList();
+        out.printf(
+                "%d statements with evenjoin, %d of them faulted; %d reads%n",
+                ours.size(),
+                ours.stream().filter(trial -> !trial.faults().isEmpty()).count(),
+                history.all(Read.class).count());
+        out.println("by outcome: " + tally(Trial.all(history).map(Verdict::outcome)));
+        out.println("by sink: "
+                + tally(ours.stream().map(trial -> trial.execution().request().sink())));
+        out.println("by fault: "
+                + tally(ours.stream().flatMap(trial -> trial.faults().stream().map(Fault::kind))));
+        out.println("by stage struck: " + tally(ours.stream().flatMap(Trial::stagesStruck)));
+        out.println("by Spark's reaction: "
+                + tally(ours.stream()
+                        .flatMap(trial -> trial.execution().lines(Execution.REACTION).stream()
+                                .distinct())));
+    }
+
+    private static String outcome(Trial trial) {
+        return trial.execution().frontend()
+                + (!trial.execution().finished() ? " failed" : trial.exact() ? " exact" : " wrong");
     }
 
     private static Stream<String> stagesStruck(Ordeal ordeal) {

@@ -119,7 +119,7 @@ public record Client(
         return clusterFolder.resolve("pack.log");
     }
 
-    private ProcessBuilder command(String... words) {
+    ProcessBuilder command(String... words) {
         List<String> command = new ArrayList<>(entrance);
         command.add(launcher.toString());
         command.addAll(List.of(words));

@@ -6,6 +6,7 @@ import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.Request;
 import io.evenjoin.harness.faults.history.Way;
 import io.evenjoin.harness.faults.schedule.Query;
+import io.evenjoin.harness.faults.schedule.Sql;
 import io.evenjoin.harness.faults.schedule.Submission;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,9 +42,7 @@ public final class Reference {
     public Reference(Path folder, long seed, int scale) throws IOException, SQLException {
         try (Connection duckDb = connect();
                 Statement statement = duckDb.createStatement()) {
-            statement.execute(script().replace("${SEED}", "" + seed).replace("${SCALE}", "" + scale));
-            export(statement, folder.resolve("clicks"), FILES_PER_SCALE * scale);
-            export(statement, folder.resolve("impressions"), FILES_PER_SCALE * scale);
+            makeTables(statement, folder, seed, scale);
             for (Query query : Query.values()) {
                 answers.put(query, fingerprint(statement, query.referenceSql()));
                 if (query.suits(Way.REPORT)) {
@@ -78,7 +77,14 @@ public final class Reference {
         }
     }
 
-    private static Fingerprint fingerprint(Statement statement, String query) throws SQLException {
+    static void makeTables(Statement statement, Path folder, long seed, int scale) throws IOException, SQLException {
+        statement.execute(script().replace("${SEED}", "" + seed).replace("${SCALE}", "" + scale));
+        export(statement, folder.resolve("clicks"), FILES_PER_SCALE * scale);
+        export(statement, folder.resolve("impressions"), FILES_PER_SCALE * scale);
+    }
+
+    static Fingerprint fingerprint(Statement statement, String rows) throws SQLException {
+        String query = RunDependentColumns.normalize(statement, rows);
         String sql = """
                 SELECT count(*),
                        (SELECT string_agg(column_name || ' ' || column_type, ', ') FROM (DESCRIBE %s)),
@@ -92,8 +98,12 @@ public final class Reference {
 
     private static Fingerprint report(Statement statement, Query query) throws SQLException {
         statement.execute("CREATE OR REPLACE VIEW joined AS " + query.referenceSql());
+        return report(statement, Sql.report(query.how()));
+    }
+
+    static Fingerprint report(Statement statement, String sql) throws SQLException {
         List<String> rows = new ArrayList<>();
-        try (ResultSet row = statement.executeQuery(SqlProgram.reportSql(query.how()))) {
+        try (ResultSet row = statement.executeQuery(sql)) {
             while (row.next()) {
                 rows.add(row.getString(1));
             }
@@ -109,7 +119,7 @@ public final class Reference {
         }
     }
 
-    private static Connection connect() throws SQLException {
+    static Connection connect() throws SQLException {
         return DriverManager.getConnection("jdbc:duckdb:;threads=2");
     }
 

@@ -19,11 +19,19 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.hadoop.fs.FileUtil;
 
-/** Reads one result folder as an analyst's tool would, and records what it saw. */
-public record ResultReader(Store store, String out, Recorder recorder) {
+/**
+ * Reads one result folder as an analyst's tool would, and records what it saw.
+ *
+ * @param beforePartitions the time between listing the folder and listing the partitions in it
+ */
+public record ResultReader(Store store, String out, Recorder recorder, Duration beforePartitions) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration REREAD_INTERVAL = Duration.ofSeconds(10);
     private static final Duration AUDIT_PATIENCE = Duration.ofMinutes(2);
+
+    public ResultReader(Store store, String out, Recorder recorder) {
+        this(store, out, recorder, Duration.ZERO);
+    }
 
     /** Lists the folder all the time, and reads it whenever the listing changes, and now and then besides. */
     public Read pollUntil(BooleanSupplier stop) throws InterruptedException {
@@ -50,11 +58,11 @@ public record ResultReader(Store store, String out, Recorder recorder) {
         return recorder.record(read);
     }
 
-    private Optional<Read> read(Purpose purpose, Predicate<List<String>> worthReading) {
+    private Optional<Read> read(Purpose purpose, Predicate<List<String>> worthReading) throws InterruptedException {
         long startMillis = System.currentTimeMillis();
         List<String> files = List.of();
         try {
-            files = store.list(out);
+            files = store.list(out, beforePartitions);
             if (!worthReading.test(files)) {
                 return Optional.empty();
             }

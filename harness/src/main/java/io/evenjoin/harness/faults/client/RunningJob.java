@@ -1,70 +1,39 @@
 package io.evenjoin.harness.faults.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.evenjoin.harness.faults.history.Job;
-import io.evenjoin.harness.faults.history.Reply;
 import io.evenjoin.harness.faults.history.Request;
-import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.schedule.Moment;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.PrintStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** A submitted join, followed through its progress lines. All that it prints is kept in a log. */
+/** A submitted join. */
 public final class RunningJob {
-    /** Well beyond every promised time, so that lateness and a hang can be told apart. */
-    private static final Duration HANG = Duration.ofMinutes(5);
-
-    private static final Pattern PROGRESS = Pattern.compile("^\\W*\\d+%\\W+([a-z]+(?: \\d+|:?(?: [a-z]+)+)?)");
-
-    /** The first words of a batch and of our Spark program, which print no progress. */
-    private static final Pattern BEGINNING = Pattern.compile("Checking \\d+ jobs|" + SqlProgram.BEGINNING);
-
-    private final long startMillis = System.currentTimeMillis();
-    private final Map<Moment, CompletableFuture<Void>> moments = new EnumMap<>(Moment.class);
-    private final List<Job.Stage> stages = new ArrayList<>();
-    private final List<String> messages = new ArrayList<>();
     private final Client client;
+    private final RunningCommand command;
     private final CompletableFuture<List<Job>> jobs;
 
     /** Only a batch has several requests. Each becomes a job of its own in the history. */
     public RunningJob(String name, int episode, Client client, List<Request> requests, Path logFolder)
             throws IOException {
         this.client = client;
-        Stream.of(Moment.values()).forEach(moment -> moments.put(moment, new CompletableFuture<>()));
-        Path stdout = logFolder.resolve(name + ".out");
-        Process process = client.submit(requests, logFolder.resolve(name + ".batch"))
-                .redirectOutput(stdout.toFile())
-                .start();
-
-        jobs = Background.start(() -> {
-            try {
-                Reply reply = follow(process, stdout, logFolder.resolve(name + ".err"));
-                Span span = Span.since(startMillis);
-                return IntStream.range(0, requests.size())
+        command = new RunningCommand(
+                client.submit(requests, logFolder.resolve(name + ".batch")),
+                RunningCommand.PROGRESS,
+                logFolder.resolve(name));
+        jobs = command.outcome()
+                .thenApply(outcome -> IntStream.range(0, requests.size())
                         .mapToObj(i -> new Job(
-                                name, episode, client.name(), requests.get(i), span, stages, reply.ofLine(i + 1)))
-                        .toList();
-            } finally {
-                moments.values().forEach(moment -> moment.complete(null));
-            }
-        });
+                                name,
+                                episode,
+                                client.name(),
+                                requests.get(i),
+                                outcome.span(),
+                                outcome.stages(),
+                                outcome.reply().ofLine(i + 1)))
+                        .toList());
     }
 
     public String client() {
@@ -72,57 +41,10 @@ public final class RunningJob {
     }
 
     public void await(Moment moment) {
-        moments.get(moment).join();
+        command.await(moment);
     }
 
     public CompletableFuture<List<Job>> jobs() {
         return jobs;
-    }
-
-    /** Spreads the moments over the ten seconds that such a job takes. */
-    private void guessMoments() {
-        List<Moment> guessed = List.copyOf(EnumSet.range(Moment.PROFILE, Moment.FOURTH_COMMIT_STEP));
-        moments.get(Moment.START).complete(null);
-        guessed.forEach(
-                moment -> moments.get(moment).completeOnTimeout(null, 2 + guessed.indexOf(moment), TimeUnit.SECONDS));
-    }
-
-    private Reply follow(Process process, Path stdout, Path log) throws IOException, InterruptedException {
-        CompletableFuture<Path> stderr = Background.start(() -> readProgress(process, log));
-        boolean ended = process.waitFor(HANG.toSeconds(), TimeUnit.SECONDS);
-        if (!ended) {
-            process.descendants().forEach(ProcessHandle::destroyForcibly);
-            process.toHandle().destroyForcibly();
-        }
-        stderr.join();
-        String lastLine = Files.readAllLines(stdout).stream().reduce("", (earlier, later) -> later);
-        return new Reply(ended ? process.exitValue() : Reply.HUNG, lastLine, String.join("\n", messages));
-    }
-
-    private Path readProgress(Process process, Path log) throws IOException {
-        try (BufferedReader stderr = process.errorReader(UTF_8);
-                PrintStream copy = new PrintStream(log.toFile(), UTF_8)) {
-            stderr.lines().forEach(line -> {
-                note(line);
-                copy.println(Instant.now() + " " + line);
-            });
-        }
-        return log;
-    }
-
-    private void note(String line) {
-        Matcher progress = PROGRESS.matcher(line);
-        if (!progress.find()) {
-            messages.add(line);
-            if (BEGINNING.matcher(line).matches()) {
-                guessMoments();
-            }
-        } else if (stages.isEmpty() || !stages.get(stages.size() - 1).name().equals(progress.group(1))) {
-            stages.add(new Job.Stage(progress.group(1), System.currentTimeMillis()));
-            List<String> names = stages.stream().map(Job.Stage::name).toList();
-            moments.keySet().stream()
-                    .filter(moment -> moment.reachedIn(names))
-                    .forEach(moment -> moments.get(moment).complete(null));
-        }
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Reply;
 import io.evenjoin.harness.faults.history.Request;
 import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.schedule.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,18 +43,9 @@ public final class SqlProgram {
         }
     }
 
-    /** In words that Spark and DuckDB share. Groups that read one side take another path than those that read both. */
-    static String reportSql(String how) {
-        return """
-                SELECT concat_ws(' ', minute, band, pairs, costs, bids, newest) FROM (
-                  SELECT minute(clicked_at) %% 3 AS minute, %s AS band, count(*) AS pairs, sum(cost) AS costs,
-                    count(bid) AS bids, max(click_id) AS newest
-                  FROM joined GROUP BY ALL)""".formatted(how.equals("full") ? "click_id % 2" : "slot");
-    }
-
     private static Object report(Dataset<Row> joined, String how) {
         joined.createOrReplaceTempView("joined");
-        Dataset<Row> report = joined.sparkSession().sql(reportSql(how));
+        Dataset<Row> report = joined.sparkSession().sql(Sql.report(how));
         report.explain();
         return Map.of(
                 "report",
@@ -84,7 +76,7 @@ public final class SqlProgram {
     }
 
     /** Spark's own stop waits half a minute for a silent worker, which is no part of the query's time. */
-    private static void exit(int exitCode, Object reply) throws IOException {
+    static void exit(int exitCode, Object reply) throws IOException {
         System.out.println(JSON.writeValueAsString(reply));
         Runtime.getRuntime().halt(exitCode);
     }

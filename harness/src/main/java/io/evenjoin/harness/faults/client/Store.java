@@ -5,6 +5,9 @@ import static java.util.Map.entry;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +16,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 
 /** The cluster's HDFS through a stock Hadoop client, which knows nothing of manifests or commits. */
@@ -100,6 +105,27 @@ public final class Store implements AutoCloseable {
         return fewest;
     }
 
+    /** Copies a local table to {@code path}, with a copy of each block on every worker. */
+    public void put(java.nio.file.Path table, String path, int workers) throws IOException {
+        hdfs.mkdirs(new Path(path));
+        try (Stream<java.nio.file.Path> files = Files.list(table)) {
+            for (java.nio.file.Path file : files.toList()) {
+                try (OutputStream copy =
+                        hdfs.create(new Path(path, file.getFileName().toString()), (short) workers)) {
+                    Files.copy(file, copy);
+                }
+            }
+        }
+    }
+
+    /** Renames each file of one folder over its namesake in another. */
+    public void moveFiles(String from, String to) throws IOException {
+        FileContext files = FileContext.getFileContext(hdfs.getConf());
+        for (FileStatus file : hdfs.listStatus(new Path(from))) {
+            files.rename(file.getPath(), new Path(to, file.getPath().getName()), Options.Rename.OVERWRITE);
+        }
+    }
+
     public void discard(String out) {
         try {
             if (Catalog.holds(out)) {
@@ -124,16 +150,18 @@ public final class Store implements AutoCloseable {
     }
 
     /** The names of a folder's data files, plain or packed, or the paths of a table's. */
-    List<String> list(String out) throws IOException {
+    List<String> list(String out, Duration beforePartitions) throws IOException, InterruptedException {
         if (Catalog.holds(out)) {
             return catalog.list(out);
         }
         List<String> files = new ArrayList<>();
         try {
-            for (FileStatus file : hdfs.listStatus(new Path(RESULTS, out))) {
+            FileStatus[] top = hdfs.listStatus(new Path(RESULTS, out));
+            Thread.sleep(beforePartitions.toMillis());
+            for (FileStatus file : top) {
                 String name = file.getPath().getName();
                 if (isPartition(file)) {
-                    list(out + "/" + name).forEach(inside -> files.add(name + "/" + inside));
+                    list(out + "/" + name, Duration.ZERO).forEach(inside -> files.add(name + "/" + inside));
                 } else if (name.endsWith(".parquet") || name.endsWith(".packed")) {
                     files.add(name);
                 }
@@ -155,7 +183,7 @@ public final class Store implements AutoCloseable {
     }
 
     private static boolean isPartition(FileStatus file) {
-        return file.isDirectory() && file.getPath().getName().startsWith("slot=");
+        return file.isDirectory() && file.getPath().getName().matches("(slot|day)=.*");
     }
 
     private List<FileStatus> inputFiles() throws IOException {

@@ -8,8 +8,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Setup.class, name = "setup"),
     @JsonSubTypes.Type(value = Job.class, name = "job"),
+    @JsonSubTypes.Type(value = Execution.class, name = "execution"),
     @JsonSubTypes.Type(value = Read.class, name = "read"),
     @JsonSubTypes.Type(value = Fault.class, name = "fault"),
     @JsonSubTypes.Type(value = Inspection.class, name = "inspection")
 })
-public sealed interface Event permits Setup, Job, Read, Fault, Inspection {}
+public sealed interface Event permits Setup, Job, Execution, Read, Fault, Inspection {}

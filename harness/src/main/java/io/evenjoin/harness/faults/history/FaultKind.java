@@ -36,5 +36,11 @@ public enum FaultKind {
     /** The same, but the links come and go every few seconds. */
     FLAP_LINKS,
     /** The renames of embedded jobs reach the name node together, and some of them late. No machine is down. */
-    LATE_RENAMES
+    LATE_RENAMES,
+    /** SIGPWR for a stock Spark's worker and its executor, as before a spot machine is taken away. */
+    DECOMMISSION,
+    /** Each file of an input is replaced, in one rename, by one of the same length with other rows. */
+    REPLACE_INPUT,
+    /** The same, by a shorter file. */
+    SHORTEN_INPUT
 }

@@ -39,6 +39,17 @@ public record History(List<Event> events) {
         return jobs().filter(job -> job.out().equals(out));
     }
 
+    public Stream<Execution> executions() {
+        return all(Execution.class);
+    }
+
+    /** The reads of what jobs write, and not of what statements write. */
+    public Stream<Read> readsOfJobs() {
+        return all(Read.class)
+                .filter(read ->
+                        executions().noneMatch(execution -> execution.out().equals(read.out())));
+    }
+
     public Stream<Read> readsOf(String out) {
         return all(Read.class).filter(read -> read.out().equals(out));
     }

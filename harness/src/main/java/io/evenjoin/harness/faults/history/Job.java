@@ -7,7 +7,14 @@ import java.util.Optional;
 public record Job(String name, int episode, String client, Request request, Span span, List<Stage> stages, Reply reply)
         implements Event {
     /** A stage that the job announced on stderr. */
-    public record Stage(String name, long atMillis) {}
+    public record Stage(String name, long atMillis) {
+        public static String at(List<Stage> stages, long millis) {
+            return stages.stream()
+                    .filter(stage -> stage.atMillis() <= millis)
+                    .map(Stage::name)
+                    .reduce("start", (earlier, later) -> later);
+        }
+    }
 
     public String out() {
         return request.out();
@@ -38,9 +45,6 @@ public record Job(String name, int episode, String client, Request request, Span
     }
 
     public String stageAt(long millis) {
-        return stages.stream()
-                .filter(stage -> stage.atMillis() <= millis)
-                .map(Stage::name)
-                .reduce("start", (earlier, later) -> later);
+        return Stage.at(stages, millis);
     }
 }

@@ -17,7 +17,9 @@ public enum Moment {
     THIRD_COMMIT_STEP("commit", 3),
     FOURTH_COMMIT_STEP("commit", 4),
     /** The command has exited. */
-    DONE("", Integer.MAX_VALUE);
+    DONE("", Integer.MAX_VALUE),
+    /** Only in a statement: another operator, or Spark's own write, reads the join's rows. */
+    CONSUME("consume", 1);
 
     private final String stage;
     private final int occurrence;

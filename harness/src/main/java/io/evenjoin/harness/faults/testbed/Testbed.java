@@ -4,6 +4,7 @@ import io.evenjoin.harness.faults.client.Store;
 import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Setup;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -73,6 +75,10 @@ public final class Testbed implements Machines, AutoCloseable {
         return folder.resolve("secret");
     }
 
+    public String secret() throws IOException {
+        return Files.readString(secretFile()).strip();
+    }
+
     /** The logs and stored files, manifests among them, that hold the secret. */
     public List<String> filesWithSecret() {
         return Shell.run("cd %s; grep -rlsFf secret logs jobs disks/*/ || true".formatted(folder))
@@ -102,6 +108,11 @@ public final class Testbed implements Machines, AutoCloseable {
                 processes.signal("TERM");
                 yield () -> {};
             }
+            case DECOMMISSION -> {
+                processes.signal("PWR");
+                yield () -> inflict(FaultKind.KILL, targets).run();
+            }
+            case REPLACE_INPUT, SHORTEN_INPUT -> throw new IllegalArgumentException(kind + " strikes no machine");
             case SLOW -> processes.slowDown(folder.resolve("slow"), Duration.ofMillis(75), Duration.ofMillis(25));
             case CRAWL -> processes.slowDown(folder.resolve("crawl"), Duration.ofMillis(450), Duration.ofMillis(50));
             case FREEZE, PAUSE -> {
@@ -153,13 +164,25 @@ public final class Testbed implements Machines, AutoCloseable {
         nodes.values().forEach(Node::saveLogs);
     }
 
+    /** Gives a client's machine a disk and a daemon, which faults then strike like a node. The command gets a folder on that disk. */
+    public void startDaemon(String machine, Function<Path, List<String>> command) {
+        addNode(machine, command.apply(nodeFolder(machine))).start();
+    }
+
     private void addNode(String name, String role, String... options) {
+        addNode(
+                name,
+                Stream.concat(nodeCommand(role, name, nodeFolder(name)).stream(), Stream.of(options))
+                        .toList());
+    }
+
+    private Node addNode(String name, List<String> command) {
         Disk disk = new Disk(
                 folder.resolve("disks/" + name + ".img"), nodeFolder(name).getParent());
         disk.format();
-        List<String> command = Stream.concat(nodeCommand(role, name, nodeFolder(name)).stream(), Stream.of(options))
-                .toList();
-        nodes.put(name, new Node(name, command, disk, folder.resolve("logs").resolve(name)));
+        Node node = new Node(name, command, disk, folder.resolve("logs").resolve(name));
+        nodes.put(name, node);
+        return node;
     }
 
     private List<String> nodeCommand(String role, String host, Path nodeFolder) {

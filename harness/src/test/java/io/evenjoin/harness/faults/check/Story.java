@@ -136,12 +136,12 @@ final class Story {
         return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply));
     }
 
-    private Story add(Event event) {
+    Story add(Event event) {
         events.add(event);
         return this;
     }
 
-    private static Span span(int fromSeconds, int untilSeconds) {
+    static Span span(int fromSeconds, int untilSeconds) {
         return new Span(1000L * fromSeconds, 1000L * untilSeconds);
     }
 }

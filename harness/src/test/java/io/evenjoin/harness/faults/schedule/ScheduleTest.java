@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Setup;
+import io.evenjoin.harness.faults.history.Sink;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ScheduleTest {
     @Test
     void aSeedReplaysItsSchedule() {
         assertThat(episodes(7)).isEqualTo(episodes(7)).isNotEqualTo(episodes(8));
+        assertThat(sqlEpisodes(7)).isEqualTo(sqlEpisodes(7)).isNotEqualTo(sqlEpisodes(8));
     }
 
     @Test
@@ -20,8 +24,16 @@ class ScheduleTest {
                 .flatMap(episode -> episode.strikes().stream())
                 .toList();
 
-        assertThat(strikes).map(Strike::kind).contains(FaultKind.values());
-        assertThat(strikes).map(Strike::moment).contains(Moment.values());
+        List<Strike> ofStatements = sqlEpisodes(7).stream()
+                .flatMap(episode -> episode.runs().stream())
+                .flatMap(run -> run.strikes().stream())
+                .toList();
+        EnumSet<FaultKind> onlyOfStatements = EnumSet.range(FaultKind.DECOMMISSION, FaultKind.SHORTEN_INPUT);
+
+        assertThat(strikes).map(Strike::kind).containsAll(EnumSet.complementOf(onlyOfStatements));
+        assertThat(ofStatements).map(Strike::kind).containsAll(onlyOfStatements);
+        assertThat(ofStatements).map(Strike::moment).contains(Moment.CONSUME);
+        assertThat(strikes).map(Strike::moment).containsAll(EnumSet.range(Moment.START, Moment.DONE));
     }
 
     @Test
@@ -34,9 +46,20 @@ class ScheduleTest {
                 .isTrue();
     }
 
+    private static List<SqlEpisode> sqlEpisodes(long seed) {
+        SqlSchedule schedule = new SqlSchedule(
+                setup(seed),
+                new SqlSchedule.Choices(
+                        List.of(SqlScenario.values()), List.of(Sides.values()), List.of(Sink.values())));
+        return Stream.generate(schedule::next).limit(100).toList();
+    }
+
+    private static Setup setup(long seed) {
+        return new Setup("abc", seed, List.of("c1"), List.of("w1", "w2", "w3", "w4", "w5"));
+    }
+
     private static List<Episode> episodes(long seed) {
-        Setup setup = new Setup("abc", seed, List.of("c1"), List.of("w1", "w2", "w3", "w4", "w5"));
-        Schedule schedule = new Schedule(setup, List.of("a", "b"), Scenario.deck());
+        Schedule schedule = new Schedule(setup(seed), List.of("a", "b"), Scenario.deck());
         return IntStream.range(0, 300)
                 .mapToObj(
                         i -> i < 200 ? schedule.next() : schedule.next(Scenario.values()[i % Scenario.values().length]))

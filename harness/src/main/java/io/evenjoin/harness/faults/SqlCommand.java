@@ -1,0 +1,85 @@
+package io.evenjoin.harness.faults;
+
+import io.evenjoin.harness.faults.client.Client;
+import io.evenjoin.harness.faults.client.SqlClient;
+import io.evenjoin.harness.faults.client.SqlReference;
+import io.evenjoin.harness.faults.client.StockSpark;
+import io.evenjoin.harness.faults.client.Store;
+import io.evenjoin.harness.faults.history.Setup;
+import io.evenjoin.harness.faults.history.Sink;
+import io.evenjoin.harness.faults.schedule.Sides;
+import io.evenjoin.harness.faults.schedule.SqlScenario;
+import io.evenjoin.harness.faults.schedule.SqlSchedule;
+import io.evenjoin.harness.faults.testbed.Testbed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "sql",
+        description =
+                "Like run, for statements of `evenjoin sql` and of a stock Spark with the jar. Spark without the jar meets the same faults, as the control.")
+final class SqlCommand implements Callable<Integer> {
+    private static final String CLIENT = "client-0";
+
+    @Mixin
+    private Campaign campaign;
+
+    @Option(names = "--workers", description = "Of evenjoin's cluster, and as many of the stock Spark.")
+    private int workers = 3;
+
+    @Option(names = "--scenarios", split = ",")
+    private List<SqlScenario> scenarios = List.of(SqlScenario.values());
+
+    @Option(names = "--sides", split = ",")
+    private List<Sides> sides = List.of(Sides.values());
+
+    @Option(names = "--sinks", split = ",")
+    private List<Sink> sinks = List.of(Sink.values());
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, SQLException {
+        Setup setup = campaign.begin(Campaign.numbered("coordinator", 1), Campaign.numbered("worker", workers));
+        Path evenjoin = campaign.launcher().getParent().getParent();
+        List<String> twins =
+                setup.workers().stream().map(SqlSchedule::stockTwin).toList();
+        StockSpark stock = new StockSpark(
+                campaign.folder().resolve("spark"),
+                evenjoin,
+                twins,
+                setup.coordinators().get(0));
+        List<String> otherMachines = Stream.concat(Stream.of(CLIENT, StockSpark.MASTER), twins.stream())
+                .toList();
+        try (Testbed testbed = new Testbed(setup, otherMachines, campaign.launcher(), campaign.folder());
+                Store store = new Store(setup.coordinators(), campaign.catalogFile())) {
+            stock.install();
+            testbed.startDaemon(StockSpark.MASTER, stock::master);
+            twins.forEach(twin -> testbed.startDaemon(twin, disk -> stock.worker(twin, disk)));
+            Client client = campaign.client(testbed, CLIENT, List.of());
+            play(new Cluster(setup, testbed, List.of(client), store, testbed.secret()), new SqlClient(client, stock));
+        }
+        return FaultsCommand.check(List.of(campaign.recorder().file()));
+    }
+
+    private void play(Cluster cluster, SqlClient client) throws IOException, InterruptedException, SQLException {
+        long startMillis = System.currentTimeMillis();
+        SqlReference reference = new SqlReference(campaign.folder().resolve("tables"));
+        reference.makeTables(cluster.setup().seed(), campaign.scale());
+        cluster.awaitStart();
+        cluster.store().put(reference.folderOf(SqlReference.Clicks.USUAL), Store.CLICKS, workers);
+        cluster.store().put(reference.impressions(), Store.IMPRESSIONS, workers);
+
+        SqlSchedule schedule = new SqlSchedule(cluster.setup(), new SqlSchedule.Choices(scenarios, sides, sinks));
+        Path logs = campaign.folder().resolve("jobs");
+        boolean whole = true;
+        for (int i = 0; whole && campaign.mayBegin(i, startMillis); i++) {
+            whole = new SqlEpisodePlayer(cluster, client, reference, campaign.recorder(), logs, schedule.next()).play();
+        }
+    }
+}

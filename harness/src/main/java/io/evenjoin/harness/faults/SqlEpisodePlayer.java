@@ -1,0 +1,151 @@
+package io.evenjoin.harness.faults;
+
+import io.evenjoin.harness.faults.client.Background;
+import io.evenjoin.harness.faults.client.ResultReader;
+import io.evenjoin.harness.faults.client.RunningCommand;
+import io.evenjoin.harness.faults.client.RunningCommand.Outcome;
+import io.evenjoin.harness.faults.client.SqlClient;
+import io.evenjoin.harness.faults.client.SqlReference;
+import io.evenjoin.harness.faults.client.SqlReference.Clicks;
+import io.evenjoin.harness.faults.client.Store;
+import io.evenjoin.harness.faults.history.Execution;
+import io.evenjoin.harness.faults.history.Fault;
+import io.evenjoin.harness.faults.history.FaultKind;
+import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.history.Recorder;
+import io.evenjoin.harness.faults.history.Span;
+import io.evenjoin.harness.faults.history.SqlRequest;
+import io.evenjoin.harness.faults.schedule.Moment;
+import io.evenjoin.harness.faults.schedule.SqlEpisode;
+import io.evenjoin.harness.faults.schedule.SqlEpisode.Run;
+import io.evenjoin.harness.faults.schedule.SqlScenario;
+import io.evenjoin.harness.faults.schedule.Strike;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Plays an episode of {@code faults sql} and records it. It judges nothing.
+ *
+ * <pre>
+ *   with evenjoin   |-- profile -- route -- join --|
+ *   the control                                        |-- profile -- route -- join --|
+ *   the same fault                           X=====X                            X=====X
+ *   a reader        ................................ audit                              audit
+ * </pre>
+ */
+record SqlEpisodePlayer(
+        Cluster cluster,
+        SqlClient client,
+        SqlReference reference,
+        Recorder recorder,
+        Path logFolder,
+        SqlEpisode episode) {
+    /** Spark lists many partitions in a job of their own, which takes at least this long to start. */
+    private static final Duration SLOW_LISTING = Duration.ofMillis(200);
+
+    /** Returns whether evenjoin's cluster became whole again. */
+    boolean play() throws IOException, InterruptedException, SQLException {
+        System.err.println(episode);
+        boolean changing = episode.scenario() == SqlScenario.CHANGING_INPUT;
+        String clicks = changing ? ownClicks() : Store.CLICKS;
+        List<Fingerprint> expected = changing ? putVersions() : reference.answers(episode.sql(), Clicks.USUAL);
+        for (Run run : episode.runs()) {
+            String out =
+                    "result-%d-%d".formatted(episode.number(), episode.runs().indexOf(run));
+            play(
+                    run,
+                    new SqlRequest(
+                            run.frontend(),
+                            episode.sql().sink(),
+                            clicks,
+                            out,
+                            episode.sql().queries(run.frontend()),
+                            episode.settings(),
+                            expected));
+            if (run.frontend() == Frontend.SQL_COMMAND
+                    && !recorder.record(cluster.awaitWhole(0)).found().isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void play(Run run, SqlRequest request) throws IOException, InterruptedException {
+        client.stock().awaitIdle();
+        ResultReader reader = new ResultReader(cluster.store(), request.out(), recorder, SLOW_LISTING);
+        RunningCommand command = client.submit(request, logFolder.resolve(request.out() + "-" + run.frontend()));
+        List<CompletableFuture<?>> beside = new ArrayList<>();
+        run.strikes().forEach(strike -> beside.add(Background.start(() -> inflict(strike, command))));
+        if (request.sink().ourWrite() && run.frontend() != Frontend.CONTROL) {
+            beside.add(Background.start(() -> reader.pollUntil(command.outcome()::isDone)));
+        }
+
+        Execution execution =
+                recorder.record(execution(request, command.outcome().join()));
+        System.err.printf(
+                "  %s %s: exit code %d after %.0f s%n",
+                run.frontend(),
+                run.strikes(),
+                execution.reply().exitCode(),
+                execution.span().seconds());
+        beside.forEach(CompletableFuture::join);
+        if (request.sink().stores()) {
+            reader.audit();
+            cluster.store().discard(request.out());
+        }
+    }
+
+    private Execution execution(SqlRequest request, Outcome outcome) {
+        List<String> stdout = outcome.stdout();
+        List<String> rows = stdout.size() < 2 ? List.of() : stdout.subList(1, stdout.size() - 1);
+        return new Execution(
+                episode.number(),
+                episode.sql().toString(),
+                request,
+                outcome.span(),
+                outcome.stages(),
+                outcome.reply(),
+                Fingerprint.ofReport(rows));
+    }
+
+    private Fault inflict(Strike strike, RunningCommand command) throws IOException, InterruptedException {
+        command.await(strike.moment());
+        Thread.sleep(strike.delay().toMillis());
+        long startMillis = System.currentTimeMillis();
+        if (episode.scenario() == SqlScenario.CHANGING_INPUT) {
+            cluster.store().moveFiles(ownClicks() + "-next", ownClicks());
+        } else {
+            Runnable undo = cluster.machines().inflict(strike.kind(), strike.machines());
+            if (strike.hold().equals(Strike.LASTING)) {
+                command.await(Moment.DONE);
+            } else {
+                Thread.sleep(strike.hold().toMillis());
+            }
+            undo.run();
+        }
+        return recorder.record(new Fault(strike.kind(), strike.machines(), Span.since(startMillis)));
+    }
+
+    /** Stores the input that will be replaced, and its replacement. Returns the true result of each. */
+    private List<Fingerprint> putVersions() throws IOException, SQLException {
+        Clicks next = episode.runs().get(0).strikes().get(0).kind() == FaultKind.SHORTEN_INPUT
+                ? Clicks.SHORTER
+                : Clicks.SAME_LENGTH;
+        int workers = cluster.setup().workers().size();
+        cluster.store().put(reference.folderOf(Clicks.ORIGINAL), ownClicks(), workers);
+        cluster.store().put(reference.folderOf(next), ownClicks() + "-next", workers);
+        return List.of(
+                reference.answers(episode.sql(), Clicks.ORIGINAL).get(0),
+                reference.answers(episode.sql(), next).get(0));
+    }
+
+    private String ownClicks() {
+        return Store.CLICKS + "-" + episode.number();
+    }
+}

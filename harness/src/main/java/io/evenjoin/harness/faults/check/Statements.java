@@ -1,0 +1,135 @@
+package io.evenjoin.harness.faults.check;
+
+import io.evenjoin.harness.faults.history.Execution;
+import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Read;
+import io.evenjoin.harness.faults.history.Reply;
+import io.evenjoin.harness.faults.history.Sink;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Holds each execution of a statement against DuckDB's answer, against its control, and against what its plan claims. */
+final class Statements {
+    private static final Pattern OUR_JOIN = Pattern.compile("\\(\\d+\\) EvenJoin.*");
+    private static final Pattern OUR_WRITE = Pattern.compile("\\(\\d+\\) EvenJoinWrite.*");
+    private static final String NO_CLAIM = "not atomic";
+
+    private Statements() {}
+
+    static Stream<String> wrong(History history) {
+        return Trial.ours(history)
+                .filter(trial -> trial.execution().finished() && !trial.inputChanged() && !trial.exact())
+                .map(Statements::difference);
+    }
+
+    /** A result of one version of the input is right, and so is the one error that names the cause. */
+    static Stream<String> ofTwoVersions(History history) {
+        return Trial.ours(history)
+                .filter(trial ->
+                        trial.inputChanged() && (trial.execution().finished() ? !trial.exact() : !blamesInput(trial)))
+                .map(trial -> trial.execution().finished() ? difference(trial) : failure(trial));
+    }
+
+    /** Only a control that failed too excuses a failure. */
+    static Stream<String> worseThanControl(History history) {
+        return failed(history)
+                .filter(trial -> trial.execution().frontend() == Frontend.SPARK_WITH_JAR)
+                .filter(trial -> trial.beside(history, Frontend.CONTROL)
+                        .allMatch(control -> control.execution().finished()))
+                .map(Statements::failure);
+    }
+
+    /** The command line meets only minorities, which it must survive whatever the control does. */
+    static Stream<String> commandFailed(History history) {
+        return failed(history)
+                .filter(trial -> !trial.execution().frontend().onStockSpark())
+                .map(Statements::failure);
+    }
+
+    static Stream<String> hung(History history) {
+        return Trial.ours(history)
+                .filter(trial -> trial.execution().reply().exitCode() == Reply.HUNG)
+                .map(trial -> trial + " hung");
+    }
+
+    /** Against the same statement when calm. With only the jar, no time is promised. */
+    static Stream<String> late(History history) {
+        return Trial.ours(history)
+                .filter(trial -> trial.execution().frontend() == Frontend.SQL_COMMAND)
+                .flatMap(trial -> trial.beside(history, Frontend.SQL_COMMAND)
+                        .filter(calm -> calm.faults().isEmpty())
+                        .map(calm ->
+                                Outcomes.allowedSeconds(calm.execution().span().seconds()))
+                        .filter(limit -> trial.execution().span().seconds() > limit)
+                        .map(limit -> "%s was allowed %.0f s".formatted(trial, limit)));
+    }
+
+    static Stream<String> partlyVisible(History history) {
+        return Trial.ours(history)
+                .filter(trial -> trial.execution().request().sink().ourWrite())
+                .flatMap(trial -> trial.reads().stream()
+                        .filter(read -> !allowed(trial, read))
+                        .map(read -> "%s showed %s %s".formatted(trial, read.rows(), read.error())));
+    }
+
+    /** A statement that fell back to Spark's join or write would keep the other promises without testing them. */
+    static Stream<String> notOurs(History history) {
+        return Trial.ours(history)
+                .filter(trial ->
+                        trial.execution().finished() && trial.execution().frontend() != Frontend.JOIN_COMMAND)
+                .filter(trial -> trial.execution().lines(Execution.PLAN).stream()
+                        .noneMatch((trial.execution().request().sink().ourWrite() ? OUR_WRITE : OUR_JOIN)
+                                .asMatchPredicate()))
+                .map(trial -> trial + " has a plan without our operator or our write");
+    }
+
+    private static boolean allowed(Trial trial, Read read) {
+        Execution execution = trial.execution();
+        return switch (read.sight()) {
+            case NOTHING -> true;
+            case DAMAGED -> false;
+            // Files that could not be fetched may have gone with their version. Otherwise they must be all.
+            case UNREACHABLE ->
+                read.files().isEmpty()
+                        || execution.request().sink().overwrites()
+                        || trial.reads().stream()
+                                .anyMatch(whole -> whole.sight() == Read.Sight.ROWS
+                                        && whole.files().equals(read.files()));
+            case ROWS ->
+                execution.request().expected().contains(read.rows())
+                        ? execution.request().sink().overwrites() || mayHaveCommitted(trial)
+                        : read.purpose() == Read.Purpose.POLL && disclaimed(execution);
+        };
+    }
+
+    private static boolean mayHaveCommitted(Trial trial) {
+        return trial.execution().reply().mayHaveCommitted() && !blamesInput(trial);
+    }
+
+    /** The docs exempt no other write, whatever its plan says. */
+    private static boolean disclaimed(Execution execution) {
+        return execution.request().sink() == Sink.PARTITIONED_OVERWRITES
+                && execution.lines(Execution.PLAN).stream().anyMatch(line -> line.contains(NO_CLAIM));
+    }
+
+    private static boolean blamesInput(Trial trial) {
+        return trial.execution().reply().summary().path("error").asText().contains("INPUT_CHANGED");
+    }
+
+    private static Stream<Trial> failed(History history) {
+        return Trial.ours(history).filter(trial -> !trial.execution().finished() && !trial.inputChanged());
+    }
+
+    private static String failure(Trial trial) {
+        return trial + " did not finish: " + trial.execution().reply().lastLine();
+    }
+
+    private static String difference(Trial trial) {
+        return "%s gave %s, not %s"
+                .formatted(
+                        trial,
+                        trial.result().orElse(null),
+                        trial.execution().request().expected());
+    }
+}

@@ -1,0 +1,81 @@
+package io.evenjoin.harness.faults.check;
+
+import io.evenjoin.harness.faults.history.Execution;
+import io.evenjoin.harness.faults.history.Fault;
+import io.evenjoin.harness.faults.history.FaultKind;
+import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Job;
+import io.evenjoin.harness.faults.history.Read;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** An execution of a statement, with the faults that it met and the reads of what it wrote. */
+record Trial(Execution execution, List<Fault> faults, List<Read> reads) {
+    static Stream<Trial> all(History history) {
+        return history.executions()
+                .map(execution -> new Trial(
+                        execution,
+                        history.all(Fault.class)
+                                .filter(fault -> fault.span().overlaps(execution.span()))
+                                .toList(),
+                        history.readsOf(execution.out()).toList()));
+    }
+
+    /** All but the controls. */
+    static Stream<Trial> ours(History history) {
+        return all(history).filter(trial -> trial.execution().frontend() != Frontend.CONTROL);
+    }
+
+    /** The executions of the same episode through that frontend. */
+    Stream<Trial> beside(History history, Frontend frontend) {
+        return all(history)
+                .filter(other -> other.execution().episode() == execution.episode()
+                        && other.execution().frontend() == frontend);
+    }
+
+    boolean inputChanged() {
+        return faults.stream()
+                .anyMatch(fault -> fault.kind() == FaultKind.REPLACE_INPUT || fault.kind() == FaultKind.SHORTEN_INPUT);
+    }
+
+    /** What it printed, or what its folder held afterwards. */
+    Optional<Fingerprint> result() {
+        return execution.request().sink().stores()
+                ? reads.stream()
+                        .filter(read -> read.purpose() == Read.Purpose.AUDIT)
+                        .findFirst()
+                        .map(Read::rows)
+                : Optional.of(execution.answer());
+    }
+
+    /** The last overwrite must stand. Of an input that was replaced meanwhile, either version will do. */
+    boolean exact() {
+        List<Fingerprint> expected = execution.request().expected();
+        Fingerprint last = expected.get(execution.request().queries().size() - 1);
+        return result().filter(rows -> inputChanged() ? expected.contains(rows) : last.equals(rows))
+                .isPresent();
+    }
+
+    Stream<String> stagesStruck() {
+        return faults.stream()
+                .map(fault -> Job.Stage.at(execution.stages(), fault.span().startMillis()));
+    }
+
+    @Override
+    public String toString() {
+        return "%s (%s, %s; exit code %d after %.0f s; faults: %s at %s)"
+                .formatted(
+                        execution.out(),
+                        execution.frontend(),
+                        execution.statement(),
+                        execution.reply().exitCode(),
+                        execution.span().seconds(),
+                        faults.stream()
+                                .map(fault -> fault.kind() + " " + fault.machines())
+                                .toList(),
+                        stagesStruck().toList());
+    }
+}

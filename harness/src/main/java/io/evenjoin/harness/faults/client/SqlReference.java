@@ -1,0 +1,74 @@
+package io.evenjoin.harness.faults.client;
+
+import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.schedule.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Makes the tables of {@code faults sql}, and knows from DuckDB what a statement over them must give. */
+public record SqlReference(Path folder) {
+    /** The versions of the table of clicks. The last three are not compressed, so equal layouts have equal lengths. */
+    public enum Clicks {
+        USUAL,
+        ORIGINAL,
+        SAME_LENGTH,
+        SHORTER
+    }
+
+    private static final int FILES = 12;
+
+    public void makeTables(long seed, int scale) throws IOException, SQLException {
+        try (Connection duckDb = Reference.connect();
+                Statement statement = duckDb.createStatement()) {
+            Reference.makeTables(statement, folder, seed, scale);
+            String renumbered = "SELECT * REPLACE (click_id + 1000000000 AS click_id) FROM clicks WHERE ";
+            export(statement, Clicks.ORIGINAL, "FROM clicks WHERE ");
+            export(statement, Clicks.SAME_LENGTH, renumbered);
+            export(statement, Clicks.SHORTER, renumbered + "click_id % 3 > 0 AND ");
+        }
+    }
+
+    public Path folderOf(Clicks version) {
+        return folder.resolve(
+                version == Clicks.USUAL ? "clicks" : "clicks-" + version.name().toLowerCase(Locale.ROOT));
+    }
+
+    public Path impressions() {
+        return folder.resolve("impressions");
+    }
+
+    /** One for each of the statement's queries. */
+    public List<Fingerprint> answers(Sql sql, Clicks version) throws SQLException {
+        try (Connection duckDb = Reference.connect();
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("""
+                    CREATE VIEW clicks AS FROM '%s/*.parquet';
+                    CREATE VIEW impressions AS FROM '%s/*.parquet';
+                    CREATE MACRO monotonically_increasing_id() AS row_number() OVER ()""".formatted(folderOf(version), impressions()));
+            List<Fingerprint> answers = new ArrayList<>();
+            for (String query : sql.queries(Frontend.CONTROL)) {
+                answers.add(
+                        sql.sink().stores()
+                                ? Reference.fingerprint(statement, query)
+                                : Reference.report(statement, query));
+            }
+            return answers;
+        }
+    }
+
+    private void export(Statement statement, Clicks version, String rowsWhere) throws IOException, SQLException {
+        Path table = Files.createDirectories(folderOf(version));
+        for (int file = 0; file < FILES; file++) {
+            statement.execute("COPY (%s rowid // 1000 %% %d = %d) TO '%s/%d.parquet' (COMPRESSION uncompressed)"
+                    .formatted(rowsWhere, FILES, file, table, file));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.evenjoin.harness.faults.client;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.evenjoin.harness.faults.history.Reply;
+import io.evenjoin.harness.faults.history.SqlRequest;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/** A Spark application that knows nothing of evenjoin. It executes one statement, and replies as {@code evenjoin sql} would. */
+public final class StockProgram {
+    static final String NAME = "io.evenjoin.harness.faults.client.StockProgram";
+
+    private StockProgram() {}
+
+    /** Takes the request, and the number of executors to wait for. */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        SqlRequest request = new ObjectMapper().readValue(arguments[0], SqlRequest.class);
+        SparkSession spark = SparkSession.builder().getOrCreate();
+        spark.read().parquet(request.clicks()).createOrReplaceTempView("clicks");
+        spark.read().parquet(Store.IMPRESSIONS).createOrReplaceTempView("impressions");
+        // The driver is listed too.
+        while (spark.sparkContext().statusTracker().getExecutorInfos().length <= Integer.parseInt(arguments[1])) {
+            Thread.sleep(100);
+        }
+        try {
+            request.queries().forEach(query -> execute(spark.sql(query), request));
+            SqlProgram.exit(Reply.COMMITTED, Map.of("status", "finished"));
+        } catch (Exception failure) { // Scala throws checked exceptions unannounced.
+            failure.printStackTrace();
+            SqlProgram.exit(
+                    Reply.UNKNOWN,
+                    Map.of("error", failure.toString().lines().findFirst().orElseThrow()));
+        }
+    }
+
+    private static void execute(Dataset<Row> rows, SqlRequest request) {
+        String out = Store.RESULTS + "/" + request.out();
+        switch (request.sink()) {
+            case AGGREGATE, SLOW_EXPRESSION -> {
+                System.out.println("answer");
+                rows.collectAsList().forEach(row -> System.out.println(row.getString(0)));
+            }
+            case WRITE -> rows.write().parquet(out);
+            case OVERWRITES -> rows.write().mode("overwrite").parquet(out);
+            case PARTITIONED_OVERWRITES ->
+                rows.write().mode("overwrite").partitionBy("day").parquet(out);
+            case INSERT_OVERWRITE -> replacePartition(rows, out);
+        }
+    }
+
+    /** The partition holds a row beforehand, which must be gone afterwards. */
+    private static void replacePartition(Dataset<Row> rows, String folder) {
+        SparkSession spark = rows.sparkSession();
+        spark.sql("CREATE TABLE target (%s, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s-table'"
+                .formatted(rows.schema().asNullable().toDDL(), folder));
+        spark.sql("ALTER TABLE target ADD PARTITION (day = 1) LOCATION '%s'".formatted(folder));
+        spark.sql("INSERT INTO target PARTITION (day = 1) (click_id) VALUES (-1)");
+        rows.createOrReplaceTempView("joined");
+        spark.sql("INSERT OVERWRITE target PARTITION (day = 1) SELECT * FROM joined");
+    }
+}

@@ -1,0 +1,136 @@
+package io.evenjoin.harness.faults.client;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.history.SqlRequest;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A standalone cluster of Spark's own daemons, with Spark's default settings and none of our classes. Its machines hold no
+ * data, as spot machines do not: the tables are in the HDFS of evenjoin's cluster.
+ *
+ * @param home a new folder, to be Spark's
+ * @param evenjoin the folder of the evenjoin under test, which has Spark's jars
+ */
+public record StockSpark(Path home, Path evenjoin, List<String> workers, String nameNode) {
+    public static final String MASTER = "stock-master";
+
+    private static final String URL = "spark://" + MASTER + ":7077";
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    public void install() throws IOException {
+        Path jars = Files.createDirectories(home.resolve("jars"));
+        for (Path jar : jarsNamed("(?!evenjoin|duckdb|picocli).*")) {
+            Files.createSymbolicLink(jars.resolve(jar.getFileName()), jar);
+        }
+    }
+
+    public List<String> master(Path disk) {
+        return java(
+                disk, "-Xmx256m", "-XX:TieredStopAtLevel=1", "org.apache.spark.deploy.master.Master", "--host", MASTER);
+    }
+
+    /** The executors' logs lie apart from the disk, which a fault may fill. */
+    public List<String> worker(String name, Path disk) {
+        String logs = home.resolve("work").resolve(name).toString();
+        return java(
+                disk,
+                "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
+                "-Dspark.decommission.enabled=true",
+                "org.apache.spark.deploy.worker.Worker",
+                "--host",
+                name,
+                "--cores",
+                "1",
+                "--memory",
+                "1g",
+                "--work-dir",
+                logs,
+                URL);
+    }
+
+    /** What the script spark-submit starts. */
+    List<String> submit(SqlRequest request) throws IOException {
+        List<String> command =
+                java(home.resolve("driver"), "-Xmx1g", "org.apache.spark.deploy.SparkSubmit", "--master", URL);
+        command.set(command.indexOf("-cp") + 1, home.resolve("jars/*") + ":" + harnessJar());
+        Map<String, String> settings = new TreeMap<>(request.settings());
+        settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + nameNode + ":" + Store.NAME_NODE_PORT);
+        settings.put("spark.extraListeners", StageAnnouncer.NAME);
+        settings.put("spark.log.level", "WARN");
+        if (request.frontend() == Frontend.SPARK_WITH_JAR) {
+            command.addAll(
+                    List.of("--jars", jarsNamed("evenjoin-spark.*").get(0).toString()));
+            settings.put("spark.sql.extensions", "io.evenjoin.spark.EvenJoinExtensions");
+        }
+        settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
+        command.addAll(List.of("--class", StockProgram.NAME, "spark-internal"));
+        int executors = settings.containsKey("spark.dynamicAllocation.enabled") ? 0 : workers.size();
+        command.addAll(List.of(new ObjectMapper().writeValueAsString(request), "" + executors));
+        return command;
+    }
+
+    /** Waits until every worker serves, and no application is left. */
+    public void awaitIdle() throws IOException, InterruptedException {
+        Instant deadline = Instant.now().plus(PATIENCE);
+        while (!idle()) {
+            if (Instant.now().isAfter(deadline)) {
+                throw new IOException("The stock Spark lacks workers, or still has an application");
+            }
+            Thread.sleep(200);
+        }
+    }
+
+    static String harnessJar() {
+        return StockSpark.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .getPath();
+    }
+
+    private boolean idle() {
+        try (var page = URI.create("http://" + MASTER + ":8080/json/").toURL().openStream()) {
+            var status = new ObjectMapper().readTree(page);
+            return status.path("aliveworkers").asInt() == workers.size()
+                    && status.path("activeapps").isEmpty();
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+
+    /** Every JVM, the executors too, believes that its machine has two cores. */
+    private List<String> java(Path scratch, String... words) {
+        List<String> command = new ArrayList<>(List.of(
+                "env",
+                "SPARK_HOME=" + home,
+                "SPARK_SCALA_VERSION=2.13",
+                "SPARK_LOCAL_DIRS=" + scratch,
+                "JAVA_HOME=" + System.getProperty("java.home"),
+                "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=2 -XX:+UseSerialGC",
+                "java",
+                "@" + evenjoin.resolve("conf/spark-jvm.options"),
+                "-cp",
+                home.resolve("jars/*").toString()));
+        command.addAll(List.of(words));
+        return command;
+    }
+
+    private List<Path> jarsNamed(String pattern) throws IOException {
+        try (Stream<Path> jars = Files.list(evenjoin.resolve("jars"))) {
+            return jars.filter(jar -> jar.getFileName().toString().matches(pattern))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.evenjoin.harness.faults.history;
+
+import java.util.List;
+
+/**
+ * One execution of a statement, from submit to exit. The executions of an episode have the same statement.
+ *
+ * @param answer the rows that it printed
+ */
+public record Execution(
+        int episode,
+        String statement,
+        SqlRequest request,
+        Span span,
+        List<Job.Stage> stages,
+        Reply reply,
+        Fingerprint answer)
+        implements Event {
+    /** Begins each line of a physical plan in the reply's message. */
+    public static final String PLAN = "plan: ";
+
+    /** Begins each line that tells what Spark did about a fault. */
+    public static final String REACTION = "spark: ";
+
+    public String out() {
+        return request.out();
+    }
+
+    public Frontend frontend() {
+        return request.frontend();
+    }
+
+    public boolean finished() {
+        return reply.committed();
+    }
+
+    /** The lines of the reply's message that begin with {@code prefix}, without it. */
+    public List<String> lines(String prefix) {
+        return reply.message()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .map(line -> line.substring(prefix.length()))
+                .toList();
+    }
+}

@@ -1,0 +1,21 @@
+package io.evenjoin.harness.faults.history;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A statement over the tables {@code clicks} and {@code impressions}.
+ *
+ * @param clicks the folder of that table
+ * @param queries one, or one for each overwrite
+ * @param settings Spark's own, which a fault such as decommissioning needs
+ * @param expected the true result of each query, or of the one query on each version of an input that is replaced
+ */
+public record SqlRequest(
+        Frontend frontend,
+        Sink sink,
+        String clicks,
+        String out,
+        List<String> queries,
+        Map<String, String> settings,
+        List<Fingerprint> expected) {}

@@ -1,0 +1,24 @@
+package io.evenjoin.harness.faults.schedule;
+
+/** The kinds of episode of {@code faults sql}. All but the first and the last run on a stock Spark. */
+public enum SqlScenario {
+    /** {@code evenjoin sql} loses a minority of the workers. */
+    SQL_COMMAND,
+    /** A minority of the machines is killed, or is frozen or cut off for a while. */
+    LOST_EXECUTORS,
+    /** Every machine but one is killed. */
+    SHRINKING,
+    /** Every machine is killed, and is back within seconds. */
+    ALL_EXECUTORS,
+    DECOMMISSIONING,
+    /** No machine fails. Spark starts with no executor, and gives up idle ones at once, with their shuffle files. */
+    DYNAMIC_ALLOCATION,
+    /** One machine's disk fills up, so that its tasks fail and Spark excludes it. */
+    EXCLUSION,
+    /** No machine fails. A slow reader polls a flat folder that is replaced again and again. */
+    OVERWRITES,
+    /** The same with a partitioned folder. */
+    PARTITIONED_OVERWRITES,
+    /** No machine fails. An input is replaced under {@code evenjoin join}, or under our write in a stock Spark. */
+    CHANGING_INPUT
+}

@@ -1,0 +1,218 @@
+package io.evenjoin.harness.faults.check;
+
+import static io.evenjoin.harness.faults.check.Story.FULL;
+import static io.evenjoin.harness.faults.check.Story.INNER;
+import static io.evenjoin.harness.faults.history.FaultKind.KILL;
+import static io.evenjoin.harness.faults.history.FaultKind.REPLACE_INPUT;
+import static io.evenjoin.harness.faults.history.Frontend.CONTROL;
+import static io.evenjoin.harness.faults.history.Frontend.JOIN_COMMAND;
+import static io.evenjoin.harness.faults.history.Frontend.SPARK_WITH_JAR;
+import static io.evenjoin.harness.faults.history.Frontend.SQL_COMMAND;
+import static io.evenjoin.harness.faults.history.Read.Purpose.AUDIT;
+import static io.evenjoin.harness.faults.history.Read.Purpose.POLL;
+import static io.evenjoin.harness.faults.history.Sink.AGGREGATE;
+import static io.evenjoin.harness.faults.history.Sink.INSERT_OVERWRITE;
+import static io.evenjoin.harness.faults.history.Sink.OVERWRITES;
+import static io.evenjoin.harness.faults.history.Sink.PARTITIONED_OVERWRITES;
+import static io.evenjoin.harness.faults.history.Sink.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.harness.faults.history.Execution;
+import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Read.Sight;
+import io.evenjoin.harness.faults.history.Recorder;
+import io.evenjoin.harness.faults.history.Reply;
+import io.evenjoin.harness.faults.history.Sink;
+import io.evenjoin.harness.faults.history.SqlRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Plants a violation for each check of statements. The first version of a result is {@code INNER}, and a second is {@code FULL}. */
+class StatementsTest {
+    private static final Fingerprint OTHER = new Fingerprint(INNER.rows(), INNER.columns(), "12");
+    private static final Reply JOINED = finished("(5) EvenJoin");
+    private static final Reply WRITTEN = finished("(5) EvenJoinWrite\nplan: Arguments: whole or missing");
+    private static final Reply WRITTEN_WITHOUT_CLAIM =
+            finished("(5) EvenJoinWrite\nplan: Arguments: not atomic: a reader may see a part");
+    private static final Reply BY_SPARK = finished("(5) SortMergeJoin");
+    private static final Reply THROWN = Story.failure(Reply.UNKNOWN, "SparkException");
+    private static final Reply CHANGED = Story.failure(Reply.FAILED, "INPUT_CHANGED");
+
+    private final Story story = new Story();
+
+    @Test
+    void acceptsAFailureThatTheControlSharesAndAControlThatIsWrong(@TempDir Path folder) throws IOException {
+        execute(SPARK_WITH_JAR, AGGREGATE, 0, 10, THROWN, OTHER).fault(5, 11, KILL, "stock-w1");
+        execute(CONTROL, AGGREGATE, 20, 30, THROWN, OTHER);
+        execute(CONTROL, AGGREGATE, 40, 50, BY_SPARK, OTHER);
+        Recorder recorder = new Recorder(folder.resolve("history.jsonl"));
+        story.history().events().forEach(recorder::record);
+
+        assertThat(History.read(List.of(recorder.file()))).isEqualTo(story.history());
+        assertBroken();
+    }
+
+    @Test
+    void catchesAFailureWhereTheControlFinishes() {
+        execute(SPARK_WITH_JAR, INSERT_OVERWRITE, 0, 10, CHANGED, OTHER).fault(5, 11, KILL, "stock-w1");
+        execute(CONTROL, INSERT_OVERWRITE, 20, 30, BY_SPARK, OTHER);
+        assertBroken(Promise.NO_WORSE);
+    }
+
+    @Test
+    void catchesAFailureThatNoControlExcuses() {
+        execute(SPARK_WITH_JAR, AGGREGATE, 0, 10, THROWN, OTHER).fault(5, 11, KILL, "stock-w1");
+        assertBroken(Promise.NO_WORSE);
+    }
+
+    @Test
+    void catchesAFailedCommandThoughTheControlFails() {
+        execute(SQL_COMMAND, AGGREGATE, 0, 10, Story.FAILED, OTHER).fault(5, 11, KILL, "w1");
+        execute(CONTROL, AGGREGATE, 20, 30, THROWN, OTHER);
+        assertBroken(Promise.SURVIVES_MINORITY);
+    }
+
+    @Test
+    void catchesAHangThoughTheControlFails() {
+        execute(SPARK_WITH_JAR, AGGREGATE, 0, 300, new Reply(Reply.HUNG, "", ""), OTHER)
+                .fault(5, 301, KILL, "stock-w1");
+        execute(CONTROL, AGGREGATE, 320, 330, THROWN, OTHER);
+        assertBroken(Promise.EXPLICIT_FAILURE);
+    }
+
+    @Test
+    void catchesALateCommand() {
+        execute(SQL_COMMAND, AGGREGATE, 0, 10, JOINED, INNER);
+        execute(SQL_COMMAND, AGGREGATE, 20, 101, JOINED, INNER).fault(25, 102, KILL, "w1");
+        assertBroken(Promise.BOUNDED_DELAY);
+    }
+
+    @Test
+    void catchesAWrongAnswer() {
+        execute(SQL_COMMAND, AGGREGATE, 0, 10, JOINED, OTHER);
+        assertBroken(Promise.EXACT);
+    }
+
+    @Test
+    void catchesAnEmptiedPartition() {
+        execute(SPARK_WITH_JAR, INSERT_OVERWRITE, 0, 10, JOINED, INNER).read(11, AUDIT, Sight.NOTHING);
+        assertBroken(Promise.EXACT);
+    }
+
+    @Test
+    void catchesALostLastOverwrite() {
+        execute(SPARK_WITH_JAR, OVERWRITES, 0, 10, WRITTEN, INNER).audit(11, INNER, "a");
+        assertBroken(Promise.EXACT);
+    }
+
+    @Test
+    void catchesAPartialReadThatThePlanDidNotWarnOf() {
+        execute(SPARK_WITH_JAR, PARTITIONED_OVERWRITES, 0, 10, WRITTEN, INNER)
+                .poll(5, OTHER, "a")
+                .audit(11, FULL, "b");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void acceptsAPartialReadThatThePlanWarnedOf() {
+        execute(SPARK_WITH_JAR, PARTITIONED_OVERWRITES, 0, 10, WRITTEN_WITHOUT_CLAIM, INNER)
+                .poll(3, INNER, "a")
+                .poll(5, OTHER, "b")
+                .audit(11, FULL, "b", "c");
+        assertBroken();
+    }
+
+    @Test
+    void catchesAPartialReadOfAFlatFolderWhateverThePlanSays() {
+        execute(SPARK_WITH_JAR, OVERWRITES, 0, 10, WRITTEN_WITHOUT_CLAIM, INNER)
+                .poll(5, OTHER, "a")
+                .audit(11, FULL, "b");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void catchesAListingOfPartOfAFlatFolder() {
+        execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER).listing(5, "a").audit(11, INNER, "a", "b");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void catchesDamagedFiles() {
+        execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER)
+                .read(5, POLL, Sight.DAMAGED)
+                .audit(11, INNER, "a");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void acceptsTheNewVersionOfAReplacedInput() {
+        execute(JOIN_COMMAND, WRITE, 0, 10, Story.COMMITTED, INNER)
+                .fault(5, 5, REPLACE_INPUT)
+                .audit(11, FULL, "a");
+        assertBroken();
+    }
+
+    @Test
+    void acceptsTheErrorForAReplacedInput() {
+        execute(JOIN_COMMAND, WRITE, 0, 10, CHANGED, INNER)
+                .fault(5, 5, REPLACE_INPUT)
+                .read(11, AUDIT, Sight.NOTHING);
+        assertBroken();
+    }
+
+    @Test
+    void catchesAResultBesideThatError() {
+        execute(JOIN_COMMAND, WRITE, 0, 10, CHANGED, INNER)
+                .fault(5, 5, REPLACE_INPUT)
+                .audit(11, INNER, "a");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void catchesAMixOfTwoVersions() {
+        execute(JOIN_COMMAND, WRITE, 0, 10, Story.COMMITTED, INNER)
+                .fault(5, 5, REPLACE_INPUT)
+                .audit(11, OTHER, "a");
+        assertBroken(Promise.ALL_OR_NOTHING, Promise.ONE_VERSION);
+    }
+
+    @Test
+    void catchesAReplacedInputThatIsCalledCorrupt() {
+        execute(JOIN_COMMAND, WRITE, 0, 10, Story.failure(Reply.BAD_USAGE, "CORRUPT_INPUT"), INNER)
+                .fault(5, 5, REPLACE_INPUT);
+        assertBroken(Promise.ONE_VERSION);
+    }
+
+    @Test
+    void catchesAJoinThatStayedSparks() {
+        execute(SPARK_WITH_JAR, AGGREGATE, 0, 10, BY_SPARK, INNER);
+        assertBroken(Promise.TAKEN_OVER);
+    }
+
+    @Test
+    void catchesAWriteThatStayedSparks() {
+        execute(SPARK_WITH_JAR, WRITE, 0, 10, JOINED, INNER).audit(11, INNER, "a");
+        assertBroken(Promise.TAKEN_OVER);
+    }
+
+    private Story execute(Frontend frontend, Sink sink, int from, int until, Reply reply, Fingerprint answer) {
+        List<String> queries = sink.overwrites() ? List.of("first", "second") : List.of("only");
+        String out = frontend == CONTROL ? "control" : "out";
+        SqlRequest request = new SqlRequest(frontend, sink, "clicks", out, queries, Map.of(), List.of(INNER, FULL));
+        return story.add(new Execution(1, "a join", request, Story.span(from, until), List.of(), reply, answer));
+    }
+
+    private static Reply finished(String plan) {
+        return new Reply(Reply.COMMITTED, "{}", Execution.PLAN + plan);
+    }
+
+    private void assertBroken(Promise... promises) {
+        assertThat(new Verdict(story.history()).broken()).containsExactly(promises);
+    }
+}
