@@ -7,19 +7,20 @@ import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.spark.fetch.BrokenLinks;
 import io.evenjoin.spark.lookout.LookoutPlugin;
-import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.commit.Committed;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -42,6 +43,7 @@ class StragglersTest {
     private static final int PARTITIONS = 8;
     private static final long ROWS = 8000;
 
+    private static LocalCluster cluster;
     private static SparkSession spark;
 
     @TempDir
@@ -49,58 +51,71 @@ class StragglersTest {
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        Files.createDirectories(Path.of(System.getenv("SPARK_HOME"), "jars"));
-        spark = SparkSession.builder()
-                .master("local-cluster[" + WORKERS + ",1,1024]")
-                .config("spark.log.level", "ERROR")
-                .config("spark.executor.extraClassPath", System.getProperty("java.class.path"))
-                .config("spark.executor.extraJavaOptions", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC")
-                .config("spark.executorEnv.SPARK_SCALA_VERSION", "2.13")
-                .config("spark.plugins", LookoutPlugin.class.getName() + "," + BrokenLinks.class.getName())
-                .config("spark.authenticate", true)
-                .config("spark.authenticate.secret", "of this test")
-                .config("spark.network.crypto.enabled", true)
-                .config("spark.io.encryption.enabled", true)
-                .config("spark.locality.wait.process", "24h")
-                .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
-                .config(Setting.MODE.key(), "always")
-                .config(Setting.MIN_TASK_ROWS.key(), 100)
-                .getOrCreate();
-        while (spark.sparkContext().getExecutorMemoryStatus().size() <= WORKERS) {
-            Thread.sleep(100);
-        }
+        cluster = new LocalCluster(
+                WORKERS,
+                Map.of(
+                        "spark.plugins", LookoutPlugin.class.getName() + "," + BrokenLinks.class.getName(),
+                        "spark.authenticate", true,
+                        "spark.authenticate.secret", "of this test",
+                        "spark.network.crypto.enabled", true,
+                        "spark.io.encryption.enabled", true,
+                        "spark.locality.wait", 0,
+                        "spark.speculation", true,
+                        "spark.speculation.multiplier", 2,
+                        "spark.speculation.efficiency.enabled", false));
+        spark = cluster.spark();
     }
 
     @AfterAll
     static void stop() {
-        spark.stop();
+        cluster.close();
     }
 
     @Test
-    void aBackupRoutesForAMapperThatNeverEnds() {
+    void aSpeculativeAttemptRoutesForAMapperThatNeverEnds() {
+        File stalled = folder.resolve("stalled").toFile();
         UDF1<Long, Long> stalling = id -> {
-            if (id == ROWS - 1 && isIn("ShuffleMapTask")) {
+            if (id == ROWS - 1 && isIn("ShuffleMapTask") && stalled.createNewFile()) {
                 Thread.sleep(Long.MAX_VALUE);
             }
             return id;
         };
 
         assertEachRowOnce(join(udf(stalling, LongType).apply(col("id"))));
+        assertThat(stalled).exists();
     }
 
-    /** Its rows would be counted, and then replaced by those of its twin. */
+    /** The two attempts of a mapper differ, so the counts and the rows must both be the winner's. */
     @Test
-    void noBackupRoutesAnInputThatMayDifferEachTime() {
-        File backedUp = folder.resolve("backed up").toFile();
+    void aSpeculativeAttemptMayRouteAnInputThatDiffersEachTime() {
+        File stalled = folder.resolve("stalled").toFile();
         UDF1<Long, Boolean> stalling = id -> {
-            if (id == ROWS - 1 && isIn("ShuffleMapTask")) {
-                Thread.sleep(4000);
-            }
-            return id == ROWS - 1 && isIn("RoutingStage") && backedUp.createNewFile();
+            boolean first = id == ROWS - 1 && isIn("ShuffleMapTask") && stalled.createNewFile();
+            Thread.sleep(first ? 4000 : 0);
+            return first;
         };
 
         assertEachRowOnce(join(udf(stalling, BooleanType).asNondeterministic().apply(col("id"))));
-        assertThat(backedUp).doesNotExist();
+        assertThat(stalled).exists();
+    }
+
+    /** Left to Spark, the one fast executor would run nearly every task. */
+    @Test
+    void aFastExecutorTakesOverOnlyAsMuchAsTheLoadCapAllows() {
+        UDF1<Long, Long> slow = sum -> {
+            if (!SparkEnv.get().executorId().equals("0")) {
+                Thread.sleep(2);
+            }
+            return sum;
+        };
+        Column condition = udf(slow, LongType).apply(col("a").plus(col("b"))).geq(0);
+        Dataset<Row> joined =
+                saved("a").join(saved("b"), col("a").equalTo(col("b")).and(condition));
+
+        JoinReport report = commit(joined).manifest().report();
+
+        assertThat(report.loadRatio()).isBetween(1.1, 1.7);
+        assertEachRowOnce(spark.read().parquet(path("out")));
     }
 
     @Test
@@ -118,18 +133,23 @@ class StragglersTest {
         Dataset<Row> joined =
                 saved("a").join(saved("b"), col("a").equalTo(col("b")).and(condition));
 
-        CommittedJoin.run(
-                joined, new WriteRequest(path("out"), false, path("a"), path("b"), Map.of()), JoinProgress.NONE);
+        commit(joined);
 
         assertThat(stalled).exists();
         assertEachRowOnce(spark.read().parquet(path("out")));
+    }
+
+    private Committed commit(Dataset<Row> joined) {
+        return CommittedJoin.run(
+                joined, new WriteRequest(path("out"), false, path("a"), path("b"), Map.of()), JoinProgress.NONE);
     }
 
     private static Dataset<Row> join(Column payload) {
         Dataset<Row> joined = table("a")
                 .join(
                         spark.range(0, ROWS, 1, PARTITIONS).select(col("id").as("b"), payload.as("payload")),
-                        col("a").equalTo(col("b")));
+                        col("a").equalTo(col("b")))
+                .hint("evenjoin");
         assertThat(joined.queryExecution().executedPlan().toString()).contains("EvenJoin");
         return joined;
     }

@@ -1,15 +1,12 @@
 package io.evenjoin.cli.errand;
 
 import io.evenjoin.cli.session.SparkSettings;
-import io.evenjoin.spark.rows.Frozen;
-import io.evenjoin.spark.run.MappedRdd;
+import io.evenjoin.spark.run.TaskResults;
 import io.evenjoin.spark.watch.Watchdog;
 import io.evenjoin.storage.store.Daemons;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.IntStream;
 import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.SparkSession;
@@ -27,15 +24,7 @@ import scala.jdk.javaapi.FutureConverters;
  */
 public final class Errands {
     private static final Map<String, String> SETTINGS = Map.of(
-            "spark.speculation", "true",
-            "spark.speculation.interval", "1s",
-            "spark.speculation.quantile", "0.75",
-            "spark.speculation.multiplier", "2",
-            "spark.speculation.minTaskRuntime", "10s",
-            // It judges by records read, and DuckDB's are not counted.
-            "spark.speculation.efficiency.enabled", "false",
             "spark.task.maxFailures", "10",
-            "spark.locality.wait.node", "1s",
             // Making a worker's blocks again takes less time than waiting for it, otherwise 30 s for each try.
             "spark.shuffle.io.connectionTimeout", "10s");
 
@@ -59,33 +48,24 @@ public final class Errands {
     }
 
     private static final class Errand<T> {
-        private final MappedRdd<T, T> tasks;
-        private final Map<Integer, Frozen<T>> results = new ConcurrentSkipListMap<>();
+        private final TaskResults<T> results;
         private SimpleFutureAction<?> job;
 
         Errand(JavaRDD<T> tasks) {
-            this.tasks = new MappedRdd<>(tasks.rdd(), (values, context) -> values);
-            job = submitUnfinished();
+            results = new TaskResults<>(tasks.rdd());
+            job = results.submitUnfinished();
         }
 
         List<T> await() {
             if (job.isCompleted()) {
-                job = submitUnfinished();
+                job = results.submitUnfinished();
             }
             FutureConverters.asJava(job)
                     .toCompletableFuture()
                     .exceptionally(thrownBelow -> null)
                     .join();
             job.value().get().get();
-            return results.values().stream().map(Frozen::thaw).toList();
-        }
-
-        private SimpleFutureAction<?> submitUnfinished() {
-            List<Integer> unfinished = IntStream.range(0, tasks.getNumPartitions())
-                    .filter(task -> !results.containsKey(task))
-                    .boxed()
-                    .toList();
-            return tasks.submit(unfinished, results::putIfAbsent);
+            return results.values();
         }
     }
 }

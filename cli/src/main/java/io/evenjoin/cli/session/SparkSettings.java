@@ -9,7 +9,9 @@ import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.watch.FaultSettings;
+import io.evenjoin.spark.watch.Quorum;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
 import java.net.URL;
@@ -49,8 +51,18 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.buffer.pageSize", "4m"),
             // Below this many slots, Spark would write a file for each and then copy them all into one.
             entry("spark.shuffle.sort.bypassMergeThreshold", "0"),
-            // The engine places its tasks itself; Spark must not hand them to whoever is free.
-            entry("spark.locality.wait.process", "24h"));
+            // A free core takes over another worker's task at once. The join's load cap limits that.
+            entry("spark.locality.wait", "0"),
+            // Among hundreds of machines some one is always slow, or waits out a timeout.
+            entry("spark.speculation", "true"),
+            entry("spark.speculation.quantile", "0.5"),
+            entry("spark.speculation.multiplier", "2"),
+            entry("spark.speculation.minTaskRuntime", "2s"),
+            // Spark would judge a task by the records that it reads, which say little of a product.
+            entry("spark.speculation.efficiency.enabled", "false"),
+            entry(Setting.MIN_WORKERS.key(), Quorum.MAJORITY),
+            // A worker that runs none of a job's tasks is busy with another job of a batch, and will come to this one.
+            entry(Setting.PLACEMENT_WAIT_SECONDS.key(), "60"));
 
     private static final Map<String, String> EMBEDDED = Map.of(
             "spark.driver.host", "127.0.0.1",

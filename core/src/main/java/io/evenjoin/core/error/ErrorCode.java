@@ -24,7 +24,8 @@ public enum ErrorCode {
 
     DISK_FULL(RETRYABLE, "A disk filled up."),
     TOO_FEW_MACHINES(RETRYABLE, "Too few workers, or no copy of some input, could be reached for too long."),
-    INPUT_CHANGED(RETRYABLE, "A task that ran again read other rows than the first time."),
+    INPUT_CHANGED(RETRYABLE, "An input file changed while the job read it."),
+    NOT_REPEATABLE(RETRYABLE, "A task that ran again computed other rows than the first time."),
     COUNTS_DISAGREE(RETRYABLE, "The rows routed, received, paired and padded do not reconcile."),
     INTERRUPTED(RETRYABLE, "The job was stopped by a signal."),
     JOB_FAILED(RETRYABLE, "The job failed for another reason."),

@@ -74,7 +74,7 @@ final class Round {
         tasks.sort(Comparator.comparingDouble(task -> -task.demand().load()));
         List<Task> buckets = new Buckets(planner.spec(), limits, counts).tasks();
         buckets.forEach(bucket -> ledger.bucketed(bucket.demand().rows()));
-        // On a cluster a blended bucket would lose its stand-ins, and a slow worker would keep the others waiting.
+        // Only on one worker do buckets share the products' tasks, which are too heavy for a fast worker to take over.
         join(
                 stages,
                 "join",

@@ -45,10 +45,10 @@ public record Fetch(int round, List<Span> spans, int parcels, Both<Tally> expect
         received.forEach((side, tally) -> {
             if (!tally.equals(expected.on(side))) {
                 throw new EvenJoinException(
-                        ErrorCode.INPUT_CHANGED,
-                        "A task that ran again read other rows of the %s table than before: expected %s, got %s."
+                        ErrorCode.NOT_REPEATABLE,
+                        "A task that ran again computed other rows of the %s table than before: expected %s, got %s."
                                 .formatted(side, expected.on(side), tally),
-                        "Run the join again; if its input is random or being rewritten, save it to a table first.");
+                        "Run the join again. If that side is random, say so, as with asNondeterministic(), or save it to a table first.");
             }
         });
     }

@@ -27,23 +27,20 @@ public final class Mapper implements Iterator<Block> {
 
     private final Input input;
     private final int mapper;
-    private final Routes routes;
     private final Router router;
     private final SlotBuffer buffer;
     private final Queue<Block> ready = new ArrayDeque<>();
     private final Tally[] sent;
-    private final long[] unsentHashSums;
     private long rowsRead;
     private long bytesRead;
     private long rowsDropped;
 
-    /** @param ordered whether a rerun yields these rows in the same order, as a file does and a shuffle does not */
-    public record Input(Side side, Iterator<Batch> batches, boolean ordered, KeyLabels labels) {}
+    /** @param batches a rerun must yield the same rows in the same order */
+    public record Input(Side side, Iterator<Batch> batches, KeyLabels labels) {}
 
     public Mapper(JoinSpec spec, Routes routes, int mapper, Input input) {
         this.input = input;
         this.mapper = mapper;
-        this.routes = routes;
         router = new Router(spec, routes, input.side(), input.labels());
         buffer = new SlotBuffer(
                 spec.shapes().on(input.side()),
@@ -52,7 +49,6 @@ public final class Mapper implements Iterator<Block> {
                 spec.tuning().batchRows());
         sent = new Tally[routes.slots()];
         Arrays.fill(sent, Tally.NONE);
-        unsentHashSums = new long[routes.slots()];
     }
 
     /** Enough for blocks of a few hundred rows; more would only leave the cache. */
@@ -96,12 +92,9 @@ public final class Mapper implements Iterator<Block> {
 
     private void add(Batch batch) {
         int[] slots = router.route(batch);
-        long[] hashes = router.hashes();
         for (int row = 0; row < batch.rows(); row++) {
             if (slots[row] == SlotBuffer.DROP) {
                 rowsDropped++;
-            } else {
-                unsentHashSums[slots[row]] += hashes[row];
             }
         }
         buffer.add(batch, slots);
@@ -109,15 +102,10 @@ public final class Mapper implements Iterator<Block> {
         bytesRead += batch.sizeBytes(0, batch.rows());
     }
 
-    /**
-     * A bucket does not care about the order of its rows, so unordered input need only repeat their keys. A lane's rows
-     * are known by position, so they must repeat byte for byte.
-     */
+    /** The fingerprint covers every byte and its position, so that a rerun with any other value is noticed. */
     private void send(int slot, int rows, long bytes, byte[] packed) {
         long firstRow = sent[slot].rows();
-        boolean exact = input.ordered() || slot >= Routes.firstHotSlot(routes.buckets());
-        long fingerprint = exact ? Key.mix(firstRow << Integer.SIZE ^ Block.checksum(packed)) : unsentHashSums[slot];
-        unsentHashSums[slot] = 0;
+        long fingerprint = Key.mix(firstRow << Integer.SIZE ^ Block.checksum(packed));
         Tally tally = new Tally(rows, bytes, fingerprint);
         sent[slot] = sent[slot].plus(tally);
         ready.add(new Block(new Block.Header(input.side(), slot, mapper, firstRow, tally), packed));

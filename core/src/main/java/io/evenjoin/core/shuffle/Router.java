@@ -56,11 +56,6 @@ final class Router {
         return slots;
     }
 
-    /** The routing hashes of the batch last routed. */
-    long[] hashes() {
-        return hashes;
-    }
-
     /** By hash. */
     Map<Long, Sighting> sightings() {
         return IntStream.range(0, sightings.length)

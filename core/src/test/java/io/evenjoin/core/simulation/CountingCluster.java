@@ -58,7 +58,8 @@ final class CountingCluster implements Stages {
         int workers = spec.tuning().cores();
         ledger = new Ledger(spec);
         mappers = tables.rows().map(rows -> (int) (1 + rows / workers / MAX_MAPPER_ROWS) * workers);
-        scheduler = new Scheduler(new Random(1).doubles(workers, 0.5, 1).toArray(), 1, ledger.loads());
+        scheduler =
+                new Scheduler(new Random(1).doubles(workers, 0.5, 1).toArray(), 1, /* urgent= */ false, ledger.loads());
     }
 
     CountingCluster run() {

@@ -65,7 +65,7 @@ final class MemoryCluster implements Stages {
         this.result = result;
         spec = job.spec();
         ledger = new Ledger(spec);
-        scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, ledger.loads());
+        scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, /* urgent= */ true, ledger.loads());
     }
 
     void run(Profile profile) {
@@ -205,7 +205,7 @@ final class MemoryCluster implements Stages {
     }
 
     private static Mapper.Input input(Side side, Iterator<Batch> batches) {
-        return new Mapper.Input(side, batches, true, (batch, row) -> "");
+        return new Mapper.Input(side, batches, (batch, row) -> "");
     }
 
     private void mark(Mark mark, boolean seen) {

@@ -1,28 +1,32 @@
 package io.evenjoin.core.simulation;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.plan.Demand;
-import io.evenjoin.core.plan.Placement;
+import io.evenjoin.core.plan.LoadCap;
 import io.evenjoin.core.plan.Worker;
 import io.evenjoin.core.round.Loads;
-import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Spark's scheduler under our placement: a free core takes the first waiting task that names its worker. */
+/** Spark's scheduler: a free core takes a waiting task that prefers its worker, or else one that the cap allows it. */
 final class Scheduler {
+    /** A worker that has declined this many tasks asks for no more. */
+    private static final int OFFERS = 8;
+
     private final List<Worker> workers;
     private final int coresEach;
     private final double[] speeds;
     private final Loads loads;
+    private final boolean urgent;
 
     private record Core(int worker, double freeAt) {}
 
@@ -31,7 +35,9 @@ final class Scheduler {
         double run(int task, String worker);
     }
 
-    Scheduler(double[] speeds, int coresEach, Loads loads) {
+    /** @param urgent whether every task counts as urgent, which is the worst case for the load */
+    Scheduler(double[] speeds, int coresEach, boolean urgent, Loads loads) {
+        this.urgent = urgent;
         this.speeds = speeds.clone();
         this.coresEach = coresEach;
         this.loads = loads;
@@ -41,22 +47,38 @@ final class Scheduler {
     }
 
     void run(List<Demand> demands, Body body) {
-        Map<Worker, Deque<Integer>> waiting = waitingByWorker(demands);
+        LoadCap loadCap = new LoadCap(demands, workers, coresEach, loads.volumes());
+        Set<Worker> available = Set.copyOf(workers);
+        Set<Integer> waiting = IntStream.range(0, demands.size()).boxed().collect(toCollection(LinkedHashSet::new));
+        Map<Worker, List<Integer>> preferring = waiting.stream().collect(groupingBy(loadCap::preferred));
         PriorityQueue<Core> cores = new PriorityQueue<>(Comparator.comparingDouble(Core::freeAt));
-        IntStream.range(0, workers.size() * coresEach).forEach(core -> cores.add(new Core(core % workers.size(), 0)));
-        BitSet started = new BitSet();
+        // Spark offers a stage's first tasks to the workers that they prefer, before any other.
+        IntStream.range(0, workers.size() * coresEach).forEach(core -> {
+            int worker = core % workers.size();
+            int own = preferring.getOrDefault(workers.get(worker), List.of()).size();
+            cores.add(new Core(worker, core / workers.size() < own ? 0 : Double.MIN_VALUE));
+        });
         while (!cores.isEmpty()) {
             Core core = cores.remove();
             Worker worker = workers.get(core.worker());
-            Deque<Integer> tasks = waiting.get(worker);
-            tasks.removeIf(started::get);
-            if (!tasks.isEmpty()) {
-                started.set(tasks.getFirst());
-                double time = (1 + body.run(tasks.getFirst(), worker.name())) / speeds[core.worker()];
-                cores.add(new Core(core.worker(), core.freeAt() + time));
-            }
+            preferring.getOrDefault(worker, List.of()).stream()
+                    .filter(waiting::contains)
+                    .findFirst()
+                    .or(() -> waiting.stream()
+                            .limit(OFFERS)
+                            .filter(task -> (urgent
+                                            ? loadCap.admitsUrgently(task, workers.size(), available)
+                                            : loadCap.admits(task, workers.size()))
+                                    .test(worker))
+                            .findFirst())
+                    .ifPresent(task -> {
+                        waiting.remove(task);
+                        loadCap.assign(task, worker);
+                        double time = (1 + body.run(task, worker.name())) / speeds[core.worker()];
+                        cores.add(new Core(core.worker(), core.freeAt() + time));
+                    });
         }
-        assertThat(started.cardinality()).as("tasks that some worker may run").isEqualTo(demands.size());
+        assertThat(waiting).as("tasks that no worker ran").isEmpty();
     }
 
     /** The busiest worker's load over the average. */
@@ -65,17 +87,5 @@ final class Scheduler {
         double total =
                 (double) byWorker.values().stream().mapToLong(Long::longValue).sum();
         return Collections.max(byWorker.values()) / (total / workers.size());
-    }
-
-    private Map<Worker, Deque<Integer>> waitingByWorker(List<Demand> demands) {
-        Map<Worker, Deque<Integer>> waiting = new HashMap<>();
-        workers.forEach(worker -> waiting.put(worker, new ArrayDeque<>()));
-        List<List<Worker>> allowed = Placement.of(demands, workers, loads.soFar());
-        for (int task = 0; task < demands.size(); task++) {
-            for (Worker worker : allowed.get(task)) {
-                waiting.get(worker).add(task);
-            }
-        }
-        return waiting;
     }
 }

@@ -29,8 +29,6 @@ import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;
 import io.evenjoin.spark.settings.Setting;
-import io.evenjoin.spark.watch.MissingInput;
-import io.evenjoin.spark.watch.Quorum;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,11 +50,11 @@ public final class JoinRun implements AutoCloseable {
     private final SparkContext spark;
     private final Operands operands;
     private final Both<Table> tables;
-    private final Roster roster;
+    private final LiveWorkers workers;
     private final JoinSpec spec;
     private final Ledger ledger;
     private final Timeline timeline;
-    private final Supervisor supervisor;
+    private final StageRunner runner;
     private List<Long> rowsByScanTask = List.of();
 
     private interface Pass<T> extends Serializable {
@@ -73,13 +71,13 @@ public final class JoinRun implements AutoCloseable {
         this.spark = spark;
         this.operands = operands;
         this.tables = tables;
-        roster = new Roster(spark, Quorum.forPlacing(spark, conf));
+        workers = new LiveWorkers(spark);
         long seed = Setting.SEED.number(conf);
         KeyHash hash = seed == 0 ? KeyHash.random() : KeyHash.of(seed);
-        spec = operands.spec(Tunings.of(spark, conf, roster.usable().size()), packing, hash);
+        spec = operands.spec(Tunings.of(spark, conf, workers.now().size()), packing, hash);
         ledger = new Ledger(spec);
         timeline = new Timeline(spark, spec, progress);
-        supervisor = new Supervisor(spark, roster, ledger.loads(), timeline, MissingInput.patience(spark, conf));
+        runner = new StageRunner(spark, conf, workers, ledger.loads(), timeline);
     }
 
     public Profile profile() {
@@ -106,7 +104,7 @@ public final class JoinRun implements AutoCloseable {
     public Prediction predict(Profile profile, Scale scale) {
         List<KeyCensus> byTask = census(profile);
         Forecast forecast = new Forecaster(planner(profile), profile)
-                .forecast(KeyCensus.merge(byTask), roster.usable().size());
+                .forecast(KeyCensus.merge(byTask), workers.now().size());
         return new Weigher(planner(profile), scale, byTask)
                 .weigh(forecast, tables.map(Table::storedBytes), this::specimens);
     }
@@ -198,14 +196,14 @@ public final class JoinRun implements AutoCloseable {
             Rows rows = partition.next();
             return List.of(pass.over(rows, layouts.on(rows.side()))).iterator();
         });
-        return supervisor.collect(stage, tasks, scans.demands(rowsByScanTask));
+        return runner.collect(stage, tasks, scans.demands(rowsByScanTask));
     }
 
     private <R extends Serializable> SparkStages<R> stages(Outlet<R> outlet) {
         Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning(), Coverage.ALL);
         return new SparkStages<>(
                 spark,
-                supervisor,
+                runner,
                 new SparkStages.Setup<>(
                         spec, operands, scans, scans.demands(rowsByScanTask), outlet, timeline::expect));
     }
@@ -224,7 +222,7 @@ public final class JoinRun implements AutoCloseable {
     private JoinReport report(SparkStages<?> stages) {
         JoinReport report = new JoinReport(
                 ledger.counts(),
-                ledger.loads().report(roster.attendance()),
+                ledger.loads().report(workers.attendance()),
                 ledger.hotKeys(),
                 timeline.spans(),
                 ledger.rounds(),

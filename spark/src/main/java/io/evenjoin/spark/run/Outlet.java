@@ -16,7 +16,7 @@ interface Outlet<R> {
     record Attempt<R>(Finished finished, R receipt, long fetchedBytes) implements Serializable {
         static <R> Attempt<R> ended(List<TileOutcome> outcomes, R receipt, TaskContext context) {
             return new Attempt<>(
-                    new Finished(Roster.self().name(), outcomes),
+                    new Finished(LiveWorkers.self().name(), outcomes),
                     receipt,
                     context.taskMetrics().shuffleReadMetrics().totalBytesRead());
         }

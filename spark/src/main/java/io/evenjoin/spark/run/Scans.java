@@ -19,12 +19,11 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
-import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 
 /** Both tables as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
-record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows, boolean repeatable) {
+record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows) {
     static Scans of(
             SparkContext spark, Both<Table> tables, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
         Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), tuning, coverage));
@@ -41,8 +40,7 @@ record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows, boolean repea
         }
         return new Scans(
                 new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()),
-                knownRows,
-                tables.left().isRepeatable() && tables.right().isRepeatable());
+                knownRows);
     }
 
     /** @param rows how many each partition has, if they have been counted */
@@ -66,7 +64,6 @@ record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows, boolean repea
 
     private static RDD<Rows> scan(Side side, Table table, SideLayout layout, Tuning tuning, Coverage coverage) {
         RDD<Batch> scanned = table.scan(layout.scanned(), tuning, coverage);
-        boolean ordered = scanned.outputDeterministicLevel().equals(DeterministicLevel.DETERMINATE());
         return new MappedRdd<>(scanned, (batches, context) -> {
             MissingInput.lingerOnFailure(context);
             UnaryOperator<Batch> completer = layout.completer(tuning.batchRows());
@@ -74,7 +71,7 @@ record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows, boolean repea
                 context.killTaskIfInterrupted();
                 return completer.apply(batch);
             });
-            return List.of(new Rows(side, completed, ordered)).iterator();
+            return List.of(new Rows(side, completed)).iterator();
         });
     }
 }

@@ -27,7 +27,7 @@ import scala.Product2;
 /** Runs the stages of core's rounds as Spark jobs, and keeps the receipts of the attempts that won. */
 final class SparkStages<R extends Serializable> implements Stages {
     private final SparkContext spark;
-    private final Supervisor supervisor;
+    private final StageRunner runner;
     private final Setup<R> setup;
     private final List<ShuffleDependency<Integer, Block, Block>> shuffles = new ArrayList<>();
     private final List<R> receipts = new ArrayList<>();
@@ -43,9 +43,9 @@ final class SparkStages<R extends Serializable> implements Stages {
             Outlet<R> outlet,
             DoubleConsumer expectedPairs) {}
 
-    SparkStages(SparkContext spark, Supervisor supervisor, Setup<R> setup) {
+    SparkStages(SparkContext spark, StageRunner runner, Setup<R> setup) {
         this.spark = spark;
-        this.supervisor = supervisor;
+        this.runner = runner;
         this.setup = setup;
         copies = BucketCopies.of(spark);
     }
@@ -90,8 +90,8 @@ final class SparkStages<R extends Serializable> implements Stages {
                         new WorkRdd<>(
                                 spark, shuffles, tasks.stream().map(Task::tiles).toList()),
                         work());
-        List<Attempt<R>> winners = supervisor.collect(
-                stage, attempts, tasks.stream().map(Task::demand).toList());
+        List<Attempt<R>> winners =
+                runner.collect(stage, attempts, tasks.stream().map(Task::demand).toList());
         for (int task = 0; task < tasks.size(); task++) {
             receipts.add(winners.get(task).receipt());
             shuffledBytes += winners.get(task).fetchedBytes();
@@ -141,10 +141,8 @@ final class SparkStages<R extends Serializable> implements Stages {
         TaskWork work = work();
         MappedRdd<List<Rows>, Product2<Integer, Block>> mappers =
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
-        shuffles.add(Shuffles.of(mappers, routes.slots()));
-        RoutingStage stage = new RoutingStage(
-                mappers, shuffles.get(shuffles.size() - 1), setup.scans().repeatable());
-        supervisor.run("route " + routes.round(), stage, demands);
+        shuffles.add(runner.shuffle(
+                "route " + routes.round(), mappers, demands, placed -> Shuffles.of(placed, routes.slots())));
         return counts;
     }
 

@@ -16,15 +16,13 @@ public interface Table {
     }
     /**
      * These columns of every row, in batches of the tuning's size, each valid until the next is asked for. The
-     * partitions are the same whatever the columns.
+     * partitions are the same whatever the columns. Under {@link Coverage#ALL}, a partition that is computed again has its
+     * rows in the same order.
      */
     RDD<Batch> scan(List<Attribute> columns, Tuning tuning, Coverage coverage);
 
     /** How many rows each partition has, if that is known without reading them. */
     Optional<List<Long>> rowsByPartition(Tuning tuning);
-
-    /** Whether it is known to give the same rows each time. Spark takes that for granted, even of a random function. */
-    boolean isRepeatable();
 
     /** Its size in files, or zero if that is unknown. */
     long storedBytes();

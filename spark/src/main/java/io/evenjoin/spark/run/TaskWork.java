@@ -35,7 +35,7 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
     private static final long MIN_WORKSPACE_BYTES = 4 << 20;
 
     /** One side's rows for a mapper; see {@link Mapper.Input}. */
-    record Rows(Side side, Iterator<Batch> batches, boolean ordered) {}
+    record Rows(Side side, Iterator<Batch> batches) {}
 
     Iterator<Product2<Integer, Block>> route(
             Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
@@ -46,13 +46,12 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
             Mapper.Input input = new Mapper.Input(
                     rows.side(),
                     rows.batches(),
-                    rows.ordered(),
                     operands.layouts().on(rows.side()).labels());
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
         return Iterators.thenRun(Iterators.map(blocks, block -> Shuffles.record(block, context)), () -> {
-            reports.add(new MapReports.Entry(Roster.self().name(), Mapper.report(context.partitionId(), mappers)));
+            reports.add(new MapReports.Entry(LiveWorkers.self().name(), Mapper.report(context.partitionId(), mappers)));
             memory.close();
         });
     }
@@ -65,8 +64,8 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
         Both<Spool> spools = Spool.receive(spec, fetch, blocks, workspace);
         copies.count(fetch, context);
         return List.of(
-                new Rows(Side.LEFT, spools.left().batches(), true),
-                new Rows(Side.RIGHT, spools.right().batches(), true));
+                new Rows(Side.LEFT, spools.left().batches()),
+                new Rows(Side.RIGHT, spools.right().batches()));
     }
 
     /** What {@link #join} leaves of the task's memory for whatever takes its pieces. */

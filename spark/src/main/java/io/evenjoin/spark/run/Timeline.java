@@ -93,9 +93,9 @@ final class Timeline extends SparkListener implements AutoCloseable {
 
     @Override
     public void onTaskEnd(SparkListenerTaskEnd event) {
-        boolean overtaken =
-                event.reason() instanceof TaskKilled killed && killed.reason().contains(Submission.OVERTAKEN);
-        if (sparkStages.contains(event.stageId()) && !(event.reason() instanceof Success$) && !overtaken) {
+        // A killed attempt has lost to a speculative one, or has declined to run.
+        boolean failed = !(event.reason() instanceof Success$ || event.reason() instanceof TaskKilled);
+        if (sparkStages.contains(event.stageId()) && failed) {
             failures.incrementAndGet();
         }
     }

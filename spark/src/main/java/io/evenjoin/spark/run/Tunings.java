@@ -24,7 +24,7 @@ final class Tunings {
         long heapBytes = spark.isLocal() ? Runtime.getRuntime().maxMemory() : (long) spark.executorMemory() << 20;
         double poolBytes =
                 (heapBytes - RESERVED_BYTES) * spark.conf().getDouble("spark.memory.fraction", DEFAULT_MEMORY_FRACTION);
-        long coreShareBytes = (long) (poolBytes / Math.max(1, cores / Math.max(1, workers)));
+        long coreShareBytes = (long) (poolBytes / coresPerWorker(spark, workers));
         int plannedCores =
                 Setting.CORES.number(conf) == 0 ? cores : (int) within(1, MAX_ALLOCATED_FOR, Setting.CORES, conf);
         return new Tuning(
@@ -39,6 +39,10 @@ final class Tunings {
                 Setting.MAX_BUCKETS.number(conf) == 0
                         ? Tuning.usualMaxBuckets(plannedCores)
                         : (int) within(1, MAX_ALLOCATED_FOR, Setting.MAX_BUCKETS, conf));
+    }
+
+    static int coresPerWorker(SparkContext spark, int workers) {
+        return Math.max(1, spark.defaultParallelism() / Math.max(1, workers));
     }
 
     private static long within(long least, long most, Setting setting, SQLConf conf) {

@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -25,11 +26,17 @@ public enum Setting {
     SAMPLE_STRIDE("sampleStride", "4", "The profile looks at one row in this many, or fewer in a large task."),
     MIN_PACKED_PAIRS("minPackedPairs", "1048576", "A packed result stores a smaller product as its pairs."),
     MIN_WORKERS(
-            "minWorkers", "0", "The fewest workers that a committed join goes on with; 0 is a majority of its own."),
+            "minWorkers",
+            "none",
+            "The fewest workers that a join goes on with: a number, majority, or none. The command line's default is majority."),
+    PLACEMENT_WAIT_SECONDS(
+            "placementWaitSeconds",
+            "3",
+            "How long a stage keeps tasks for a worker that runs none of them, before the others may exceed the load cap."),
     PATIENCE_SECONDS(
             "patienceSeconds",
             "60",
-            "How long a committed join waits for missing workers, input or name node; for input, once more for every 100 workers."),
+            "Under minWorkers, how long a join waits for missing workers, input or name node; for input, once more for every 100 workers."),
     SEED(
             "seed",
             "0",
@@ -74,6 +81,11 @@ public enum Setting {
                         "Give it one of " + List.of(choices) + "."));
     }
 
+    /** For use before Spark has started. */
+    public Optional<String> given(Map<String, String> settings) {
+        return Optional.ofNullable(settings.get(key));
+    }
+
     public long number(SQLConf conf) {
         return parse(text(conf));
     }
@@ -83,7 +95,7 @@ public enum Setting {
         return parse(settings.getOrDefault(key, defaultValue));
     }
 
-    private long parse(String text) {
+    public long parse(String text) {
         try {
             return Long.parseLong(text);
         } catch (NumberFormatException e) {

@@ -107,8 +107,8 @@ public final class WarmUp implements Stages {
         ShuffleCounts counts = new ShuffleCounts(routes, Side.values().length);
         for (Side side : Side.values()) {
             try (SplitReader rows = scan(side)) {
-                Mapper mapper = new Mapper(
-                        spec, routes, side.ordinal(), new Mapper.Input(side, rows, true, (batch, row) -> ""));
+                Mapper mapper =
+                        new Mapper(spec, routes, side.ordinal(), new Mapper.Input(side, rows, (batch, row) -> ""));
                 mapper.forEachRemaining(shuffle::add);
                 counts.add(WORKER, Mapper.report(side.ordinal(), List.of(mapper)));
             }

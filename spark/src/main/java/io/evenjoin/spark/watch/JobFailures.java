@@ -19,6 +19,7 @@ import org.apache.spark.SparkThrowable;
 /** Turns whatever Spark or Hadoop threw into an error with a code, a problem and a remedy. */
 public final class JobFailures {
     private static final String DATA_OR_RAISED_EXCEPTION = "22...|P0001";
+    private static final String LOST_EXECUTOR = "ExecutorLostFailure";
     private static final String MORE_MEMORY = "Give it more memory, as in EVENJOIN_HEAP=8g.";
 
     private JobFailures() {}
@@ -80,7 +81,9 @@ public final class JobFailures {
     /** Whether other machines, or the same ones a little later, might do better. */
     public static boolean blamesOnlyMachines(Throwable failure) {
         ErrorCode code = of(failure).code();
-        return code == ErrorCode.TOO_FEW_MACHINES || (code == ErrorCode.JOB_FAILED && pointsAtMachines(failure));
+        return code == ErrorCode.TOO_FEW_MACHINES
+                || (code == ErrorCode.JOB_FAILED
+                        && (pointsAtMachines(failure) || gist(failure).contains(LOST_EXECUTOR)));
     }
 
     static boolean pointsAtMachines(Throwable failure) {

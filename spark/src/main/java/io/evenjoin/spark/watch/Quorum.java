@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.function.IntSupplier;
 import org.apache.spark.SparkContext;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 
 /**
@@ -24,6 +23,9 @@ import org.apache.spark.sql.internal.SQLConf;
  * </pre>
  */
 public final class Quorum {
+    public static final String MAJORITY = "majority";
+
+    private static final String NONE = "none";
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Map<SparkContext, Quorum> OF_COMMANDS = Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -37,17 +39,24 @@ public final class Quorum {
         this.outage = new Outage(patience);
     }
 
-    /** That of the command which started this application, or else a new one, for one job. */
-    static Quorum governing(SparkSession session) {
-        SparkContext spark = session.sparkContext();
-        SQLConf conf = session.sessionState().conf();
-        return OF_COMMANDS.getOrDefault(spark, new Quorum(Setting.MIN_WORKERS.number(conf), patience(spark, conf)));
+    /**
+     * That of the command which started this application, or else the one that the settings ask for. In a user's own
+     * application workers come and go, so by default there is none.
+     */
+    public static Optional<Quorum> of(SparkContext spark, SQLConf conf) {
+        String rule = Setting.MIN_WORKERS.text(conf);
+        return Optional.ofNullable(OF_COMMANDS.get(spark))
+                .or(() -> rule.equalsIgnoreCase(NONE)
+                        ? Optional.empty()
+                        : Optional.of(new Quorum(minWorkers(rule), patience(spark, conf))));
     }
 
-    /** To {@link #await} before placing tasks. It outlasts a watchdog's, or too few workers could still get to commit. */
-    public static Quorum forPlacing(SparkContext spark, SQLConf conf) {
-        Duration patience = patience(spark, conf);
-        return new Quorum(Setting.MIN_WORKERS.number(conf), patience.plus(patience.dividedBy(2)));
+    /** The value of {@link Setting#MIN_WORKERS} as a number, where 0 stands for a majority. */
+    public static long minWorkers(String rule) {
+        if (rule.equalsIgnoreCase(NONE)) {
+            return 1;
+        }
+        return rule.equalsIgnoreCase(MAJORITY) ? 0 : Setting.MIN_WORKERS.parse(rule);
     }
 
     /** Under dynamic allocation, Spark starts no executor until it has tasks, and releases idle ones. */
@@ -86,6 +95,11 @@ public final class Quorum {
         return workers >= needed();
     }
 
+    /** How many of the most workers that the job has had are not among these. */
+    synchronized int missing(int workers) {
+        return Math.max(0, mostWorkers - workers);
+    }
+
     private static Duration patience(SparkContext spark, SQLConf conf) {
         return Duration.ofSeconds(spark.isLocal() ? 0 : Setting.PATIENCE_SECONDS.number(conf));
     }
@@ -99,6 +113,6 @@ public final class Quorum {
                 ErrorCode.TOO_FEW_MACHINES,
                 "The job needs %d workers, but has had fewer for %s: now %d of %d."
                         .formatted(needed(), outage, workers, mostWorkers),
-                "Bring workers back, or lower --min-workers, and run the same command again.");
+                "Bring workers back, or lower --min-workers (" + Setting.MIN_WORKERS.key() + "), and run it again.");
     }
 }

@@ -3,7 +3,6 @@ package io.evenjoin.spark.watch;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.spark.lookout.Reachability;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
@@ -12,6 +11,10 @@ import org.slf4j.LoggerFactory;
 /** Starts a whole job over where Spark gives up: a few times in any case, and for a patience if machines are missing. */
 final class Retries {
     private static final int ATTEMPTS = 3;
+
+    /** Each of these follows the loss of some map output, of which Spark by default outlives four in a row. */
+    private static final int ATTEMPTS_AFTER_RERUNS = 10;
+
     private static final Duration PAUSE = Duration.ofSeconds(3);
 
     private final SparkContext spark;
@@ -42,7 +45,7 @@ final class Retries {
                     throw failure;
                 }
                 LoggerFactory.getLogger(Retries.class).warn("Starting the job over", failure);
-                JobThread.pause(failure.code() == ErrorCode.INPUT_CHANGED ? Duration.ZERO : PAUSE);
+                JobThread.pause(failure.code() == ErrorCode.NOT_REPEATABLE ? Duration.ZERO : PAUSE);
                 // Without them, attempts would only fail in ways that hide the cause.
                 workers.awaitEnough();
                 progress.update("start over after " + failure.code(), 0);
@@ -53,9 +56,9 @@ final class Retries {
     /** One process has no other machine to try. */
     private boolean isWorthRetrying(EvenJoinException failure, int attempt, boolean patient) {
         return switch (failure.code()) {
-            case INPUT_CHANGED -> attempt < ATTEMPTS;
-            // If it is a few workers' disks, the lookouts set them aside; but each may show in an attempt of its own.
-            case DISK_FULL -> attempt <= 1 + Reachability.cutOff().size() && !spark.isLocal();
+            case NOT_REPEATABLE -> attempt < ATTEMPTS_AFTER_RERUNS;
+            // If it is a few workers' disks, a plugin may exclude them; but each may show in an attempt of its own.
+            case DISK_FULL -> attempt <= 1 + workers.missing() && !spark.isLocal();
             case TOO_FEW_MACHINES -> attempt < ATTEMPTS || patient;
             case JOB_FAILED, COUNTS_DISAGREE ->
                 (attempt < ATTEMPTS && !spark.isLocal()) || (patient && JobFailures.pointsAtMachines(failure));

@@ -1,24 +1,23 @@
 package io.evenjoin.spark.watch;
 
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.lookout.Reachability;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.spark.SparkContext;
 
 /** Rings when the executors in reach have fallen short of the quorum for a patience. */
-record TooFewWorkers(SparkContext spark, Quorum quorum) implements Alarm {
+record TooFewWorkers(SparkContext spark, Optional<Quorum> quorum) implements Alarm {
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration LONGEST_START = Duration.ofSeconds(15);
 
     @Override
     public Optional<EvenJoinException> check() {
-        return Quorum.isElastic(spark) ? Optional.empty() : quorum.check(workers());
+        return enforced().flatMap(needed -> needed.check(workers()));
     }
 
     /** Waits until there are enough workers, and those that have registered can take tasks. */
     void awaitEnough() {
-        while (!Quorum.isElastic(spark) && !quorum.isMetBy(workers())) {
+        while (enforced().filter(needed -> !needed.isMetBy(workers())).isPresent()) {
             JobThread.pause(POLL);
         }
         Outage starting = new Outage(LONGEST_START);
@@ -27,12 +26,23 @@ record TooFewWorkers(SparkContext spark, Quorum quorum) implements Alarm {
         }
     }
 
+    /** How many workers the job has had and no longer has. */
+    int missing() {
+        return quorum.map(needed -> needed.missing(workers())).orElse(0);
+    }
+
+    private Optional<Quorum> enforced() {
+        return quorum.filter(any -> !Quorum.isElastic(spark));
+    }
+
     private int workers() {
-        return spark.isLocal() ? 1 : Reachability.usable(spark).size();
+        return spark.isLocal() ? 1 : ActiveExecutors.ids(spark).size();
     }
 
     /** Every started executor has a block manager, and so has the driver. */
     private boolean someAreStarting() {
-        return !spark.isLocal() && spark.getExecutorMemoryStatus().size() <= workers();
+        boolean awaitsFirst = workers() == 0 && !Quorum.isElastic(spark);
+        return !spark.isLocal()
+                && (awaitsFirst || spark.getExecutorMemoryStatus().size() <= workers());
     }
 }

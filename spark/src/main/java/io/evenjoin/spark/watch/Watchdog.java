@@ -30,20 +30,22 @@ public final class Watchdog implements AutoCloseable {
     private final Duration patience;
     private final Duration patienceWithData;
     private final TooFewWorkers workers;
-    private final List<Alarm> alarms;
+    private final List<Alarm> alarms = new ArrayList<>();
 
     private Watchdog(SparkSession session) {
         spark = session.sparkContext();
         patience = Duration.ofSeconds(
                 Setting.PATIENCE_SECONDS.number(session.sessionState().conf()));
         patienceWithData = MissingInput.patience(spark, session.sessionState().conf());
-        workers = new TooFewWorkers(spark, Quorum.governing(session));
-        alarms = new ArrayList<>(List.of(workers, new MissingInput(spark, patienceWithData)));
+        workers =
+                new TooFewWorkers(spark, Quorum.of(spark, session.sessionState().conf()));
+        // Without a quorum a job waits for missing machines for as long as Spark and Hadoop are set to.
+        workers.quorum().ifPresent(any -> alarms.addAll(List.of(workers, new MissingInput(spark, patienceWithData))));
     }
 
     public static Watchdog forWriting(SparkSession session, Output output) {
         Watchdog watchdog = new Watchdog(session);
-        watchdog.alarms.add(new SilentStore(output, watchdog.patience));
+        watchdog.workers.quorum().ifPresent(any -> watchdog.alarms.add(new SilentStore(output, watchdog.patience)));
         return watchdog;
     }
 

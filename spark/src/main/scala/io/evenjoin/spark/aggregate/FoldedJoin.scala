@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.fold.{Fold, Total}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{JoinType, Packing}
-import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.operator.{EvenJoinExec, OrderInsensitive}
 import io.evenjoin.spark.rows.{Encoding, Expressions}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -28,7 +28,7 @@ final case class FoldedJoin(
     output: Seq[Attribute],
     left: LogicalPlan,
     right: LogicalPlan)
-    extends BinaryNode {
+    extends BinaryNode with OrderInsensitive {
 
   override def producedAttributes: AttributeSet = outputSet
 

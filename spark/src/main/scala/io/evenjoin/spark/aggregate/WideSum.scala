@@ -1,5 +1,6 @@
 package io.evenjoin.spark.aggregate
 
+import io.evenjoin.spark.operator.OrderInsensitive
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.DeclarativeAggregate
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
@@ -9,6 +10,7 @@ import org.apache.spark.sql.types.{DataType, LongType}
 /** The sum of [[Int128]] terms times their weights, as a struct of its halves. It never fails, and allocates nothing. */
 final case class WideSum(first: Expression, second: Expression, third: Expression)
     extends DeclarativeAggregate
+    with OrderInsensitive
     with TernaryLike[Expression] {
 
   private lazy val high = AttributeReference("high", LongType, nullable = false)()

@@ -3,6 +3,7 @@ package io.evenjoin.spark.operator
 import io.evenjoin.core.batch.Both
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.settings.Setting
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
@@ -20,10 +21,13 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private val Shrinkage = 16
 
   /** Why the join stays Spark's, if it does. */
-  def objection(join: Join): Option[String] = impossible(join).orElse(unwanted(join)).orElse(underWay(join))
+  def objection(join: Join): Option[String] = objectionUnderOurWrite(join).orElse(unrepeatable(join))
+
+  /** The same, for a join that our write runs. That can start over, so its sides need not be repeatable. */
+  def objectionUnderOurWrite(join: Join): Option[String] = impossible(join).orElse(unwanted(join)).orElse(underWay(join))
 
   /** Whether nothing but our own judgement of its sides stands against it. */
-  def permits(join: Join): Boolean = objection(join).forall(sparkDoesBetter(join).contains)
+  def permits(join: Join): Boolean = objectionUnderOurWrite(join).forall(sparkDoesBetter(join).contains)
 
   private def impossible(join: Join): Option[String] = {
     val inputs = new Both(Expressions.list(join.left.output), Expressions.list(join.right.output))
@@ -40,6 +44,14 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   /** MERGE looks within each task for a target row that matched twice, and would miss one that is in two tiles. */
   private def mustKeepMatchesTogether(join: Join): Boolean =
     (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.contains(NO_BROADCAST_AND_REPLICATION))
+
+  /** One process loses no executor. With the hint, the user accepts that losing one may fail the query. */
+  private def unrepeatable(join: Join): Option[String] =
+    if (SparkSession.active.sparkContext.isLocal || hints(join).contains(Preference.Ours.name)) None
+    else
+      join.children.flatMap(Repeatability.doubt).headOption.map { part =>
+        s"a side may have other rows if a lost executor's work is done again, because of $part; the hint EVENJOIN takes that risk"
+      }
 
   /** A hint outranks the setting, and the setting outranks our own judgement. */
   private def unwanted(join: Join): Option[String] = hints(join) match {

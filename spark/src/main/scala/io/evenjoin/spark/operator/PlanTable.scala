@@ -2,16 +2,18 @@ package io.evenjoin.spark.operator
 
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
+import scala.util.Random
 
 import io.evenjoin.core.batch.Batch
 import io.evenjoin.core.spec.Tuning
-import io.evenjoin.spark.rows.{Expressions, RowBatcher}
+import io.evenjoin.spark.rows.{Determinism, Expressions, RowBatcher, RowOrder}
 import io.evenjoin.spark.run.Table
 import io.evenjoin.spark.scan.ParquetScan
 import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.datasources.v2.BatchScanExec
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.types.StructType
 
 /**
@@ -31,11 +33,6 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
   override def rowsByPartition(tuning: Tuning): java.util.Optional[java.util.List[java.lang.Long]] =
     parquet.map(_.rowsByTask(tuning)).toJava
 
-  override def isRepeatable: Boolean = child.deterministic && child.collectLeaves().forall {
-    case _: FileSourceScanExec | _: BatchScanExec | _: RangeExec => true
-    case _ => false
-  }
-
   override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
 
   /** Gives the nodes that never ran the metrics that they would have had. The scan's listing has set those of its files. */
@@ -51,7 +48,20 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     val fields = Expressions.list(columns.asScala.toSeq.map(Expressions.bind(_, input).asInstanceOf[BoundReference]))
     val rows =
       if (source.supportsColumnar) source.executeColumnar().flatMap(_.rowIterator.asScala) else source.execute()
-    rows.mapPartitions(each => new RowBatcher(fields, batchRows).batches(each.asJava).asScala)
+    val ordered = if (coverage == Table.Coverage.SAMPLE || hasFixedOrder(source, rows)) rows else sorted(rows, source.schema)
+    ordered.mapPartitions(each => new RowBatcher(fields, batchRows).batches(each.asJava).asScala)
+  }
+
+  /** Spark knows that a shuffle has no order. It takes one for granted in a database's rows, and where spills decide it. */
+  private def hasFixedOrder(source: SparkPlan, rows: RDD[InternalRow]): Boolean =
+    Determinism.keepsOrder(rows) && !source.exists {
+      case _: RowDataSourceScanExec | _: BaseAggregateExec | _: SortExec => true
+      case _ => false
+    }
+
+  private def sorted(rows: RDD[InternalRow], schema: StructType): RDD[InternalRow] = {
+    val order = new RowOrder(schema, Random.nextLong())
+    rows.mapPartitions(order.sort)
   }
 
   /** Looks through the wrappers that would turn a file scan's columns into rows, rename them, and change nothing else. */

@@ -13,10 +13,14 @@ object EvenJoinStrategy extends SparkStrategy {
       SparkSession.getActiveSession.foreach(Reasons.showIn)
       if (JoinPolicy.objection(join).isEmpty) Seq(operator(join)) else Nil
     case write: InsertIntoHadoopFsRelationCommand =>
-      WritePolicy.plan(write).toSeq.map(direct => EvenJoinWriteExec(direct, planLater(direct.join)))
+      WritePolicy.plan(write).toSeq.map(direct => EvenJoinWriteExec(direct, operator(direct.join)))
     case _ => Nil
   }
 
-  private def operator(join: Join) =
-    EvenJoinExec(EvenJoinNode.typeOf(join.joinType).get, join.condition.get, planLater(join.left), planLater(join.right))
+  private def operator(join: Join): SparkPlan = {
+    val plan =
+      EvenJoinExec(EvenJoinNode.typeOf(join.joinType).get, join.condition.get, planLater(join.left), planLater(join.right))
+    plan.setLogicalLink(join)
+    plan
+  }
 }

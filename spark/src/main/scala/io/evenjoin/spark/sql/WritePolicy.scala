@@ -62,7 +62,7 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
     case project: Project =>
       val below = columns.map(replaceAliasButKeepName(_, getAliasMap(project)).transform { case Empty2Null(text) => text })
       overJoin(write, below.map(_.asInstanceOf[NamedExpression]), project.child)
-    case join: Join if JoinPolicy.objection(join).isEmpty =>
+    case join: Join if JoinPolicy.objectionUnderOurWrite(join).isEmpty =>
       for {
         selection <- Selection.of(columns, join).toRight("it computes columns after the join")
         effect <- effectOf(write)

@@ -159,10 +159,10 @@ class JoinPropertyTest {
                 .contains("join 1", "route 2", "route 3", "pad " + report.rounds());
     }
 
-    /** The key is random, or only a hot key's payload is; either way the two runs must not be mixed. */
+    /** The key is random, or only a hot key's payload is, or a cold key's after a shuffle; either way the two runs must not be mixed. */
     @ParameterizedTest
-    @CsvSource({"chance() % 50, id", "id % 2, chance()"})
-    void anInputThatCannotBeRepeatedIsDetected(String key, String payload) {
+    @CsvSource({"chance() % 50, id, ALL", "id % 2, chance(), ALL", "id, chance(), DISTINCT"})
+    void anInputThatCannotBeRepeatedIsDetected(String key, String payload, String quantifier) {
         SparkSession session = spark.newSession();
         session.conf().set(Setting.MIN_TASK_ROWS.key(), 16);
         session.udf()
@@ -172,8 +172,8 @@ class JoinPropertyTest {
                                 .udf(() -> new Random().nextLong(), DataTypes.LongType)
                                 .asNondeterministic());
         PlannedJoin join = PlannedJoin.of(session.sql("""
-                SELECT * FROM (SELECT %s AS k, %s AS v FROM range(0, 500, 1, 2)) l
-                FULL JOIN range(50) r ON l.k = r.id""".formatted(key, payload)));
+                SELECT * FROM (SELECT %s AS k, %s AS v FROM (SELECT %s id %% 500 id FROM range(0, 500, 1, 2))) l
+                FULL JOIN range(50) r ON l.k = r.id""".formatted(key, payload, quantifier)));
         ResultLayout layout = ParquetLayouts.of(join.schema(), join.columns());
         SinkFactory<ArrayList<DataFile>> nowhere = (attempt, memoryBytes) ->
                 new ResultWriter(layout, () -> new NewFile(attempt, OutputStream.nullOutputStream()));
@@ -181,7 +181,7 @@ class JoinPropertyTest {
         assertThatThrownBy(() -> join.run(nowhere, Saboteur.losingMapOutputBefore("join 1")))
                 .satisfies(
                         failure -> assertThat(EvenJoinException.within(failure).map(EvenJoinException::code))
-                                .contains(ErrorCode.INPUT_CHANGED));
+                                .contains(ErrorCode.NOT_REPEATABLE));
     }
 
     private static void run(Trial trial, Dice dice, Coverage coverage) {

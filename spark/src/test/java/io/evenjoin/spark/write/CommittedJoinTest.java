@@ -121,7 +121,7 @@ class CommittedJoinTest {
     void startsOverWhenARerunTaskReadsOtherRows() {
 
         JoinProgress failingOnce = at("commit", () -> {
-            throw new EvenJoinException(ErrorCode.INPUT_CHANGED, "Changed.", "");
+            throw new EvenJoinException(ErrorCode.NOT_REPEATABLE, "Changed.", "");
         });
         run(join("inner"), failingOnce);
 
@@ -133,7 +133,7 @@ class CommittedJoinTest {
     void anInterruptionThatNobodyAskedForDoesNotEndTheRetries() {
         run(join("inner"), at("commit", () -> {
             Thread.currentThread().interrupt();
-            throw new EvenJoinException(ErrorCode.INPUT_CHANGED, "Changed.", "");
+            throw new EvenJoinException(ErrorCode.NOT_REPEATABLE, "Changed.", "");
         }));
 
         assertThat(spark.read().parquet(path("out")).count())

@@ -23,7 +23,8 @@ record Vigil(ClusterFolder folder, Quorum quorum, Duration patience) {
         Duration patience = Duration.ofSeconds(Setting.PATIENCE_SECONDS.number(usersSettings));
         // A job that asks for only part of the cluster has no use for a majority of it.
         long fewest = usersSettings.containsKey("spark.cores.max") ? 1 : 0;
-        Quorum quorum = new Quorum(Math.max(fewest, Setting.MIN_WORKERS.number(usersSettings)), patience);
+        long asked = Quorum.minWorkers(Setting.MIN_WORKERS.given(usersSettings).orElse(Quorum.MAJORITY));
+        Quorum quorum = new Quorum(Math.max(fewest, asked), patience);
         quorum.expect(folder.client().cluster().minCopies());
         return new Vigil(folder, quorum, patience);
     }

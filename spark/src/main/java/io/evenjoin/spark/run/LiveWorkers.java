@@ -1,0 +1,59 @@
+package io.evenjoin.spark.run;
+
+import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.round.Attendance;
+import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.watch.ActiveExecutors;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.storage.BlockManagerId;
+
+/** The executors to which Spark gives tasks, now and over the course of a job. */
+final class LiveWorkers {
+    private final SparkContext spark;
+    private final Attendance attendance;
+
+    LiveWorkers(SparkContext spark) {
+        this.spark = spark;
+        attendance = new Attendance(ask());
+    }
+
+    /** The worker that this process is. */
+    static Worker self() {
+        return workerOf(SparkEnv.get().blockManager().blockManagerId());
+    }
+
+    List<Worker> now() {
+        List<Worker> workers = ask();
+        attendance.note(workers);
+        return workers;
+    }
+
+    Attendance attendance() {
+        now();
+        return attendance;
+    }
+
+    /** The scheduler knows which executors take tasks, and the block manager knows their hosts. */
+    private List<Worker> ask() {
+        if (spark.isLocal()) {
+            return List.of(self());
+        }
+        Set<String> active = ActiveExecutors.ids(spark);
+        List<BlockManagerId> managers = Expressions.list(
+                spark.env().blockManager().master().getMemoryStatus().keys().toSeq());
+        return managers.stream()
+                .filter(manager -> active.contains(manager.executorId()))
+                .map(LiveWorkers::workerOf)
+                .sorted(Comparator.comparing((Worker worker) -> worker.id().length())
+                        .thenComparing(Worker::id))
+                .toList();
+    }
+
+    private static Worker workerOf(BlockManagerId manager) {
+        return new Worker(manager.executorId(), manager.host());
+    }
+}

@@ -1,0 +1,80 @@
+package io.evenjoin.spark;
+
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.SparkConf;
+import org.apache.spark.deploy.master.Master$;
+import org.apache.spark.deploy.worker.Worker$;
+import org.apache.spark.rpc.RpcEnv;
+import org.apache.spark.sql.SparkSession;
+import scala.Option;
+
+/**
+ * A standalone Spark whose executors are real processes of one core each. Unlike under a {@code local-cluster} master, each
+ * has a loopback address of its own, since Spark starts a speculative attempt only on another host.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private final List<RpcEnv> daemons = new ArrayList<>();
+    private final SparkSession spark;
+
+    /** Returns once all the executors are up. Spark's own settings are its defaults, but for the given ones. */
+    public LocalCluster(int workers, Map<String, Object> settings) throws IOException, InterruptedException {
+        Path home = Path.of(System.getenv("SPARK_HOME"));
+        Files.createDirectories(home.resolve("jars"));
+        SparkConf conf = new SparkConf().set("spark.master.rest.enabled", "false");
+        settings.forEach((key, value) -> conf.set(key, value.toString()));
+        daemons.add(
+                Master$.MODULE$.startRpcEnvAndEndpoint("127.0.0.1", 0, 0, conf)._1());
+        String[] master = {daemons.get(0).address().toSparkURL()};
+        String work = Files.createTempDirectory(home, "work").toString();
+        for (int worker = 1; worker <= workers; worker++) {
+            daemons.add(
+                    0,
+                    Worker$.MODULE$.startRpcEnvAndEndpoint(
+                            "127.0.0." + (worker + 1),
+                            0,
+                            0,
+                            1,
+                            1024,
+                            master,
+                            work,
+                            Option.apply(worker),
+                            conf,
+                            Option.empty()));
+        }
+        spark = SparkSession.builder()
+                .master(master[0])
+                .config("spark.log.level", "ERROR")
+                .config("spark.executor.extraClassPath", System.getProperty("java.class.path"))
+                .config("spark.executor.extraJavaOptions", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC")
+                .config("spark.executorEnv.SPARK_SCALA_VERSION", "2.13")
+                .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
+                .config(Setting.MODE.key(), "always")
+                .config(Setting.MIN_TASK_ROWS.key(), 100)
+                .config(settings)
+                .getOrCreate();
+        awaitExecutors(workers);
+    }
+
+    public SparkSession spark() {
+        return spark;
+    }
+
+    public void awaitExecutors(int count) throws InterruptedException {
+        while (spark.sparkContext().getExecutorIds().size() != count
+                || spark.sparkContext().getExecutorMemoryStatus().size() != count + 1) {
+            Thread.sleep(100);
+        }
+    }
+
+    @Override
+    public void close() {
+        spark.stop();
+        daemons.forEach(RpcEnv::shutdown);
+    }
+}

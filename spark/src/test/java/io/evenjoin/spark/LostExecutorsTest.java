@@ -1,0 +1,229 @@
+package io.evenjoin.spark;
+
+import static org.apache.spark.sql.functions.udf;
+import static org.apache.spark.sql.types.DataTypes.BooleanType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.settings.Setting;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.TaskContext;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.execution.ExplainMode;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import scala.collection.immutable.Map$;
+
+/** Executors die under queries in a Spark with default settings. Each query must finish, with the rows of Spark's own join. */
+@Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class LostExecutorsTest {
+    private static final int WORKERS = 3;
+    private static final String DISTINCT_SIDES =
+            "(SELECT DISTINCT * FROM l) l FULL JOIN (SELECT DISTINCT * FROM r) r ON l.k = r.k";
+    private static LocalCluster cluster;
+    private static SparkSession spark;
+
+    @TempDir
+    static Path tables;
+
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        cluster = new LocalCluster(
+                WORKERS,
+                Map.of(
+                        "spark.sql.shuffle.partitions",
+                        6,
+                        "spark.sql.adaptive.coalescePartitions.enabled",
+                        false,
+                        "spark.sql.autoBroadcastJoinThreshold",
+                        -1,
+                        "spark.shuffle.io.maxRetries",
+                        0,
+                        Setting.PATIENCE_SECONDS.key(),
+                        1));
+        spark = cluster.spark();
+        saveTable("l", 3000, 0);
+        saveTable("r", 1000, 500);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void declareFaults() throws InterruptedException {
+        cluster.awaitExecutors(WORKERS);
+        File died = folder.resolve("died").toFile();
+        UDF1<Object, Boolean> dying = any -> {
+            if (TaskContext.getPartitionId() >= TaskContext.get().numPartitions() / 4 && died.createNewFile()) {
+                Runtime.getRuntime().halt(1);
+            }
+            return true;
+        };
+        spark.udf().register("dies_once", udf(dying, BooleanType));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " AND (l.id + r.id) % 401 = 0"})
+    void shuffledSidesSurviveALossWhileSparkWritesTheirJoin(String condition) {
+        String from = " FROM " + DISTINCT_SIDES + condition;
+        Dataset<Row> joined = spark.sql("SELECT l.id a, r.id b, dies_once(l.id + r.id) alive" + from);
+        assertThat(plan(joined)).contains("EvenJoin");
+
+        joined.write().parquet(path("out"));
+
+        assertThat(folder.resolve("died")).exists();
+        assertThat(digest(spark.read().parquet(path("out")))).isEqualTo(digestBySpark("SELECT l.id a, r.id b" + from));
+    }
+
+    @Test
+    void aReportIsMadeAgainWhenItsPartialAggregatesAreLost() throws InterruptedException {
+        String query = "SELECT l.id % 7 a, count(*) + sum(r.id) b FROM " + DISTINCT_SIDES + " GROUP BY 1";
+        Dataset<Row> report = spark.sql(query);
+        spark.conf().set("spark.sql.adaptive.enabled", false);
+        assertThat(plan(report)).contains("Fold");
+        report.queryExecution().toRdd(); // This joins the tiles, and leaves their groups on the executors.
+        spark.conf().unset("spark.sql.adaptive.enabled");
+
+        spark.sparkContext()
+                .killAndReplaceExecutor(spark.sparkContext().getExecutorIds().head());
+        cluster.awaitExecutors(WORKERS);
+
+        List<Row> rows = report.collectAsList();
+        assertThat(digest(spark.createDataFrame(rows, report.schema()))).isEqualTo(digestBySpark(query));
+    }
+
+    @Test
+    void ourWriteStartsOverWhenARerunGivesRowsOtherIds() {
+        spark.sql("""
+                SELECT l.id, number FROM (SELECT *, monotonically_increasing_id() number FROM (SELECT DISTINCT id FROM l)) l
+                JOIN l r ON l.id = r.id AND dies_once(l.number + r.id)""").write().parquet(path("out"));
+
+        assertThat(folder.resolve("died")).exists();
+        assertThat(folder.resolve("out/_manifest.json")).exists();
+        assertThat(spark.read()
+                        .parquet(path("out"))
+                        .selectExpr("count(*)", "count(DISTINCT id)", "count(DISTINCT number)")
+                        .head()
+                        .mkString(" "))
+                .isEqualTo("3000 3000 3000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT k, sum(id / 7D) id FROM l GROUP BY k",
+                "SELECT k, first(id) id FROM l GROUP BY k",
+                "SELECT k, row_number() OVER (PARTITION BY k ORDER BY id % 2) id FROM l",
+                "SELECT k, sum(id) OVER (PARTITION BY k ORDER BY id % 2 ROWS 1 PRECEDING) id FROM l",
+                "SELECT k, rand(1) id FROM (SELECT DISTINCT * FROM l)",
+                "SELECT * FROM (SELECT DISTINCT * FROM l) TABLESAMPLE (50 PERCENT)",
+                "SELECT * FROM l LIMIT 2000"
+            })
+    void aSideThatMayDifferStaysSparksUnlessAHintAsks(String side) {
+        String join = " * FROM (" + side + ") l FULL JOIN r ON l.k = r.k";
+
+        assertThat(plan(spark.sql("SELECT" + join)))
+                .doesNotContain("EvenJoin FULL")
+                .contains("may have other rows");
+        assertThat(plan(spark.sql("SELECT /*+ EVENJOIN */" + join))).contains("EvenJoin FULL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT k, max(id / 7D) + sum(id) + avg(id) + count(DISTINCT id) id FROM l GROUP BY k",
+                "SELECT k, rank() OVER (PARTITION BY k ORDER BY id) + sum(id) OVER (PARTITION BY k) id FROM l",
+                "SELECT k, rand() + monotonically_increasing_id() id FROM l TABLESAMPLE (50 PERCENT)",
+                "SELECT /*+ REPARTITION(3) */ l.* FROM l JOIN r USING (id) UNION SELECT * FROM r"
+            })
+    void aSideThatCannotDifferIsOurs(String side) {
+        assertThat(plan(spark.sql("SELECT * FROM (" + side + ") l FULL JOIN r ON l.k = r.k")))
+                .contains("EvenJoin FULL");
+    }
+
+    /** Last, since these executors are not replaced. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void ourWriteGoesOnWhenTheClusterShrinksToOne() throws InterruptedException {
+        File joining = folder.resolve("joining").toFile();
+        File shrunk = folder.resolve("shrunk").toFile();
+        UDF1<Object, Boolean> waiting = any -> {
+            for (joining.createNewFile(); !shrunk.exists(); ) {
+                Thread.sleep(50);
+            }
+            return true;
+        };
+        spark.udf().register("waits", udf(waiting, BooleanType));
+        String query = "SELECT l.id a, r.id b FROM l FULL JOIN r ON l.k = r.k AND waits(l.id + r.id)";
+        Thread writer = new Thread(() -> spark.sql(query).write().parquet(path("out")));
+        writer.start();
+        while (!joining.exists()) {
+            Thread.sleep(50);
+        }
+
+        spark.sparkContext().requestTotalExecutors(1, 0, Map$.MODULE$.empty());
+        Expressions.list(spark.sparkContext().getExecutorIds()).stream()
+                .skip(1)
+                .forEach(spark.sparkContext()::killAndReplaceExecutor);
+        cluster.awaitExecutors(1);
+        Thread.sleep(3000); // Longer than a quorum would wait here.
+        assertThat(shrunk.mkdir()).isTrue();
+        writer.join();
+
+        assertThat(folder.resolve("out/_manifest.json")).exists();
+        assertThat(digest(spark.read().parquet(path("out")))).isEqualTo(digestBySpark(query));
+    }
+
+    /** A third of the rows have the key 0. */
+    private static void saveTable(String name, int rows, int firstKey) {
+        String path = tables.resolve(name).toString();
+        spark.range(0, rows, 1, 6)
+                .selectExpr("id", "if(id % 3 = 0, 0, id + " + firstKey + ") k")
+                .write()
+                .parquet(path);
+        spark.read().parquet(path).createOrReplaceTempView(name);
+    }
+
+    private static Row digestBySpark(String query) {
+        spark.conf().set(Setting.MODE.key(), "never");
+        try {
+            return digest(spark.sql(query));
+        } finally {
+            spark.conf().set(Setting.MODE.key(), "always");
+        }
+    }
+
+    private static Row digest(Dataset<Row> rows) {
+        return rows.selectExpr("count(*)", "sum(hash(nvl(a, -1), nvl(b, -1)))").head();
+    }
+
+    private static String plan(Dataset<Row> query) {
+        return query.queryExecution().explainString(ExplainMode.fromString("simple"));
+    }
+
+    private String path(String name) {
+        return folder.resolve(name).toString();
+    }
+}
