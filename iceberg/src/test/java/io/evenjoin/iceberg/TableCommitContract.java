@@ -235,7 +235,7 @@ abstract class TableCommitContract {
     }
 
     private static JoinReport emptyReport() {
-        return new JoinReport(new RowCounts(0, 0, 0, 0, 0, 0), List.of(), List.of(), List.of(), 1, 0, 0, 1);
+        return new JoinReport(new RowCounts(0, 0, 0, 0, 0, 0), List.of(), List.of(), List.of(), 1, 0, 0, 1, 0);
     }
 
     private static JoinProgress at(String stage, Runnable event) {
