@@ -12,6 +12,7 @@
     <module>core</module>
     <module>storage</module>
     <module>spark</module>
+    <module>resilience</module>
     <module>iceberg</module>
     <module>cli</module>
     <module>harness</module>

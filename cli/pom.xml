@@ -21,6 +21,11 @@
       <artifactId>evenjoin-spark</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.evenjoin</groupId>
+      <artifactId>evenjoin-resilience</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
     </dependency>

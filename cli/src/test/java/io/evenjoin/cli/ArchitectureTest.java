@@ -26,6 +26,7 @@ class ArchitectureTest {
             io.evenjoin.core..       | io.evenjoin.storage.. io.evenjoin.spark.. io.evenjoin.cli.. org.apache.spark.. scala.. org.apache.hadoop.. org.apache.parquet..
             io.evenjoin.storage..    | io.evenjoin.spark.. io.evenjoin.cli.. org.apache.spark.. scala..
             io.evenjoin.spark..      | io.evenjoin.cli.. org.duckdb.. picocli..
+            io.evenjoin.resilience.. | io.evenjoin.spark.. io.evenjoin.cli..
             io.evenjoin.cli.verify.. | org.apache.spark.sql.catalyst.. org.apache.spark.sql.execution.. io.evenjoin.spark.run.. io.evenjoin.cli.join.. io.evenjoin.core.join.. io.evenjoin.core.plan.. io.evenjoin.core.result..
             """)
     void importsPointOneWay(String part, String forbidden) {
@@ -35,6 +36,31 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(forbidden.split(" ", -1))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyTheCommandLineKnowsTheOptionalPlugin() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("io.evenjoin.resilience..", "io.evenjoin.cli..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.evenjoin.resilience..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void thePluginUsesSparksPrivateApiOnlyInItsShim() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.evenjoin.resilience..")
+                .and()
+                .resideOutsideOfPackage("io.evenjoin.resilience.shim")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        "org\\.apache\\.spark\\.(?!api\\.|(SparkContext|SparkConf|TaskFailedReason|ExceptionFailure)$).*")
                 .check(PRODUCT);
     }
 

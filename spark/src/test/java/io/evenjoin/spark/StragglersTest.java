@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
-import io.evenjoin.spark.fetch.BrokenLinks;
-import io.evenjoin.spark.lookout.LookoutPlugin;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;
@@ -35,7 +33,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real executors whose tasks stall. Every fetch needs a relay, and is compressed, encrypted and asked for the secret. */
+/** Real executors whose tasks stall. Every fetch is compressed, encrypted and asked for the secret. */
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.MethodName.class) // The last needs warm executors, or its stall would not count as late.
 class StragglersTest {
@@ -54,7 +52,6 @@ class StragglersTest {
         cluster = new LocalCluster(
                 WORKERS,
                 Map.of(
-                        "spark.plugins", LookoutPlugin.class.getName() + "," + BrokenLinks.class.getName(),
                         "spark.authenticate", true,
                         "spark.authenticate.secret", "of this test",
                         "spark.network.crypto.enabled", true,

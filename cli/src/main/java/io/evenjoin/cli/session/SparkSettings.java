@@ -8,9 +8,9 @@ import io.evenjoin.cli.cluster.layout.Installation;
 import io.evenjoin.cli.table.Catalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.resilience.FaultSettings;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.settings.Setting;
-import io.evenjoin.spark.watch.FaultSettings;
 import io.evenjoin.spark.watch.Quorum;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
@@ -149,7 +149,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
 
     /** What the executors of a stock Spark lack. */
     private static String engineJars() {
-        return Stream.of(EvenJoinException.class, Manifest.class, PlannedJoin.class)
+        return Stream.of(EvenJoinException.class, Manifest.class, PlannedJoin.class, FaultSettings.class)
                 .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
                 .map(URL::toString)
                 .distinct()

@@ -24,37 +24,56 @@ public record Block(Header header, byte[] packed) {
         }
     }
 
-    public void writeTo(DataOutput output) throws IOException {
-        output.write(ByteBuffer.allocate(HEADER_BYTES)
-                .put((byte) header.side.ordinal())
-                .putInt(header.slot)
-                .putInt(header.mapper)
-                .putLong(header.firstRow)
-                .putInt(header.rows())
-                .putLong(header.tally.bytes())
-                .putLong(header.tally.fingerprint())
-                .putInt(packed.length)
-                .array());
-        output.write(packed);
-        output.writeInt(checksum(packed));
+    /** A block without rows, which follows a parcel's last one. If it arrives, so has the whole parcel. */
+    public static Block endOfParcel(int slot, int mapper) {
+        return new Block(new Header(Side.LEFT, slot, mapper, 0, Tally.NONE), new byte[0]);
     }
 
-    /** @throws java.io.EOFException if there is no further block */
+    public boolean endsParcel() {
+        return header.rows() == 0;
+    }
+
+    /** The header has a checksum of its own, so that a damaged length is never believed. */
+    public void writeTo(DataOutput output) throws IOException {
+        writeChecked(
+                output,
+                ByteBuffer.allocate(HEADER_BYTES)
+                        .put((byte) header.side.ordinal())
+                        .putInt(header.slot)
+                        .putInt(header.mapper)
+                        .putLong(header.firstRow)
+                        .putInt(header.rows())
+                        .putLong(header.tally.bytes())
+                        .putLong(header.tally.fingerprint())
+                        .putInt(packed.length)
+                        .array());
+        writeChecked(output, packed);
+    }
+
+    /** @throws java.io.EOFException if there is no further block, or only a part of one */
     public static Block readFrom(DataInput input) throws IOException {
-        ByteBuffer fields = ByteBuffer.allocate(HEADER_BYTES);
-        input.readFully(fields.array());
+        ByteBuffer fields = ByteBuffer.wrap(readChecked(input, HEADER_BYTES));
         Header header = new Header(
                 fields.get() == 0 ? Side.LEFT : Side.RIGHT,
                 fields.getInt(),
                 fields.getInt(),
                 fields.getLong(),
                 new Tally(fields.getInt(), fields.getLong(), fields.getLong()));
-        byte[] packed = new byte[fields.getInt()];
-        input.readFully(packed);
-        if (input.readInt() != checksum(packed)) {
-            throw new IOException("A shuffle block is corrupt: " + header);
+        return new Block(header, readChecked(input, fields.getInt()));
+    }
+
+    private static void writeChecked(DataOutput output, byte[] bytes) throws IOException {
+        output.write(bytes);
+        output.writeInt(checksum(bytes));
+    }
+
+    private static byte[] readChecked(DataInput input, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        input.readFully(bytes);
+        if (input.readInt() != checksum(bytes)) {
+            throw new IOException("A shuffle block has a wrong checksum");
         }
-        return new Block(header, packed);
+        return bytes;
     }
 
     static int checksum(byte[] bytes) {

@@ -4,6 +4,7 @@ import io.evenjoin.core.shuffle.Block;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,6 +15,7 @@ import org.apache.spark.serializer.SerializationStream;
 import org.apache.spark.serializer.Serializer;
 import org.apache.spark.serializer.SerializerInstance;
 import org.apache.spark.unsafe.Platform;
+import org.slf4j.LoggerFactory;
 import scala.reflect.ClassTag;
 
 /**
@@ -92,7 +94,6 @@ final class BlockSerializer extends Serializer implements Serializable {
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
     private static final class Reader extends DeserializationStream {
         private final DataInputStream input;
-        private Block block;
 
         Reader(DataInputStream input) {
             this.input = input;
@@ -105,8 +106,18 @@ final class BlockSerializer extends Serializer implements Serializable {
 
         @Override
         public <T> T readObject(ClassTag<T> tag) {
-            unwrapped(() -> block = Block.readFrom(input));
-            return (T) block;
+            try {
+                return (T) Block.readFrom(input);
+            } catch (IOException e) {
+                Platform.throwException(e instanceof EOFException ? e : endAt(e));
+                throw new AssertionError("not reached", e);
+            }
+        }
+
+        /** Only the {@link ParcelReader} can tell Spark whose output is damaged. It finds that the parcel ends too soon. */
+        private static EOFException endAt(IOException damage) {
+            LoggerFactory.getLogger(BlockSerializer.class).warn("A shuffle block cannot be read", damage);
+            return new EOFException();
         }
 
         @Override

@@ -2,15 +2,12 @@ package io.evenjoin.spark.run;
 
 import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
-import io.evenjoin.spark.fetch.ParcelReader;
-import io.evenjoin.spark.rows.Iterators;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
-import org.apache.spark.executor.TempShuffleReadMetrics;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.shuffle.ShuffleHandle;
 import org.apache.spark.shuffle.ShuffleWriteProcessor;
@@ -35,7 +32,7 @@ record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
                 MappedRdd.anyTag());
     }
 
-    /** Spark counts a block as one record. Its other rows are added, here and in {@link #read}. */
+    /** Spark counts a block as one record. Its other rows are added, here and in {@link ParcelReader}. */
     static Product2<Integer, Block> record(Block block, TaskContext context) {
         context.taskMetrics()
                 .shuffleWriteMetrics()
@@ -44,13 +41,6 @@ record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
     }
 
     Iterator<Block> read(Fetch fetch, TaskContext context) {
-        TempShuffleReadMetrics metrics = context.taskMetrics().createTempShuffleReadMetrics();
-        Iterator<Block> blocks = new ParcelReader(byRound.get(fetch.round() - 1), context).read(fetch.spans());
-        return Iterators.thenRun(
-                Iterators.map(blocks, block -> {
-                    metrics.incRecordsRead(block.header().rows() - 1L);
-                    return block;
-                }),
-                context.taskMetrics()::mergeShuffleReadMetrics);
+        return ParcelReader.read(byRound.get(fetch.round() - 1), fetch.spans(), context);
     }
 }

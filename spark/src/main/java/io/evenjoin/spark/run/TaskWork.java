@@ -15,7 +15,6 @@ import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.spark.fetch.Introductions;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import java.io.Serializable;
@@ -39,7 +38,6 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
 
     Iterator<Product2<Integer, Block>> route(
             Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
-        Introductions.begin();
         TaskMemory memory = TaskMemory.reserve(context, Mapper.memoryBytes(spec, routes));
         List<Mapper> mappers = new ArrayList<>();
         Iterator<Block> blocks = Iterators.flatMap(inputs.iterator(), rows -> {
@@ -50,7 +48,8 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
-        return Iterators.thenRun(Iterators.map(blocks, block -> Shuffles.record(block, context)), () -> {
+        Iterator<Block> parcels = ParcelReader.withEndMarkers(blocks, context.partitionId());
+        return Iterators.thenRun(Iterators.map(parcels, block -> Shuffles.record(block, context)), () -> {
             reports.add(new MapReports.Entry(LiveWorkers.self().name(), Mapper.report(context.partitionId(), mappers)));
             memory.close();
         });

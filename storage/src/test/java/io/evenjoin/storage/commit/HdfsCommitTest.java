@@ -4,7 +4,6 @@ import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.storage.detour.DetouringFileSystem;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Copies;
 import io.evenjoin.storage.store.Patience;
@@ -38,7 +37,6 @@ class HdfsCommitTest extends CommitContract {
     @BeforeAll
     static void startHdfs(@TempDir File scratch) throws IOException {
         hadoop = new Configuration();
-        hadoop.set("fs.hdfs.impl", DetouringFileSystem.class.getName());
         hadoop.set("dfs.heartbeat.interval", "1s");
         hadoop.setInt("dfs.blocksize", BLOCK_BYTES);
         hadoop.setInt("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 2);

@@ -1,9 +1,9 @@
 package io.evenjoin.cli.cluster.node;
 
 import io.evenjoin.cli.cluster.layout.NodeFolder;
-import io.evenjoin.spark.lookout.DiskProbe;
-import io.evenjoin.spark.lookout.DiskProbe.Health;
-import io.evenjoin.spark.lookout.Idleness;
+import io.evenjoin.resilience.disk.DiskProbe;
+import io.evenjoin.resilience.disk.DiskProbe.Health;
+import io.evenjoin.resilience.disk.Idleness;
 import io.evenjoin.storage.store.Daemons;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * so the name node would go on sending every writer there, to wait out a time-out for each file.
  */
 final class HungDisk {
-    /** More than a lookout allows, whose verdict is cheaper to take back. */
+    /** Longer than an executor's own probe allows, because an exclusion is cheaper to take back than this. */
     private static final int IDLE_SECONDS = 20;
 
     private final Idleness idleness = new Idleness();
@@ -36,7 +36,7 @@ final class HungDisk {
 
     private void look() {
         boolean before = hung;
-        hung = disk.look(idleness.sinceLastLook(ProcessHandle.current().descendants())) == Health.HUNG;
+        hung = disk.poll(idleness.sinceLastPoll(ProcessHandle.current().descendants())) == Health.HUNG;
         if (hung) {
             Keeper.killDescendants();
         } else if (before) {

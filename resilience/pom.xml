@@ -1,0 +1,52 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.evenjoin</groupId>
+    <artifactId>evenjoin</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>evenjoin-resilience</artifactId>
+  <description>An optional Spark plugin: a failure detector, fetch proxies and an HDFS client that avoids bad machines.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.evenjoin</groupId>
+      <artifactId>evenjoin-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.spark</groupId>
+      <artifactId>spark-sql_2.13</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-minicluster</artifactId>
+      <version>${hadoop.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <spark.ui.enabled>false</spark.ui.enabled>
+            <spark.driver.host>127.0.0.1</spark.driver.host>
+            <spark.driver.port>15800</spark.driver.port>
+            <spark.blockManager.port>16000</spark.blockManager.port>
+            <spark.port.maxRetries>199</spark.port.maxRetries>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <!-- For the workers of a local-cluster master. -->
+            <SPARK_HOME>${project.build.directory}/spark-home</SPARK_HOME>
+            <SPARK_LOCAL_IP>127.0.0.1</SPARK_LOCAL_IP>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,83 @@
+package io.evenjoin.resilience;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.evenjoin.resilience.detector.HealthCoordinator;
+import io.evenjoin.resilience.detector.Heartbeat;
+import io.evenjoin.resilience.hdfs.DataNodeExclusion;
+import io.evenjoin.resilience.shim.ResilientShuffleManager;
+import io.evenjoin.resilience.shim.SchedulerControl;
+import io.evenjoin.storage.store.Daemons;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.SparkContext;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The driver's part of {@link ResiliencePlugin}. It answers heartbeats, and acts on the failure detector's findings. */
+final class DriverAgent implements DriverPlugin {
+    static final Duration TICK = Duration.ofSeconds(1);
+    private static final Logger LOG = LoggerFactory.getLogger(DriverAgent.class);
+
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-failure-detector"));
+    private final HealthCoordinator coordinator = new HealthCoordinator();
+    private SparkContext spark;
+    private Set<String> excluded = Set.of();
+    private volatile Set<String> dead = Set.of();
+
+    /** Spark makes its shuffle manager after this call, and hands the setting on to the executors. */
+    @Override
+    public Map<String, String> init(SparkContext spark, PluginContext context) {
+        this.spark = spark;
+        if (!spark.isLocal()) {
+            context.conf().setIfMissing("spark.shuffle.manager", ResilientShuffleManager.class.getName());
+        }
+        return Map.of();
+    }
+
+    /** Unlike {@link #init}, this is called once Spark has a scheduler. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // It fails only once Spark has stopped.
+    public void registerMetrics(String applicationId, PluginContext context) {
+        if (!spark.isLocal()) {
+            SchedulerControl scheduler = new SchedulerControl(spark);
+            timer.scheduleWithFixedDelay(() -> tick(scheduler), 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    @Override
+    public Object receive(Object message) throws IOException, ClassNotFoundException {
+        return Messages.serialize(coordinator.respond(Messages.deserialize(message, Heartbeat.class), dead));
+    }
+
+    @Override
+    public synchronized void shutdown() {
+        timer.shutdownNow();
+        DataNodeExclusion.avoid(Set.of());
+    }
+
+    private synchronized void tick(SchedulerControl scheduler) {
+        if (timer.isShutdown()) {
+            return;
+        }
+        coordinator.tick(scheduler.registeredExecutors());
+        DataNodeExclusion.avoid(coordinator.addressesToAvoid());
+        Set<String> nowExcluded = scheduler.exclude(coordinator.excluded());
+        Set<String> nowDead =
+                coordinator.dead().stream().filter(nowExcluded::contains).collect(toSet());
+        scheduler.unregisterMapOutput(nowDead);
+        if (!nowExcluded.equals(excluded) || !nowDead.equals(dead)) {
+            LOG.warn("Executors now excluded: {}; of these, dead: {}", nowExcluded, nowDead);
+        }
+        excluded = nowExcluded;
+        dead = nowDead;
+    }
+}

@@ -1,0 +1,55 @@
+package io.evenjoin.resilience;
+
+import static java.util.Map.entry;
+
+import io.evenjoin.resilience.hdfs.ResilientFileSystem;
+import java.util.Map;
+
+/**
+ * The Spark settings with which a job outlives failing machines in good time. They must be set before Spark starts; the
+ * command line does so on any cluster. With the defaults, one frozen worker holds a job up for ten minutes.
+ */
+public final class FaultSettings {
+    public static final Map<String, String> OF_CLUSTER = Map.of(
+            "spark.plugins", ResiliencePlugin.class.getName(),
+            // The failure detector acts first. These only clean up after it, and so can be generous.
+            "spark.executor.heartbeatInterval", "5s",
+            "spark.network.timeout", "30s",
+            "spark.network.timeoutInterval", "5s",
+            "spark.shuffle.io.connectionCreationTimeout", "5s",
+            "spark.shuffle.io.retryWait", "1s",
+            // A task asks a random holder for each broadcast, even one that is cut off, and only then the next.
+            "spark.shuffle.io.maxRetries", "1",
+            // Each request to a new peer takes a thread, and each reader would ask hundreds of peers at once.
+            "spark.reducer.maxReqsInFlight", "64",
+            // Spark would first ask each executor on the same machine for its folders, and wait for a frozen one.
+            "spark.shuffle.readHostLocalDisk", "false",
+            // Each machine of a minority that fails in turn may cost a stage one attempt.
+            "spark.stage.maxConsecutiveAttempts", "100");
+
+    public static final Map<String, String> OF_HDFS_CLIENT = Map.ofEntries(
+            hadoop("fs.hdfs.impl", ResilientFileSystem.class.getName()),
+            hadoop("dfs.client.socket-timeout", 10_000),
+            hadoop("dfs.datanode.socket.write.timeout", 10_000),
+            // A block with no copy in reach fails its task soon, which tells the watchdog.
+            hadoop("dfs.client.max.block.acquire.failures", 1),
+            hadoop("dfs.client.retry.window.base", 500),
+            // A pipeline goes on with those that are left. We count them, and rerun the task if they are too few.
+            hadoop("dfs.client.block.write.replace-datanode-on-failure.policy", "NEVER"),
+            // Closing a file waits for the data nodes' reports, by default in steps of 400 ms and more.
+            hadoop("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 10),
+            hadoop("dfs.client.block.write.locateFollowingBlock.max.delay.ms", 1000),
+            hadoop("dfs.client.block.write.locateFollowingBlock.retries", 30),
+            // A call waits for a name node that is restarting, frozen or cut off, for 70 to 100 s in all.
+            hadoop("dfs.client.retry.policy.enabled", true),
+            hadoop("dfs.client.retry.policy.spec", "2000,5"),
+            hadoop("ipc.client.connect.timeout", 3000),
+            hadoop("ipc.client.connect.max.retries.on.timeouts", 3),
+            hadoop("ipc.client.rpc-timeout.ms", 15_000));
+
+    private FaultSettings() {}
+
+    private static Map.Entry<String, String> hadoop(String key, Object value) {
+        return entry("spark.hadoop." + key, value.toString());
+    }
+}

@@ -1,0 +1,30 @@
+package io.evenjoin.resilience;
+
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.SparkPlugin;
+
+/**
+ * Finds executors that are frozen, cut off or without a working disk within seconds, and keeps any Spark job going without
+ * them. Name it in {@code spark.plugins}. Spark itself needs a long silence to give an executor up, because it cannot take
+ * that back, and never notices one that has lost only its peers.
+ *
+ * <pre>
+ *   each ExecutorAgent, every second                        the DriverAgent
+ *     heartbeat: "I could not reach these"       ------&gt;    failure detector: who is excluded or dead?
+ *     probes a few peers                         &lt;------    "probe these; avoid those; these are proxies"
+ *     fetches around broken links                             |
+ *     keeps HDFS off bad machines                             +--&gt; Spark's scheduler: no tasks for them
+ * </pre>
+ */
+public final class ResiliencePlugin implements SparkPlugin {
+    @Override
+    public DriverPlugin driverPlugin() {
+        return new DriverAgent();
+    }
+
+    @Override
+    public ExecutorPlugin executorPlugin() {
+        return new ExecutorAgent();
+    }
+}

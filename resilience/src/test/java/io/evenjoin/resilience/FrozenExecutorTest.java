@@ -1,0 +1,117 @@
+package io.evenjoin.resilience;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.resilience.shim.SchedulerControl;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import scala.Tuple2;
+
+/** Plain Spark jobs, whose executors are stopped and continued by signals. */
+@Timeout(180)
+class FrozenExecutorTest {
+    private static final int EXECUTORS = 2;
+    private static final List<Integer> NUMBERS = IntStream.range(0, 12).boxed().toList();
+
+    private static JavaSparkContext spark;
+    private static Set<String> processes = new HashSet<>();
+
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        spark = LocalCluster.start(EXECUTORS, Map.of("spark.executor.heartbeatInterval", "1s"));
+        while (processes.size() < EXECUTORS) {
+            processes = busyProcesses();
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    /** The very same executors must take tasks again. */
+    @AfterEach
+    void wake() throws IOException, InterruptedException {
+        signal("CONT", processes);
+        while (!busyProcesses().equals(processes)) {
+            Thread.sleep(100);
+        }
+    }
+
+    @Test
+    void aTaskOfAFrozenExecutorRunsElsewhere() {
+        File frozen = folder.resolve("frozen").toFile();
+
+        List<Integer> result = numbers()
+                .map(number -> {
+                    if (number == 7 && frozen.createNewFile()) {
+                        signal("STOP", Set.of(ownProcess()));
+                    }
+                    return number;
+                })
+                .collect();
+
+        assertThat(result).isEqualTo(NUMBERS);
+    }
+
+    @Test
+    void aReaderStopsWaitingForAFrozenExecutorWhoseOutputIsMadeAgain() throws IOException, InterruptedException {
+        JavaPairRDD<Integer, String> shuffled;
+        do {
+            shuffled = numbers()
+                    .mapToPair(number -> new Tuple2<>(number, ownProcess()))
+                    .partitionBy(new HashPartitioner(4));
+        } while (!Set.copyOf(shuffled.values().collect()).equals(processes));
+        String frozen = processes.iterator().next();
+        signal("STOP", Set.of(frozen));
+
+        List<Tuple2<Integer, String>> result = shuffled.collect();
+
+        assertThat(result).extracting(Tuple2::_1).containsExactlyInAnyOrderElementsOf(NUMBERS);
+        assertThat(result).extracting(Tuple2::_2).doesNotContain(frozen);
+    }
+
+    @Test
+    void theLastExecutorIsNeverExcluded() {
+        SchedulerControl scheduler = new SchedulerControl(spark.sc());
+
+        assertThat(scheduler.exclude(scheduler.registeredExecutors())).isEmpty();
+    }
+
+    private static JavaRDD<Integer> numbers() {
+        return spark.parallelize(NUMBERS, NUMBERS.size());
+    }
+
+    private static Set<String> busyProcesses() {
+        return Set.copyOf(numbers().map(any -> ownProcess()).collect());
+    }
+
+    private static String ownProcess() {
+        return Long.toString(ProcessHandle.current().pid());
+    }
+
+    private static void signal(String name, Set<String> targets) throws IOException, InterruptedException {
+        new ProcessBuilder("sh", "-c", "kill -" + name + " " + String.join(" ", targets))
+                .start()
+                .waitFor();
+    }
+}
