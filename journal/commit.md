@@ -84,6 +84,11 @@ a whole rival, or takes the job for dead, at each call that the job makes to the
   gets a second try. And on 2 GB disks, the 128 MB that HDFS reserves for each open file of a killed task left no room
   for the reruns, so that one job started over five times; blocks are now at most 1/512 of the free space.
 
+A later suite lets each call that changes anything time out, and take effect at each later moment. It found nothing: the fence stops every late
+rename. Reading the code with that question found two faults, now tests. A sweeper that saw no fenced folder, and was then paused, threw away
+the one that had appeared meanwhile, with the old result in it. And a job whose last answer was lost said that it had not committed, if its result had
+been overwritten and its folder swept before it looked; it now says that it does not know.
+
 ## Two winners, found late
 
 Six jobs overwriting one folder at once had passed hundreds of times, and then two of them committed. B saw the old result; A replaced it; B's

@@ -1,6 +1,6 @@
-# `partitionBy` and `append`
+# `partitionBy`
 
-**The problem.** Both went to Spark's writer, which expands every tile, sorts the rows by partition and commits file by file.
+**The problem.** It went to Spark's writer, which expands every tile, sorts the rows by partition and commits file by file.
 On `nightly` 0.2 by `country` (114 million rows, 202 folders), that took 148 s over our operator.
 
 **Cutting tiles.** A partition column belongs to one side, so sorting each chunk by its own side's values cuts a tile into
@@ -30,8 +30,4 @@ that is one level too high would destroy every earlier day.
 Two writes look like an overwrite and are not: `partitionOverwriteMode=dynamic`, and `INSERT OVERWRITE ... PARTITION`. Replacing
 the folder would lose the other partitions, so both stay Spark's, and each has a test.
 
-**Appending** cannot be atomic in a plain folder. Copying the old files into a new result would make it so, at the cost of the
-whole table each night, and HDFS has no hard links. So the result is committed as a hidden folder inside the target, and moved
-up by the fewest renames. That gives the counts, the durability and the tile writer, and the commonest append, one new day, is
-one rename after all. Once the moves have begun, no failure may start the job over, which would add rows twice. For a true
-atomic append, the answer is a table format.
+[Appends, and what a reader of partitions may see](appends-and-readers.md), have an entry of their own.

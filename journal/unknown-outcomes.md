@@ -18,7 +18,7 @@ carries conditions instead, and ours had two: the table's UUID, and the snapshot
 | --- | --- |
 | Compare only what the request asserts: `main` has moved | A rollback moves it back, and the request is accepted. Tested. |
 | Someone else has created the table | It can be dropped, and the request then creates it. That holds for JDBC too. Tested. |
-| A rival has taken our sequence number | Iceberg's REST server accepted our snapshot all the same after the rollback, since it has no parent. Format version 1 has no numbers. |
+| A rival has taken our sequence number | Iceberg's REST server accepted our snapshot all the same, after the rollback. Format version 1 has no numbers. |
 | The catalog has refused the request | A client library or a proxy may have sent it twice, and the refused copy be the second. Tested. |
 | Commit something that makes the request fail | A request cannot assert a value that only ever grows. Whatever we change can be changed back. |
 | **Nothing: keep the files** | Chosen. |

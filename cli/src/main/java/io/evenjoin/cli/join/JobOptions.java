@@ -35,7 +35,8 @@ public final class JobOptions {
 
     @Option(
             names = "--overwrite",
-            description = "Replaces an earlier result, which stays until the new one is committed.")
+            description =
+                    "Replaces an earlier result once the new one is ready. A folder is missing for a moment; a table is not.")
     private boolean overwrite;
 
     @Option(

@@ -9,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlCommandTest {
     private Workspace work;
@@ -38,6 +40,23 @@ class SqlCommandTest {
         sql("SELECT price FROM l").failed(2, "BAD_QUERY", "`price`");
         sql("INSERT INTO l FROM l SELECT *").failed(2, "BAD_QUERY", "INSERT");
         sql("SELECT 1 div k FROM l").failed(2, "BAD_QUERY", "Division by zero");
+    }
+
+    /** Most of Spark's writes are not atomic, and none may be repeated after a failure as a query is. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT * FROM l JOIN r USING (k)",
+                "CREATE TABLE made USING parquet LOCATION '%s' AS SELECT * FROM l",
+                "FROM l INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT *",
+                "WITH t AS (SELECT * FROM l) INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT * FROM t",
+                "EXECUTE IMMEDIATE \"INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT * FROM l\"",
+                "BEGIN INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT * FROM l; END"
+            })
+    void noStatementWrites(String statement) {
+        sql(statement.formatted(work.out())).failed(2, "BAD_QUERY", "Syntax error");
+
+        assertThat(work.out()).doesNotExist();
     }
 
     private Run sql(String query, String... options) {

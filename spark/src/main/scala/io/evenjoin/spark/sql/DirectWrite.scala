@@ -4,7 +4,7 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.spark.operator.{EvenJoinExec, ForcedJoin, PlannedJoin, Selection}
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, Partitioning, SizeLimit, WriteRequest}
-import io.evenjoin.storage.commit.{Appendix, Committed, Destination, Output}
+import io.evenjoin.storage.commit.{AppendOutput, Committed, Destination, Output}
 import java.util.UUID
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.Join
@@ -26,22 +26,21 @@ final case class DirectWrite(
     val schema = DataTypeUtils.fromAttributes(write.outputColumns)
     try job(spark).run(() => PlannedJoin.of(schema, ForcedJoin.of(operator, selection)), JoinProgress.NONE)
     catch {
-      // The usual remedy, to run it again, would add rows twice.
       case unknown: EvenJoinException if effect == DirectWrite.Append && unknown.code == ErrorCode.COMMIT_UNKNOWN =>
-        throw Appendix.unfinished(write.outputPath, unknown)
+        throw AppendOutput.unknown(write.outputPath, unknown)
     }
   }
 
   override def toString: String = {
     val folders = if (write.partitionColumns.isEmpty) "" else write.partitionColumns.map(_.name).mkString(", by [", ", ", "]")
-    s"${write.outputPath}, $effect$folders"
+    s"${write.outputPath}$folders, ${effect.description}"
   }
 
   private def job(spark: SparkSession) = new CommittedJoin(spark, InputFiles.of(join), output(spark), request(spark))
 
   private def output(spark: SparkSession): Output = {
     val hadoop = spark.sessionState.newHadoopConf()
-    if (effect == DirectWrite.Append) Appendix.to(hadoop, write.outputPath.toString)
+    if (effect == DirectWrite.Append) AppendOutput.of(hadoop, write.outputPath.toString)
     else Destination.of(hadoop, write.outputPath.toString).replacingPartitions
   }
 
@@ -53,15 +52,30 @@ final case class DirectWrite(
       new Partitioning.Field(write.outputColumns.indexWhere(_.exprId == column.exprId), column.name)
     }
     val partitioning = new Partitioning(fields.asJava, spark.sessionState.conf.sessionLocalTimeZone)
-    new WriteRequest(write.outputPath.toString, effect == DirectWrite.Replace, "", "", options, SizeLimit.FREE_SPACE, partitioning)
+    new WriteRequest(write.outputPath.toString, effect.overwrites, "", "", options, SizeLimit.FREE_SPACE, partitioning)
   }
 }
 
 object DirectWrite {
 
-  /** What the write does to its folder, given its save mode and whether the folder exists. */
-  sealed trait Effect
-  case object Create extends Effect
-  case object Replace extends Effect
-  case object Append extends Effect
+  /**
+   * What the write does to its folder, given its save mode and what the folder holds.
+   *
+   * @param description for the plan, with what a reader may see meanwhile
+   */
+  sealed abstract class Effect(val description: String) {
+    def overwrites: Boolean = this != Append
+  }
+
+  /** @param overwrites whether it may replace a folder that has appeared since it was planned */
+  final case class Create(override val overwrites: Boolean) extends Effect("creates the folder: all or nothing")
+
+  case object ReplaceFlat
+      extends Effect("replaces a flat folder, whole or missing: a reader meanwhile gets the old rows, the new rows, no files, or an error")
+
+  case object ReplacePartitioned
+      extends Effect("replaces a partitioned folder, not atomic: a reader meanwhile may get only some partitions, without an error")
+
+  case object Append
+      extends Effect("appends, not atomic: a reader may get only some of the new files, and after a crash until the next append")
 }

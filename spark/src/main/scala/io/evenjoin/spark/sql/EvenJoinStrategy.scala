@@ -13,8 +13,12 @@ object EvenJoinStrategy extends SparkStrategy {
       SparkSession.getActiveSession.foreach(Reasons.showIn)
       if (JoinPolicy.objection(join).isEmpty) Seq(operator(join)) else Nil
     case write: InsertIntoHadoopFsRelationCommand =>
-      WritePolicy.plan(write).toSeq.map(direct => EvenJoinWriteExec(direct, operator(direct.join)))
-    case _ => Nil
+      val decision = WritePolicy.plan(write)
+      decision.left.foreach(WriteReasons.note(write, _))
+      decision.toSeq.map(direct => EvenJoinWriteExec(direct, operator(direct.join)))
+    case other =>
+      WriteReasons.noteIfWrite(other)
+      Nil
   }
 
   private def operator(join: Join): SparkPlan = {

@@ -10,7 +10,7 @@ import org.apache.spark.sql.execution.datasources.BasicWriteJobStatsTracker
 import org.apache.spark.sql.execution.metric.SQLMetric
 import scala.jdk.CollectionConverters._
 
-/** Runs the [[EvenJoinExec]] under it as the command line does: into the tile writer, and then one atomic commit. */
+/** Runs the [[EvenJoinExec]] under it as the command line does: into the tile writer, and then our commit. */
 case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) extends UnaryExecNode {
   @transient private lazy val written: Array[InternalRow] = operator.whenReady {
     val manifest = direct.run(session, operator).manifest

@@ -1,13 +1,11 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.EvenJoinExec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan, UnaryExecNode}
-import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.command.DataWritingCommandExec
 import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, WriteFilesExec}
 
@@ -35,13 +33,8 @@ final case class JoinFirstExec(child: SparkPlan) extends UnaryExecNode {
 object JoinFirst extends ColumnarRule {
   override def postColumnarTransitions: Rule[SparkPlan] = {
     case plan @ DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, files: WriteFilesExec)
-        if write.mode == SaveMode.Overwrite && runsOurJoin(files) =>
+        if write.mode == SaveMode.Overwrite && WriteReasons.runsOurJoin(files) =>
       JoinFirstExec(plan)
     case other => other
-  }
-
-  private def runsOurJoin(plan: SparkPlan): Boolean = plan.exists {
-    case cached: InMemoryTableScanExec => runsOurJoin(cached.relation.cachedPlan)
-    case node => node.isInstanceOf[EvenJoinExec]
   }
 }

@@ -1,12 +1,10 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
+import io.evenjoin.spark.operator.JoinPolicy
 import org.apache.spark.sql.{ExtendedExplainGenerator, SparkSession}
 import org.apache.spark.sql.catalyst.plans.logical.Join
-import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.{CommandResultExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
-import org.apache.spark.sql.execution.command.DataWritingCommandExec
-import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 import org.apache.spark.sql.execution.joins.BaseJoinExec
 import org.apache.spark.sql.internal.SQLConf
 
@@ -23,10 +21,9 @@ final class Reasons extends ExtendedExplainGenerator with AdaptiveSparkPlanHelpe
         val on = join.condition.fold("")(" on " + _.sql)
         JoinPolicy.objection(join).map(why => s"${operator.nodeName}$on stays Spark's: $why.")
       }
-    case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, rows)
-        if find(rows)(_.isInstanceOf[EvenJoinExec]).nonEmpty =>
-      WritePolicy.plan(write).swap.toOption.map(why => s"The write stays Spark's, and is not atomic: $why.")
-  }.flatten
+    case finished: CommandResultExec => reasons(finished.commandPhysicalPlan)
+    case operator => WriteReasons.of(operator)
+  }.flatten.distinct
 }
 
 object Reasons {

@@ -3,7 +3,10 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.spark.operator.{JoinPolicy, Selection}
+import io.evenjoin.storage.commit.Destination
+import java.io.FileNotFoundException
 import java.util.Locale
+import org.apache.hadoop.fs.FileSystem
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{AliasHelper, Empty2Null, NamedExpression}
@@ -12,7 +15,7 @@ import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCom
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.internal.SQLConf.PartitionOverwriteMode
 
-/** Decides whether a write gets the tile writer and the atomic commit. Anything that ours would do otherwise is Spark's. */
+/** Decides whether a write gets the tile writer and our commit. Anything that ours would do otherwise is Spark's. */
 object WritePolicy extends SQLConfHelper with AliasHelper {
 
   /** Settings that shape Spark's files, each with the value that ours are written by. */
@@ -27,7 +30,8 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
   def plan(write: InsertIntoHadoopFsRelationCommand): Either[String, DirectWrite] = for {
     _ <- otherFormat(write).toLeft(())
     direct <- overJoin(write, write.query.output, write.query)
-    _ <- otherColumns(write).orElse(otherFolder(direct)).toLeft(())
+    _ <- otherColumns(write).toLeft(())
+    _ <- unlessRefused(direct.check(SparkSession.active))
   } yield direct
 
   private def otherFormat(write: InsertIntoHadoopFsRelationCommand): Option[String] = {
@@ -65,19 +69,26 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
     case join: Join if JoinPolicy.objectionUnderOurWrite(join).isEmpty =>
       for {
         selection <- Selection.of(columns, join).toRight("it computes columns after the join")
-        effect <- effectOf(write)
+        hadoop = SparkSession.active.sessionState.newHadoopConf()
+        _ <- unlessRefused(Destination.of(hadoop, write.outputPath.toString))
+        effect <- effectOf(write, write.outputPath.getFileSystem(hadoop))
       } yield DirectWrite(write, join, selection, effect)
+    case _: Join => Left("the join directly under it is Spark's")
     case _ => Left("it is not directly over the join")
   }
 
-  private def effectOf(write: InsertIntoHadoopFsRelationCommand): Either[String, DirectWrite.Effect] = {
+  private def effectOf(write: InsertIntoHadoopFsRelationCommand, files: FileSystem): Either[String, DirectWrite.Effect] = {
     val keepsOtherPartitions = write.partitionColumns.nonEmpty && conf.partitionOverwriteMode == PartitionOverwriteMode.DYNAMIC
-    def exists = write.outputPath.getFileSystem(SparkSession.active.sessionState.newHadoopConf()).exists(write.outputPath)
+    val entries =
+      try Some(files.listStatus(write.outputPath))
+      catch { case _: FileNotFoundException => None }
+    def isPartitioned = entries.get.exists(entry => entry.isDirectory && entry.getPath.getName.contains("="))
     write.mode match {
-      case SaveMode.Overwrite if !keepsOtherPartitions => Right(DirectWrite.Replace)
-      case _ if !exists => Right(DirectWrite.Create)
+      case mode if entries.isEmpty =>
+        Right(DirectWrite.Create(overwrites = mode == SaveMode.Overwrite && !keepsOtherPartitions))
       case SaveMode.Append => Right(DirectWrite.Append)
-      case SaveMode.Overwrite => Left("it overwrites only the partitions that it has rows for")
+      case SaveMode.Overwrite if keepsOtherPartitions => Left("it overwrites only the partitions that it has rows for")
+      case SaveMode.Overwrite => Right(if (isPartitioned) DirectWrite.ReplacePartitioned else DirectWrite.ReplaceFlat)
       case _ => Left("its folder exists, and its mode is neither overwrite nor append")
     }
   }
@@ -92,11 +103,9 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
     else Option.when(columns.exists(_.metadata.contains("parquet.field.id")))("its columns have field ids")
   }
 
-  private def otherFolder(direct: DirectWrite): Option[String] =
-    try {
-      direct.check(SparkSession.active)
-      None
-    } catch {
-      case refusal: EvenJoinException if refusal.code.kind == USER => Some(refusal.problem.stripSuffix("."))
+  private def unlessRefused[T](check: => T): Either[String, T] =
+    try Right(check)
+    catch {
+      case refusal: EvenJoinException if refusal.code.kind == USER => Left(refusal.problem.stripSuffix("."))
     }
 }

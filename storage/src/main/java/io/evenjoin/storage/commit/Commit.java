@@ -1,18 +1,12 @@
 package io.evenjoin.storage.commit;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
-import io.evenjoin.storage.store.Daemons;
 import io.evenjoin.storage.store.Store;
-import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.slf4j.LoggerFactory;
 
 /**
  * One job's way from staged files to a result. {@link JobFolder} draws the folders.
@@ -27,62 +21,29 @@ import org.slf4j.LoggerFactory;
  * own folder and looks whether the result has left. If even that fails, the outcome is unknown and all stays as it is.
  */
 public final class Commit implements PendingCommit {
-    static final String SUCCESS_MARKER = "_SUCCESS";
-
-    private static final int WRITE_ATTEMPTS = 2;
-
-    private enum State {
-        OPEN,
-        UNKNOWN,
-        CLOSED
-    }
-
     private final Destination destination;
     private final Store store;
+    private final StagedResult staged;
     private final JobFolder folder;
-    private final Closeable lease;
-    private final Job job;
     private final Optional<Occupant> replaced;
-    private State state = State.OPEN;
 
-    private Commit(Destination destination, Job job, Optional<Occupant> replaced) throws IOException {
+    Commit(Destination destination, Job job, Optional<Occupant> replaced) throws IOException {
         this.destination = destination;
         this.store = destination.store();
-        this.folder = JobFolder.forNewJob(store, destination.name());
-        this.job = job;
+        this.staged = StagedResult.begin(destination, job);
+        this.folder = staged.folder();
         this.replaced = replaced;
-        this.lease = store.lease(folder.lease());
-    }
-
-    static Commit begin(Destination destination, Job job, Optional<Occupant> replaced) throws IOException {
-        Daemons.named("evenjoin-manifest").newThread(Manifest::writer).start();
-        destination.store().makeRoot();
-        Commit commit = new Commit(destination, job, replaced);
-        try {
-            commit.store.makeFolder(commit.folder.staging());
-            commit.store.makeFolder(commit.folder.attempts());
-            return commit;
-        } catch (IOException e) {
-            commit.close();
-            throw e;
-        }
     }
 
     @Override
     public Staging staging() {
-        return Staging.of(store.root(), folder.attempts(), folder.jobId(), destination.hadoop());
+        return staged.staging();
     }
 
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
-        Manifest manifest = Manifest.of(folder.jobId(), job, files, report);
         try {
-            store.gather(
-                    folder.attempts(), files.stream().map(DataFile::baseName).collect(toSet()), folder.result());
-            PartitionFolders.arrange(store, folder.result(), files);
-            steps.accept(CommitStep.STAGED);
-            complete(manifest);
-            steps.accept(CommitStep.CHECKED);
+            Manifest manifest = staged.complete(files, report, steps);
             if (makeRoom(steps) && moveIntoPlace()) {
                 steps.accept(CommitStep.PUBLISHED);
                 return new Committed(manifest, false);
@@ -95,51 +56,7 @@ public final class Commit implements PendingCommit {
 
     @Override
     public void close() {
-        boolean interrupted = Thread.interrupted();
-        State before = state;
-        state = State.CLOSED;
-        try {
-            try (lease) {
-                if (before == State.OPEN) {
-                    folder.remove();
-                }
-            }
-            if (before == State.OPEN) {
-                new Sweeper(store).sweep();
-            }
-        } catch (IOException e) {
-            LoggerFactory.getLogger(Commit.class).warn("The next job removes " + folder.staging(), e);
-        } finally {
-            if (interrupted) {
-                Thread.currentThread().interrupt();
-            }
-        }
-    }
-
-    private void complete(Manifest manifest) throws IOException {
-        write(folder.result() + "/" + Manifest.FILE_NAME, manifest.toJson());
-        store.create(folder.result() + "/" + SUCCESS_MARKER).close();
-        Occupant staged = Occupant.of(store.listDurable(folder.result()));
-        if (staged.entries().size() != manifest.files().size() || !staged.isExactly(manifest.files())) {
-            throw StorageFailure.countsDisagree(
-                    "The staged files' names or sizes are not those that the tasks reported");
-        }
-    }
-
-    /** Tries again, because a data node that fails just now should cost this file and not the whole job. */
-    private void write(String file, byte[] content) throws IOException {
-        for (int attempt = 1; ; attempt++) {
-            try (OutputStream stream = store.create(file)) {
-                stream.write(content);
-            } catch (IOException e) {
-                if (attempt == WRITE_ATTEMPTS || Thread.currentThread().isInterrupted()) {
-                    throw e;
-                }
-                store.delete(file);
-                continue;
-            }
-            return;
-        }
+        staged.close();
     }
 
     /** False if another job has committed here since this one began. {@link Rivals} explains the order of the steps. */
@@ -170,25 +87,34 @@ public final class Commit implements PendingCommit {
     }
 
     private boolean moveIntoPlace() {
-        state = State.UNKNOWN;
+        staged.outcomeUnknown();
         try {
-            boolean published = renameResult() || wasPublishedAfterAll();
+            boolean published = renameResult();
             if (published) {
                 store.force("");
             }
-            state = State.OPEN;
+            staged.outcomeKnown();
             return published;
         } catch (IOException e) {
             throw StorageFailure.unknown(destination, e);
         }
     }
 
-    private boolean renameResult() {
+    private boolean renameResult() throws IOException {
+        boolean renamed;
         try {
-            return store.rename(folder.result(), destination.name());
+            renamed = store.rename(folder.result(), destination.name());
         } catch (IOException answerLost) {
-            return false;
+            if (wasPublishedAfterAll()) {
+                return true;
+            }
+            if (folder.resultHasStayed()) {
+                return false;
+            }
+            // The folder has been swept away, and the result may have been published and overwritten since.
+            throw answerLost;
         }
+        return renamed || wasPublishedAfterAll();
     }
 
     private boolean wasPublishedAfterAll() throws IOException {
@@ -204,6 +130,6 @@ public final class Commit implements PendingCommit {
         Optional<Occupant> rival = destination.occupant();
         return rival.isEmpty() || rival.equals(replaced)
                 ? Optional.empty()
-                : Optional.of(destination.earlierResult(job, rival.get(), "was taken during this job by"));
+                : Optional.of(destination.earlierResult(staged.job(), rival.get(), "was taken during this job by"));
     }
 }

@@ -1,11 +1,9 @@
 package io.evenjoin.storage.commit;
 
-import com.fasterxml.jackson.core.JacksonException;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.store.Location;
 import io.evenjoin.storage.store.Store;
-import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
@@ -77,7 +75,7 @@ public final class Destination implements Output {
                 return earlierResult(job, occupant.get(), "already holds");
             }
             occupant.ifPresent(this::requireReplaceable);
-            return Commit.begin(this, job, occupant);
+            return new Commit(this, job, occupant);
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }
@@ -138,11 +136,6 @@ public final class Destination implements Output {
         return new Destination(hadoop, location, faults.apply(store), replacesPartitions);
     }
 
-    Destination sibling(String name) {
-        return new Destination(
-                hadoop, new Location(new Path(location.path().getParent(), name)), store, replacesPartitions);
-    }
-
     Optional<Occupant> occupant() throws IOException {
         Optional<Occupant> occupant = Occupant.of(store, name());
         if (occupant.isPresent() || !store.exists(name())) {
@@ -177,13 +170,7 @@ public final class Destination implements Output {
     }
 
     Optional<Manifest> readManifest() throws IOException {
-        Optional<byte[]> json = store.read(name() + "/" + Manifest.FILE_NAME);
-        try {
-            Manifest manifest = json.isPresent() ? Manifest.fromJson(json.get()) : null;
-            return Optional.ofNullable(manifest).filter(Manifest::isSound);
-        } catch (JacksonException | CharConversionException | ArithmeticException damagedOrSomeoneElses) {
-            return Optional.empty();
-        }
+        return Manifest.in(store, name());
     }
 
     private void requireReplaceable(Occupant occupant) {

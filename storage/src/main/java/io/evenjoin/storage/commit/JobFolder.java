@@ -18,8 +18,10 @@ import java.util.regex.Pattern;
  *              |                 result/     the winners' files and the manifest; becomes OUT
  *              |                 aside/      takes the OUT that is being overwritten, as previous/
  *              |                 gap/        empty; says that the job found no OUT, and is about to publish
+ *              |                 appending/  empty; says that an append has begun to move files out of result/
  *              v
- *            .fenced/            nothing can enter or be published; previous/ goes back to OUT if result/ never left
+ *            .fenced/            nothing can enter or be published; previous/ goes back to OUT if result/ never left,
+ *              |                 and an incomplete append is rolled back
  *              v
  *            .trash/             holds nothing of value, however far its deletion got
  * </pre>
@@ -33,6 +35,7 @@ record JobFolder(Store store, String out, String jobId) {
     private static final String ASIDE = "/aside";
     private static final String PREVIOUS = ASIDE + "/previous";
     private static final String GAP = "/gap";
+    private static final String APPENDING = "/appending";
 
     static JobFolder forNewJob(Store store, String out) {
         return new JobFolder(
@@ -46,6 +49,11 @@ record JobFolder(Store store, String out, String jobId) {
 
     static boolean isReserved(String name) {
         return NAME.matcher(name).matches();
+    }
+
+    static boolean belongsToAnAppend(String name) {
+        Matcher parts = NAME.matcher(name);
+        return parts.matches() && parts.group(1).equals(AppendOutput.NAME);
     }
 
     String lease() {
@@ -101,6 +109,17 @@ record JobFolder(Store store, String out, String jobId) {
         return store.exists(previous()) || store.exists(fenced() + PREVIOUS);
     }
 
+    /** Durably: after a power loss, this is how files in OUT are known to need rolling back. */
+    void beginAppending() throws IOException {
+        store.makeFolder(staging() + APPENDING);
+        store.force(staging());
+        store.force("");
+    }
+
+    boolean isAppending() throws IOException {
+        return store.exists(staging() + APPENDING) || store.exists(fenced() + APPENDING);
+    }
+
     /** After this, no rename that the job has sent or will send can succeed. */
     void fence() throws IOException {
         store.rename(staging(), fenced());
@@ -111,18 +130,33 @@ record JobFolder(Store store, String out, String jobId) {
         return !store.exists(fenced() + RESULT) && store.exists(fenced());
     }
 
+    boolean resultHasStayed() throws IOException {
+        return store.exists(fenced() + RESULT);
+    }
+
     /** Removes the folder, unless it holds an old result that can neither go back nor has been succeeded. */
     void remove() throws IOException {
         fence();
+        // A folder that is fenced only after this look may hold anything, and is left to whoever fenced it.
+        if (store.exists(fenced()) && settle()) {
+            store.rename(fenced(), named("trash"));
+        }
+        store.delete(named("trash"));
+    }
+
+    /** Undoes what a fenced job left half done. False if its folder must stay. */
+    private boolean settle() throws IOException {
+        if (store.exists(fenced() + APPENDING)) {
+            AppendedFiles.rollBackIfIncomplete(store, fenced() + RESULT, jobId);
+        }
         if (store.exists(fenced() + PREVIOUS)) {
-            if (store.exists(fenced() + RESULT) && !restorePrevious()) {
-                return;
+            if (resultHasStayed() && !restorePrevious()) {
+                return false;
             }
             // Whatever now stands at OUT must be durable before the old result is given up.
             store.force("");
         }
-        store.rename(fenced(), named("trash"));
-        store.delete(named("trash"));
+        return true;
     }
 
     private boolean restorePrevious() throws IOException {

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.commit;
 
+import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
@@ -7,12 +8,15 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Store;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -47,6 +51,17 @@ public record Manifest(
                         ErrorCode.MISSING_INPUT,
                         resultDir + " is not a committed result: it has no readable " + FILE_NAME + ".",
                         "Give the folder that a join's --out named."));
+    }
+
+    /** Empty if the folder has none, or one that is damaged. */
+    static Optional<Manifest> in(Store store, String folder) throws IOException {
+        Optional<byte[]> json = store.read(folder + "/" + FILE_NAME);
+        try {
+            Manifest manifest = json.isPresent() ? fromJson(json.get()) : null;
+            return Optional.ofNullable(manifest).filter(Manifest::isSound);
+        } catch (JacksonException | CharConversionException | ArithmeticException damagedOrSomeoneElses) {
+            return Optional.empty();
+        }
     }
 
     /** Throws unless the files hold as many rows as the join made. */

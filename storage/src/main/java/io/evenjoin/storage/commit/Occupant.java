@@ -11,7 +11,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * What an existing output folder holds, apart from markers such as {@code _SUCCESS}. A result's file names carry its
+ * What an existing output folder holds, apart from markers such as {@code _SUCCESS} and the folders of appends.
+ * A result's file names carry its
  * job's id, so equal occupants are the same result.
  */
 record Occupant(Set<Store.Entry> entries) {
@@ -56,8 +57,9 @@ record Occupant(Set<Store.Entry> entries) {
     }
 
     private static boolean isMarker(Store.Entry entry) {
-        return !entry.folder()
-                && MARKER.matcher(DataFile.baseName(entry.name())).matches();
+        String name = DataFile.baseName(entry.name());
+        return JobFolder.belongsToAnAppend(name)
+                || (!entry.folder() && MARKER.matcher(name).matches());
     }
 
     /** Someone's file, such as {@code _notes.txt}, that no reader takes for data. */

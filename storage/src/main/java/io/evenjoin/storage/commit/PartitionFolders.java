@@ -1,12 +1,14 @@
 package io.evenjoin.storage.commit;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 
@@ -49,17 +51,20 @@ final class PartitionFolders {
 
     /** Whether a path leads through partition folders alone, and so stays inside its result. */
     static boolean leadTo(DataFile file) {
-        return of(List.of(file)).stream()
+        return above(file.name()).stream()
                 .allMatch(folder -> NAME.matcher(DataFile.baseName(folder)).matches());
     }
 
     /** Each folder comes before those in it. */
-    private static SortedSet<String> of(List<DataFile> files) {
-        SortedSet<String> folders = new TreeSet<>();
-        for (DataFile file : files) {
-            for (int end = file.name().indexOf('/'); end >= 0; end = file.name().indexOf('/', end + 1)) {
-                folders.add(file.name().substring(0, end));
-            }
+    static NavigableSet<String> of(List<DataFile> files) {
+        return files.stream().flatMap(file -> above(file.name()).stream()).collect(toCollection(TreeSet::new));
+    }
+
+    /** The folders that a path leads through. */
+    static List<String> above(String path) {
+        List<String> folders = new ArrayList<>();
+        for (int end = path.indexOf('/'); end >= 0; end = path.indexOf('/', end + 1)) {
+            folders.add(path.substring(0, end));
         }
         return folders;
     }

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.commit;
 
+import io.evenjoin.storage.store.Patience;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -52,6 +53,20 @@ record Rivals(JobFolder own) {
                                 .filter(held -> !replaced.equals(Optional.of(held)))
                                 .isPresent())
                 .isEmpty();
+    }
+
+    /**
+     * Waits for the appends that are moving their files now. One of them may be this job's dead predecessor, whose lease
+     * has yet to lapse and whose rows must go. Any that takes longer than a lease lasts is rolled back.
+     */
+    void settleAppends() throws IOException {
+        List<JobFolder> moving = those(all(), JobFolder::isAppending);
+        Patience patience = new Patience(Sweeper.PATIENCE);
+        while (!moving.isEmpty() && patience.pause()) {
+            new Sweeper(own.store()).sweep();
+            moving = those(moving, JobFolder::isAppending);
+        }
+        remove(moving);
     }
 
     private List<JobFolder> all() throws IOException {

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /** Removes what dead jobs left beside an output folder, those of its siblings too: last night's has another name. */
 final class Sweeper {
     /** Longer than an HDFS lease outlives its holder. */
-    private static final Duration PATIENCE = Duration.ofSeconds(75);
+    static final Duration PATIENCE = Duration.ofSeconds(75);
 
     private final Store store;
 

@@ -12,6 +12,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.Tripwire.Fault;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -68,6 +69,95 @@ abstract class CommitFaultContract {
             assertThat(site.names()).containsExactly("out");
         }
         assertThat(seen).as("faults before and after the commit").hasSize(2);
+    }
+
+    /** Each call that changes anything times out, and takes effect at each later call of this job or of the next sweep. */
+    @ParameterizedTest
+    @EnumSource
+    void aDelayedCallLosesNothingWheneverItArrives(IfExists ifExists) throws IOException {
+        List<String> calls = callsOf(ifExists);
+        for (int call = 0; call < calls.size(); call++) {
+            if (calls.get(call).matches(delayedCalls())) {
+                int arrival = call + 1;
+                while (delay(ifExists, call, arrival)) {
+                    arrival++;
+                }
+            }
+        }
+    }
+
+    /** A pattern. Each takes seconds on HDFS. */
+    String delayedCalls() {
+        return "rename.*/result, out]";
+    }
+
+    /** False if the call arrived after all others. */
+    private boolean delay(IfExists ifExists, int call, int arrival) throws IOException {
+        Site site = siteFor(ifExists);
+        String before = site.read();
+        Tripwire delayed = Tripwire.failing(call, Fault.DELAYED);
+        Tripwire clock = Tripwire.pausing(arrival, delayed::arrive);
+        Destination faulty = site.destination().through(delayed::around).through(clock::around);
+        Outcome outcome = outcome(catchThrowable(() -> site.run(faulty, "new", ifExists)));
+        delayed.dropLeases();
+        new Sweeper(clock.around(site.destination().store())).settle("out");
+        delayed.arrive();
+
+        assertThat(site.read())
+                .as("call %d arrived before call %d of %s", call, arrival, clock.calls())
+                .isIn(
+                        switch (outcome) {
+                            case COMMITTED -> List.of("new");
+                            case NOT_COMMITTED -> List.of(before);
+                            case UNKNOWN, CRASHED -> List.of(before, "new");
+                        });
+        return clock.tripped();
+    }
+
+    /**
+     * A sweeper takes a job for dead before that has a folder, and is paused. The job sets the old result aside and dies,
+     * and a second sweeper dies after fencing it.
+     */
+    @Test
+    void aPausedSweeperThrowsAwayNothingThatItHasNotSeen() throws IOException {
+        for (int call = 0; ; call++) {
+            Site site = siteFor(OVERWRITE);
+            Store store = site.destination().store();
+            JobFolder job = JobFolder.forNewJob(store, "out");
+            Tripwire wire = Tripwire.pausing(
+                    call,
+                    () -> assertThatCode(() -> {
+                                store.makeFolder(job.staging());
+                                store.makeFolder(job.result());
+                                job.prepareToSetAside();
+                                store.rename("out", job.previous());
+                                job.fence();
+                            })
+                            .doesNotThrowAnyException());
+            new JobFolder(wire.around(store), "out", job.jobId()).remove();
+
+            assertThat(settle(site)).as("%s", wire.calls()).isEqualTo("old");
+            if (!wire.tripped()) {
+                break;
+            }
+        }
+    }
+
+    /** Before the job can look, it is taken for dead and its result is overwritten. Readers may have seen that. */
+    @Test
+    void aJobThatCannotTellWhetherItCommittedSaysSo() throws IOException {
+        int publish = indexOfCall("rename.*/result, out]");
+        Site site = siteFor(OVERWRITE);
+        Tripwire lost = Tripwire.failing(publish, Fault.ANSWER_LOST);
+        Tripwire pause = Tripwire.pausing(publish + 1, () -> {
+            takeForDead(site, lost);
+            site.run("later", OVERWRITE);
+        });
+        Destination faulty = site.destination().through(lost::around).through(pause::around);
+
+        assertThat(outcome(catchThrowable(() -> site.run(faulty, "new", OVERWRITE))))
+                .isEqualTo(Outcome.UNKNOWN);
+        assertThat(site.read()).isEqualTo("later");
     }
 
     @Test
@@ -201,7 +291,7 @@ abstract class CommitFaultContract {
         int publish = indexOfCall("rename.*/result, out]");
 
         assertThat(indexOfCall("listDurable.*")).isLessThan(indexOfCall("rename\\[out, .*"));
-        assertThat(callsOfAnOverwrite().get(publish + 1)).isEqualTo("force[]");
+        assertThat(callsOf(OVERWRITE).get(publish + 1)).isEqualTo("force[]");
         assertThat(indexOfCall("delete.*")).isGreaterThan(publish + 1);
     }
 
@@ -220,14 +310,14 @@ abstract class CommitFaultContract {
         return site;
     }
 
-    private List<String> callsOfAnOverwrite() throws IOException {
-        Tripwire wire = Tripwire.failing(Integer.MAX_VALUE, Fault.NONE);
-        run(siteFor(OVERWRITE), wire, "new", OVERWRITE);
+    private List<String> callsOf(IfExists ifExists) throws IOException {
+        Tripwire wire = Tripwire.none();
+        run(siteFor(ifExists), wire, "new", ifExists);
         return wire.calls();
     }
 
     private int indexOfCall(String pattern) throws IOException {
-        List<String> calls = callsOfAnOverwrite();
+        List<String> calls = callsOf(OVERWRITE);
         return IntStream.range(0, calls.size())
                 .filter(call -> calls.get(call).matches(pattern))
                 .findFirst()
@@ -250,7 +340,7 @@ abstract class CommitFaultContract {
     }
 
     private static void dieInTheGap(Site site) {
-        Tripwire wire = Tripwire.failing(Integer.MAX_VALUE, Fault.NONE);
+        Tripwire wire = Tripwire.none();
         Commit commit = (Commit) site.destination().through(wire::around).admit(Site.job("third"), OVERWRITE);
         List<DataFile> files = List.of(site.write(commit, "a", "third"));
         assertThatThrownBy(() -> commit.publish(files, Site.report(1), step -> {

@@ -28,7 +28,12 @@ class LocalCommitTest extends CommitContract {
 
     @Override
     List<Fault> faults() {
-        return List.of(Fault.CRASH, Fault.DISK_FULL, Fault.ANSWER_LOST, Fault.CONTACT_LOST);
+        return List.of(Fault.CRASH, Fault.DISK_FULL, Fault.ANSWER_LOST, Fault.CONTACT_LOST, Fault.DELAYED);
+    }
+
+    @Override
+    String delayedCalls() {
+        return "(rename|gather|delete|makeFolder).*";
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.evenjoin.storage.commit;
 import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 abstract class PartitionContract extends CommitFaultContract {
     private static final List<String> OLD = List.of("day=1/at=9%3A00 old", "day=2/at=9%3A00 old");
     private static final List<String> NEW = List.of("day=2/at=9%3A00 new", "day=3/at=8 new", "day=3/at=9 new");
+    private static final List<String> ALL =
+            Stream.concat(OLD.stream(), NEW.stream()).sorted().toList();
 
     /** Each takes seconds on HDFS, where the flat commit meets them all. */
     List<Fault> faults() {
@@ -41,7 +44,7 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     @Test
-    void anAppendAddsNothingOrAllOrSaysWhereTheRestIs() throws IOException {
+    void anAppendThatIsRunAgainUnlessCompleteAddsItsRowsOnce() throws IOException {
         for (Fault fault : faults()) {
             appendUnder(fault);
         }
@@ -55,6 +58,7 @@ abstract class PartitionContract extends CommitFaultContract {
             Destination faulty = site.destination().replacingPartitions().through(wire::around);
             Throwable failure = catchThrowable(() -> commit(faulty, OVERWRITE, NEW));
             wire.dropLeases();
+            wire.arrive();
 
             assertThat(visible(site, "out")).isIn(OLD, NEW, List.of());
             new Sweeper(site.destination().store()).settle("out");
@@ -71,35 +75,73 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     private void appendUnder(Fault fault) throws IOException {
-        List<String> all = Stream.concat(OLD.stream(), NEW.stream()).sorted().toList();
         Set<List<String>> seen = new HashSet<>();
         for (int call = 0; ; call++) {
             Site site = siteWithOld();
             Tripwire wire = Tripwire.failing(call, fault);
-            Destination inside =
-                    Destination.of(site.hadoop(), site.out() + "/any").through(wire::around);
-            Throwable failure = catchThrowable(() -> commit(new Appendix(site.destination(), inside), KEEP, NEW));
-            wire.dropLeases();
+            Throwable failure = append(site, wire);
 
             List<String> visible = visible(site, "out");
             seen.add(visible);
             if (failure == null || !isUnknown(failure)) {
-                assertThat(visible).as("%s", wire.calls()).isEqualTo(failure == null ? all : OLD);
-            } else if (!visible.equals(OLD)) {
-                assertThat(Stream.concat(visible.stream(), hidden(site).stream())
-                                .sorted())
-                        .containsExactlyElementsOf(all);
+                assertThat(visible).as("%s", wire.calls()).isEqualTo(failure == null ? ALL : OLD);
             }
+            if (!visible.equals(ALL)) {
+                assertThat(append(site, Tripwire.none())).isNull();
+            } else if (wire.tripped()) {
+                new Sweeper(inside(site).store()).sweep();
+            }
+            assertThat(hidden(site)).as("%s", wire.calls()).isEmpty();
+            wire.arrive();
+            assertThat(visible(site, "out")).as("%s", wire.calls()).isEqualTo(ALL);
             if (!wire.tripped()) {
-                assertThat(site.files()
-                                .listStatus(site.out(), path -> path.getName().startsWith(".")))
-                        .isEmpty();
                 break;
             }
         }
         assertThat(seen)
-                .as("nothing, all, and between the two renames: a new folder comes whole")
-                .hasSize(3);
+                .as("nothing, all, and between the two renames if nobody rolls back: a new folder comes whole")
+                .hasSize(fault == Fault.CRASH || fault == Fault.CONTACT_LOST ? 3 : 2);
+    }
+
+    @Test
+    void aCrashWhileRollingAnAppendBackLeavesTheRestToTheNextJob() throws IOException {
+        for (int call = 0; ; call++) {
+            Site site = siteWithOld();
+            dieHalfwayThroughAnAppend(site).dropLeases();
+            Tripwire wire = Tripwire.failing(call, Fault.CRASH);
+            Throwable unused =
+                    catchThrowable(() -> new Sweeper(wire.around(inside(site).store())).sweep());
+            new Sweeper(inside(site).store()).sweep();
+
+            assertThat(visible(site, "out")).as("%s", wire.calls()).isEqualTo(OLD);
+            assertThat(site.files().exists(new Path(site.out(), "day=3"))).isFalse();
+            if (!wire.tripped()) {
+                break;
+            }
+        }
+    }
+
+    /** On HDFS, a lease outlives a driver on another machine by a minute. */
+    @Test
+    void anAppendWaitsUntilItsDeadPredecessorIsRolledBack() throws IOException {
+        Site site = siteWithOld();
+        Tripwire dead = dieHalfwayThroughAnAppend(site);
+        int longAfterItsUsualEnd = callsOfAnAppend().size() + 10;
+        Tripwire rerun = Tripwire.pausing(
+                longAfterItsUsualEnd, () -> assertThatCode(dead::dropLeases).doesNotThrowAnyException());
+
+        assertThat(append(site, rerun)).isNull();
+        assertThat(visible(site, "out")).isEqualTo(ALL);
+    }
+
+    @Test
+    void anOverwriteReplacesADeadAppendWithAllElse() throws IOException {
+        Site site = siteWithOld();
+        dieHalfwayThroughAnAppend(site).dropLeases();
+        commit(site.destination().replacingPartitions(), OVERWRITE, NEW);
+
+        assertThat(visible(site, "out")).isEqualTo(NEW);
+        assertThat(hidden(site)).isEmpty();
     }
 
     @Test
@@ -123,6 +165,37 @@ abstract class PartitionContract extends CommitFaultContract {
         Site site = newSite();
         commit(site.destination(), KEEP, OLD);
         return site;
+    }
+
+    private static Destination inside(Site site) {
+        return Destination.of(site.hadoop(), site.out() + "/" + AppendOutput.NAME);
+    }
+
+    /** Returns its failure, if any, after its process has ended. */
+    private static Throwable append(Site site, Tripwire wire) throws IOException {
+        Throwable failure = appendAndKeepLease(site, wire);
+        wire.dropLeases();
+        return failure;
+    }
+
+    private static Throwable appendAndKeepLease(Site site, Tripwire wire) {
+        Output output = new AppendOutput(site.destination(), inside(site).through(wire::around));
+        return catchThrowable(() -> commit(output, KEEP, NEW));
+    }
+
+    private List<String> callsOfAnAppend() throws IOException {
+        Tripwire wire = Tripwire.none();
+        assertThat(append(siteWithOld(), wire)).isNull();
+        return wire.calls();
+    }
+
+    /** After the new folder's rename, and before the file's. */
+    private Tripwire dieHalfwayThroughAnAppend(Site site) throws IOException {
+        int lastMove = callsOfAnAppend().indexOf("exists[day=3]") + 2;
+        Tripwire wire = Tripwire.failing(lastMove, Fault.CRASH);
+        assertThat(appendAndKeepLease(site, wire)).isInstanceOf(Tripwire.Crash.class);
+        assertThat(visible(site, "out")).hasSize(ALL.size() - 1);
+        return wire;
     }
 
     private static boolean isUnknown(Throwable failure) {
@@ -149,13 +222,8 @@ abstract class PartitionContract extends CommitFaultContract {
         }
     }
 
-    private static List<String> hidden(Site site) throws IOException {
-        List<String> contents = new ArrayList<>();
-        for (FileStatus folder :
-                site.files().listStatus(site.out(), path -> path.getName().startsWith(".appending-"))) {
-            contents.addAll(visible(site, "out/" + folder.getPath().getName()));
-        }
-        return contents;
+    private static FileStatus[] hidden(Site site) throws IOException {
+        return site.files().listStatus(site.out(), path -> path.getName().startsWith("."));
     }
 
     /** What a reader of Parquet finds, in the form that {@link #commit} takes. */

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.commit;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import io.evenjoin.storage.store.Store;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Lets something happen at the n-th call that a job makes to its store, so that a test can try every n. */
 final class Tripwire {
@@ -26,6 +29,8 @@ final class Tripwire {
         ANSWER_LOST,
         /** Likewise, and all later calls fail. */
         CONTACT_LOST,
+        /** The call seems to fail, and has its effect only when it {@link #arrive}s. */
+        DELAYED,
         NONE
     }
 
@@ -34,6 +39,7 @@ final class Tripwire {
     private final Runnable meanwhile;
     private final List<String> calls = new ArrayList<>();
     private final List<Closeable> leases = new ArrayList<>();
+    private final List<ThrowingCallable> underWay = new ArrayList<>();
 
     private Tripwire(int fatalCall, Fault fault, Runnable meanwhile) {
         this.fatalCall = fatalCall;
@@ -45,8 +51,20 @@ final class Tripwire {
         return new Tripwire(call, fault, () -> {});
     }
 
+    static Tripwire none() {
+        return failing(Integer.MAX_VALUE, Fault.NONE);
+    }
+
     static Tripwire pausing(int call, Runnable meanwhile) {
         return new Tripwire(call, Fault.NONE, meanwhile);
+    }
+
+    /** Lets a delayed call take effect. Nobody hears whether it succeeds. */
+    void arrive() {
+        underWay.forEach(call -> {
+            Throwable unused = catchThrowable(call);
+        });
+        underWay.clear();
     }
 
     boolean tripped() {
@@ -86,6 +104,10 @@ final class Tripwire {
         }
         if (fault == Fault.CONTACT_LOST && tripped() && !now) {
             throw new IOException("Connection refused");
+        }
+        if (fault == Fault.DELAYED && now) {
+            underWay.add(() -> invoke(store, method, arguments));
+            throw new IOException("Timed out");
         }
         Object answer = invoke(store, method, arguments);
         if (now && fault != Fault.NONE) {

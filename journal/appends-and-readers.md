@@ -1,0 +1,65 @@
+# Appends, and what readers see
+
+**Decision.** An append to an existing folder stays ours. Its last move is its commit, and one that stops earlier is rolled back by
+the next job, so that running it again adds its rows once. Only a write that creates a folder, or commits to a table, is called
+all or nothing. For every other write the plan says what a reader may see.
+
+## An append whose driver dies
+
+No file system adds many files in one step. In 0.1 an append was committed as a hidden folder and then moved up, and after a crash
+the user had to move the rest by hand.
+
+| option | |
+| --- | --- |
+| Leave appends to Spark | It loses the tile writer (148 s against 13 s in [one write](partitioned-writes.md)) and durability, and mends nothing: Spark's committer also moves files one by one, and leaves those of a dead driver in place. |
+| The next job finishes the dead append | The next job is usually the same statement, run again by a scheduler, and would add every row twice. The text of a statement cannot tell a repeat from a second append. |
+| Copy the old files into a new result, and swap | It costs the whole table each night. HDFS has no hard links. |
+| **The next job rolls the dead append back** | Chosen. |
+
+An append now stages in an ordinary job folder, inside the folder that it adds to, with the same lease and the same fence as any commit.
+Whoever removes that folder applies one rule after fencing it: if any data file is still in it, delete from the table the files that its manifest
+lists. Those have the job's id in their names, so no other file can be hit. If none is left, the append was complete and stays. There is no separate
+commit record, so an append that is one new partition is still one rename.
+
+On HDFS, a driver's lease outlives it by a minute. A repeat that ignored this would finish first, and leave the dead job's rows in place. So an append
+waits, after its join, for others that are moving files, and rolls back any that takes over 75 s. That is safe for a live one, which fails.
+
+`PartitionContract` crashes an append, fails a call, loses its answer, loses contact or delays it, at every call, and then runs it again.
+
+**What no design can do.** A driver may die after its last move and before its caller hears of it. The rows are then all there, and a repeat adds them
+again. Moving the commit point only moves that moment; a table format has it too, unless the user gives each append an id.
+
+## A reader across a swap
+
+An outside test polled a partitioned folder during 30 overwrites, and got a partial result without an error in 4. It listed the top folder before
+the swap and each partition after it, and so missed the one that only the new version had. All the files that it opened were there.
+
+| the write | a reader that lists meanwhile |
+| --- | --- |
+| creates a folder, flat, partitioned or packed | finds no folder or all of it: it appears by one rename |
+| replaces a flat folder | fails on any name from the old result, since no two results share a file name. If it lists no old file, it has the new result or no files. |
+| replaces a packed result | the same; `format("evenjoin")` also checks the listing against the manifest |
+| replaces a partitioned folder | may miss the partitions that are new |
+| appends | may see only some of the new files |
+
+One corner of the flat case is known from reading only. Hadoop's listing of a local folder drops the files that vanish while it runs. If an overwrite
+fails between its two renames and puts the old result back, a reader that listed just then has only some of its names, and can open them.
+
+We looked for a cheap way to turn the last two into errors. These were judged on paper, and none was built:
+
+| option | why not |
+| --- | --- |
+| Put the version in the partitions' paths | The paths are the table's partitions: `day=1` must stay `day=1` for every other program. |
+| A file at the top, with a name of its own in each version | Spark reads no file at the top of a partitioned folder. |
+| An empty folder at the top, likewise | It helps only a reader that lists it last and minds its absence. Local listings have no order, and Spark lists many folders in parallel. |
+| Wait between the two renames | No wait is long enough for a paused reader, and every reader fails meanwhile. |
+| A file that is not Parquet, present while an append moves | Queries that succeed beside Spark's own append would fail, and after a crash all would. |
+
+A listing of several folders is several calls, and nothing that a writer does ties them to one version. That takes a single file which names all
+the others, and readers that use it: a table format. So the plan and the docs say what holds, and the command line, which has `--out-table`, refuses to
+replace a partitioned folder, never appends, and replaces a flat one only under `--overwrite`.
+
+## The plan's reasons
+
+A new `s3a://` folder was said to exist. The reason was worked out again whenever Spark described the plan, which it also does during the write,
+after making the folder. Any reason that came later in the list could be hidden in the same way. It is now noted when the write is planned.

@@ -1,0 +1,85 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Store;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+
+/**
+ * The files of one append. They move into the folder by as few renames as there can be:
+ *
+ * <pre>
+ *   result/day=1/part-7  -->  OUT/day=1/part-7       day=1 exists: file by file
+ *   result/day=2/        -->  OUT/day=2/             day=2 is new: all at once
+ * </pre>
+ *
+ * @param store rooted at OUT
+ */
+record AppendedFiles(Store store, List<DataFile> files) {
+    /** Deletes the files that a fenced job has moved into the folder, unless it has moved them all. */
+    static void rollBackIfIncomplete(Store store, String result, String jobId) throws IOException {
+        boolean incomplete = PartitionFolders.list(store, result).orElse(List.of()).stream()
+                .anyMatch(entry -> FileKind.PLAIN.matches(DataFile.baseName(entry.name())));
+        if (incomplete) {
+            // Whoever wrote the manifest, it can lead only to files with the job's id in their names.
+            List<DataFile> files = Manifest.in(store, result).map(Manifest::files).orElse(List.of()).stream()
+                    .filter(file -> file.baseName().contains(jobId))
+                    .toList();
+            new AppendedFiles(store, files).delete();
+        }
+    }
+
+    void moveFrom(String result) throws IOException {
+        Set<String> moved = new HashSet<>();
+        for (String folder : folders()) {
+            if (!liesIn(moved, folder) && !store.exists(folder) && store.rename(result + "/" + folder, folder)) {
+                moved.add(folder);
+            }
+        }
+        for (DataFile file : files) {
+            if (!liesIn(moved, file.name()) && !store.rename(result + "/" + file.name(), file.name())) {
+                throw new IOException("Could not move " + file.name() + " into place");
+            }
+        }
+    }
+
+    boolean areInPlace() throws IOException {
+        for (DataFile file : files) {
+            if (!store.exists(file.name())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Makes the moves, or the deletions, survive a power loss. */
+    void force() throws IOException {
+        for (String folder : folders()) {
+            if (store.exists(folder)) {
+                store.force(folder);
+            }
+        }
+        store.force("");
+    }
+
+    private void delete() throws IOException {
+        for (DataFile file : files) {
+            store.delete(file.name());
+        }
+        for (String folder : folders().descendingSet()) {
+            store.deleteIfEmpty(folder);
+        }
+        force();
+    }
+
+    private NavigableSet<String> folders() {
+        return PartitionFolders.of(files);
+    }
+
+    private static boolean liesIn(Set<String> folders, String path) {
+        return PartitionFolders.above(path).stream().anyMatch(folders::contains);
+    }
+}
