@@ -1,7 +1,7 @@
 package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, FoldStrategy}
-import io.evenjoin.spark.operator.RandomSplits
+import io.evenjoin.spark.operator.{EarlyStops, RandomSplits}
 import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinFirst, ResolvePreferences}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
@@ -12,6 +12,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolvePreferences)
     extensions.injectPreCBORule(_ => RandomSplits)
+    extensions.injectPreCBORule(_ => EarlyStops)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => FoldStrategy)

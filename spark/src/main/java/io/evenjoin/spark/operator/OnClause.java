@@ -11,6 +11,7 @@ import io.evenjoin.spark.rows.SideLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BinaryComparison;
@@ -20,22 +21,29 @@ import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.If;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
 import org.apache.spark.sql.catalyst.optimizer.NormalizeFloatingNumbers$;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.util.LongAccumulator;
 
 /**
  * Sorts the conjuncts of an ON clause into keys, conditions on one side, the band, and the rest.
  *
  * <p>The conditions on one side become one more key part: true where they hold, and null where they do not. A row that
- * fails them thus goes the way of any null key, to padding or to nowhere, before any pairing.
+ * fails them thus goes the way of any null key, to padding or to nowhere, before any pairing. So does a row
+ * on which they or the band's operands throw, and {@link ErrorCheck} later decides whether that error counts. A UDF is
+ * called only on pairs, as in Spark: it may fail once and not the next time, so its errors cannot wait.
  */
 public final class OnClause {
+    private static final Literal TRUE = Literal.TrueLiteral();
+
     private final Both<List<Attribute>> inputs;
     private final Both<List<Expression>> keyParts = Both.of(side -> new ArrayList<>());
     private final List<Boolean> nullsEqual = new ArrayList<>();
     private final Both<List<Expression>> oneSided = Both.of(side -> new ArrayList<>());
-    private final List<Expression> residual = new ArrayList<>();
+
+    /** Every conjunct that is not a key, in the order written. */
+    private final List<Expression> tests = new ArrayList<>();
 
     public OnClause(Expression condition, Both<List<Attribute>> inputs) {
         this.inputs = inputs;
@@ -46,37 +54,68 @@ public final class OnClause {
         return !nullsEqual.isEmpty();
     }
 
-    public Operands operands(JoinType type) {
-        Both<List<Expression>> parts = keyParts.map(ArrayList::new);
-        List<Boolean> partNullsEqual = new ArrayList<>(nullsEqual);
-        // The optimizer may fold every equality away, as in ON a = b AND false; one constant key then stands in.
-        if (!hasKeys() || !oneSided.left().isEmpty() || !oneSided.right().isEmpty()) {
-            parts.left().add(trueOrNull(oneSided.left()));
-            parts.right().add(trueOrNull(oneSided.right()));
-            partNullsEqual.add(false);
-        }
-        List<Inequality> band = BandFinder.in(residual, this::sideOf);
-        Both<SideLayout> layouts = Both.of(side -> SideLayout.of(
-                inputs.on(side),
-                parts.on(side),
-                partNullsEqual,
-                nullsEqual.size(),
-                band.stream().map(bound -> bound.values().on(side)).toList()));
-        List<Expression> rest = new ArrayList<>(residual);
-        band.forEach(bound -> rest.remove(bound.conjunct()));
-        return new Operands(
-                type,
-                layouts,
-                new Band(band.stream().map(bound -> locate(bound, layouts)).toList()),
-                rest);
+    boolean keyCanFail(Side side) {
+        return !keyParts.on(side).stream().allMatch(Infallible::apply);
     }
 
-    private static Band.Bound locate(Inequality bound, Both<SideLayout> layouts) {
-        return new Band.Bound(
-                bound.lesser(),
-                Both.of(side -> SideLayout.indexOf(
-                        bound.values().on(side), layouts.on(side).columns())),
-                bound.strict());
+    /** Whether a conjunct other than the keys can throw. */
+    boolean canFail() {
+        return !tests.stream().allMatch(Infallible::apply);
+    }
+
+    /** Whether a conjunct other than the keys does. */
+    boolean callsUdf() {
+        return tests.stream().anyMatch(OnClause::hasUdf);
+    }
+
+    /** @param errors count each side's rows that throw; the left one also counts the pairs of a semi or anti join */
+    Operands operands(JoinType type, Both<LongAccumulator> errors) {
+        List<Expression> residual = new ArrayList<>(tests);
+        residual.removeIf(
+                test -> oneSided.left().contains(test) || oneSided.right().contains(test));
+        List<Inequality> band =
+                BandFinder.in(residual.stream().filter(test -> !hasUdf(test)).toList(), this::sideOf);
+        band.forEach(bound -> residual.remove(bound.conjunct()));
+        Both<List<Expression>> values = Both.of(side -> band.stream()
+                .map(bound -> bound.values().on(side))
+                .map(value -> Infallible.apply(value) ? value : guarded(value, side, errors))
+                .toList());
+        boolean hasOneSided = !oneSided.left().isEmpty() || !oneSided.right().isEmpty();
+        Both<SideLayout> layouts = Both.of(side -> layout(
+                side, hasOneSided ? Optional.of(guarded(TRUE, side, errors)) : Optional.empty(), values.on(side)));
+        List<Band.Bound> bounds = IntStream.range(0, band.size())
+                .mapToObj(i -> new Band.Bound(
+                        band.get(i).lesser(),
+                        layouts.map(layout -> layout.key().required().get(i)),
+                        band.get(i).strict()))
+                .toList();
+        return new Operands(type, layouts, new Band(bounds), residual, errors.left());
+    }
+
+    /** An inner join that evaluates what Spark's does: the keys on rows, and all else on pairs, in the clause's order. */
+    Operands asWritten(LongAccumulator errors) {
+        return new Operands(
+                JoinType.INNER, Both.of(side -> layout(side, Optional.empty(), List.of())), Band.NONE, tests, errors);
+    }
+
+    private SideLayout layout(Side side, Optional<Expression> extraPart, List<Expression> required) {
+        List<Expression> parts = new ArrayList<>(keyParts.on(side));
+        List<Boolean> partNullsEqual = new ArrayList<>(nullsEqual);
+        // The optimizer may fold every equality away, as in ON a = b AND false; one constant key then stands in.
+        if (extraPart.isPresent() || !hasKeys()) {
+            parts.add(extraPart.orElse(TRUE));
+            partNullsEqual.add(false);
+        }
+        return SideLayout.of(inputs.on(side), parts, partNullsEqual, nullsEqual.size(), required);
+    }
+
+    /** The value where the side's own conditions hold, and null where they do not or where anything throws. */
+    private Expression guarded(Expression value, Side side, Both<LongAccumulator> errors) {
+        Expression guarded = oneSided.on(side).stream()
+                .reduce(And::new)
+                .<Expression>map(all -> new If(all, value, new Literal(null, value.dataType())))
+                .orElse(value);
+        return Infallible.apply(guarded) ? guarded : new NullOnError(guarded, errors.on(side));
     }
 
     private void add(Expression conjunct) {
@@ -84,7 +123,10 @@ public final class OnClause {
             add(and.left());
             add(and.right());
         } else if (!addKey(conjunct)) {
-            sideOf(conjunct).map(oneSided::on).orElse(residual).add(conjunct);
+            tests.add(conjunct);
+            sideOf(conjunct)
+                    .filter(side -> !hasUdf(conjunct))
+                    .ifPresent(side -> oneSided.on(side).add(conjunct));
         }
     }
 
@@ -123,11 +165,7 @@ public final class OnClause {
         return CollationKey.injectCollationKey(NormalizeFloatingNumbers$.MODULE$.normalize(key));
     }
 
-    private static Expression trueOrNull(List<Expression> conjuncts) {
-        Literal yes = new Literal(true, DataTypes.BooleanType);
-        return conjuncts.stream()
-                .reduce(And::new)
-                .<Expression>map(all -> new If(all, yes, new Literal(null, DataTypes.BooleanType)))
-                .orElse(yes);
+    private static boolean hasUdf(Expression expression) {
+        return expression.exists(UserDefinedExpression.class::isInstance);
     }
 }

@@ -4,20 +4,22 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.result.Pairs;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.spark.TaskContext;
-import org.apache.spark.sql.catalyst.expressions.BasePredicate;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 
 /** Evaluates any SQL condition on pairs, with Spark's own generated code. For use in one task. */
-public final class ConditionFilter implements PairFilter {
+final class ConditionFilter implements PairFilter {
     private final Both<RowView> views;
-    private final BasePredicate predicate;
+    private final Predicate<InternalRow> predicate;
     private final JoinedRow joined = new JoinedRow();
 
-    public ConditionFilter(Expression condition, Both<SideLayout> layouts) {
+    /** @param predicate the compiled condition */
+    ConditionFilter(Predicate<InternalRow> predicate, Expression condition, Both<SideLayout> layouts) {
         views = layouts.map(layout -> layout.viewFor(List.of(condition)));
-        predicate = Expressions.predicate(Expressions.bind(condition, SideLayout.sideBySide(layouts)));
+        this.predicate = predicate;
     }
 
     @Override
@@ -33,7 +35,7 @@ public final class ConditionFilter implements PairFilter {
                 shown = leftRows[i];
                 joined.withLeft(views.left().at(candidates.left(), shown));
             }
-            if (predicate.eval(joined.withRight(views.right().at(candidates.right(), rightRows[i])))) {
+            if (predicate.test(joined.withRight(views.right().at(candidates.right(), rightRows[i])))) {
                 leftRows[kept] = shown;
                 rightRows[kept++] = rightRows[i];
             }

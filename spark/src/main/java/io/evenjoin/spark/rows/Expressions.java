@@ -8,6 +8,8 @@ import org.apache.spark.sql.catalyst.expressions.BasePredicate;
 import org.apache.spark.sql.catalyst.expressions.BindReferences;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.If;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Predicate$;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.package$;
@@ -47,8 +49,13 @@ public final class Expressions {
         return projection;
     }
 
+    /**
+     * Spark would compute the common subexpressions of a predicate first, ahead of the conjuncts that guard them, which
+     * its own joins do not. It leaves those in a branch of an IF alone.
+     */
     public static BasePredicate predicate(Expression bound) {
-        BasePredicate predicate = Predicate$.MODULE$.create(bound);
+        BasePredicate predicate =
+                Predicate$.MODULE$.create(new If(Literal.TrueLiteral(), bound, Literal.FalseLiteral()));
         predicate.initialize(TaskContext.getPartitionId());
         return predicate;
     }

@@ -11,15 +11,20 @@ import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.io.Serializable;
 import java.util.List;
+import java.util.function.Predicate;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.util.LongAccumulator;
 
 /**
  * All that a task needs to know of the SQL join.
  *
- * @param residual the conjuncts that read both sides and are neither keys nor the band
+ * @param residual the conjuncts that are evaluated on pairs
+ * @param pairErrors counts the residual's errors in a semi or anti join, where a later match makes an error moot
  */
-public record Operands(JoinType type, Both<SideLayout> layouts, Band band, List<Expression> residual)
+public record Operands(
+        JoinType type, Both<SideLayout> layouts, Band band, List<Expression> residual, LongAccumulator pairErrors)
         implements Serializable {
     public JoinSpec spec(Tuning tuning, Packing packing, KeyHash hash) {
         return new JoinSpec(
@@ -37,7 +42,13 @@ public record Operands(JoinType type, Both<SideLayout> layouts, Band band, List<
     public PairFilter filter() {
         return residual.stream()
                 .reduce(And::new)
-                .<PairFilter>map(condition -> new ConditionFilter(condition, layouts))
+                .<PairFilter>map(condition -> new ConditionFilter(predicate(condition), condition, layouts))
                 .orElse(Pairs::count);
+    }
+
+    private Predicate<InternalRow> predicate(Expression condition) {
+        Predicate<InternalRow> plain =
+                Expressions.predicate(Expressions.bind(condition, SideLayout.sideBySide(layouts)))::eval;
+        return type.emitsPairs() ? plain : new FalseOnError(plain, pairErrors);
     }
 }

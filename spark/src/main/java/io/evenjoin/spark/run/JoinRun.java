@@ -55,19 +55,23 @@ public final class JoinRun implements AutoCloseable {
     private final Ledger ledger;
     private final Timeline timeline;
     private final StageRunner runner;
+    private final Runnable check;
     private List<Long> rowsByScanTask = List.of();
 
     private interface Pass<T> extends Serializable {
         T over(Rows rows, SideLayout layout);
     }
 
+    /** @param check runs after the last round, and may fail the join before its result is released */
     public JoinRun(
             SparkContext spark,
             SQLConf conf,
             Operands operands,
             Both<Table> tables,
             Packing packing,
-            JoinProgress progress) {
+            JoinProgress progress,
+            Runnable check) {
+        this.check = check;
         this.spark = spark;
         this.operands = operands;
         this.tables = tables;
@@ -114,6 +118,7 @@ public final class JoinRun implements AutoCloseable {
         SparkStages<R> stages = stages(new Sinks<>(sinks));
         try {
             Rounds.run(planner(profile), profile, stages, ledger);
+            check.run();
             return new JoinOutcome<>(stages.receipts(), report(stages));
         } finally {
             stages.removeShuffles();
@@ -162,6 +167,7 @@ public final class JoinRun implements AutoCloseable {
             SparkStages<Boolean> stages = stages(outlet);
             Profile profile = profile();
             Rounds.run(planner(profile), profile, stages, ledger);
+            check.run();
             reader.accept(report(stages));
             return stages;
         }

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.batch.Side
+import io.evenjoin.spark.operator.Infallible
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
@@ -17,14 +18,15 @@ private final class JoinSide(
   private val keys = conjuncts.flatMap(keyIn)
   private val (measured, unmeasured) = question.measures.partition(measure => canComputeEarly(measure.argument))
 
-  /** What the join computes of every row in any case. */
-  private val tested = keys ++ conjuncts.filter(conjunct => computes(conjunct) && conjunct.references.nonEmpty)
+  /** The conditions on this side alone. One that can fail must wait for the join, which knows if a row has a partner. */
+  private val (earlyTests, lateTests) = conjuncts.filter(computes).partition(canComputeEarly)
 
-  /** What expressions after the join are computed from. */
+  /** What expressions in and after the join are computed from. */
   private val ingredients =
-    (question.groups.filterNot(canComputeEarly) ++ question.filters ++ unmeasured.map(_.argument)).flatMap(earlyParts)
+    (lateTests ++ question.groups.filterNot(canComputeEarly) ++ question.filters ++ unmeasured.map(_.argument))
+      .flatMap(earlyParts)
 
-  private val kept = (tested ++ question.groups.filter(canComputeEarly) ++ ingredients).distinctBy(_.canonicalized)
+  private val kept = (keys ++ earlyTests ++ question.groups.filter(canComputeEarly) ++ ingredients).distinctBy(_.canonicalized)
   private val own = Question(kept, (measured :+ Measure.Rows).distinct, isOfSide = true)
   private lazy val deepParts = if (canBeSummarised) own.withoutProducts(plan) else None
 

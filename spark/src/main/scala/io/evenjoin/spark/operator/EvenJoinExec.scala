@@ -32,12 +32,16 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   override def metrics: Map[String, SQLMetric] = counts ++ hotKeys
 
-  @transient lazy val operands: Operands =
-    new OnClause(condition, new Both(Expressions.list(left.output), Expressions.list(right.output))).operands(joinType)
+  @transient private lazy val clause = new OnClause(condition, sides.map(side => Expressions.list(side.output)))
+  @transient private lazy val errorCheck = new ErrorCheck(this, clause)
+
+  def sides: Both[SparkPlan] = new Both(left, right)
+
+  def operands: Operands = errorCheck.operands
 
   def newRun(packing: Packing, progress: JoinProgress): JoinRun = {
-    tables = new Both(table(left, Side.LEFT), table(right, Side.RIGHT))
-    new JoinRun(sparkContext, conf, operands, tables.map[Table](table => table), packing, progress)
+    tables = Both.of(side => table(sides.on(side), side))
+    new JoinRun(sparkContext, conf, operands, tables.map[Table](table => table), packing, progress, errorCheck)
   }
 
   /** Where one of its columns is in the sides' batches. */
@@ -63,10 +67,11 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   override protected def doExecute(): RDD[InternalRow] =
     newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output), show)
 
+  /** A key that can fail needs Spark's filter of nulls, which keeps some rows from it. */
   private def table(child: SparkPlan, side: Side): PlanTable = {
     val layout = operands.layouts.on(side)
     val droppedIfNull =
-      if (joinType.keepsUnmatched(side)) Nil
+      if (joinType.keepsUnmatched(side) || clause.keyCanFail(side)) Nil
       else layout.key.parts.asScala.filterNot(_.nullsEqual).map(_.column) ++ layout.key.required.asScala.map(_.toInt)
     new PlanTable(child, droppedIfNull.map(layout.columns.get).toSeq)
   }

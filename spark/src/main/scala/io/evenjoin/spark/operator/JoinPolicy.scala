@@ -30,16 +30,23 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   def permits(join: Join): Boolean = objectionUnderOurWrite(join).forall(sparkDoesBetter(join).contains)
 
   private def impossible(join: Join): Option[String] = {
-    val inputs = new Both(Expressions.list(join.left.output), Expressions.list(join.right.output))
     if (join.isStreaming) Some("it is a streaming join")
     else if (EvenJoinNode.typeOf(join.joinType).isEmpty) Some("evenjoin has no such type of join")
     else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
-    else if (!join.condition.exists(new OnClause(_, inputs).hasKeys)) Some("it has no equality between its sides")
+    else if (!clauseOf(join).exists(_.hasKeys)) Some("it has no equality between its sides")
+    else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
     else if (mustKeepMatchesTogether(join)) Some("a row's matches must stay in one task")
     else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin would read it twice")
     else if (RandomSplits.lieAbove(join)) Some("randomSplit needs the same partitions from each run")
     else None
   }
+
+  private def clauseOf(join: Join): Option[OnClause] =
+    join.condition.map(new OnClause(_, new Both(Expressions.list(join.left.output), Expressions.list(join.right.output))))
+
+  /** We try a row's partners in another order than Spark, and cannot defer the errors of a UDF. */
+  private def callsUdfUntilFirstMatch(join: Join): Boolean =
+    EvenJoinNode.typeOf(join.joinType).exists(!_.emitsPairs) && clauseOf(join).exists(_.callsUdf)
 
   /** MERGE looks within each task for a target row that matched twice, and would miss one that is in two tiles. */
   private def mustKeepMatchesTogether(join: Join): Boolean =
@@ -57,6 +64,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private def unwanted(join: Join): Option[String] = hints(join) match {
     case names if names.contains(Preference.Ours.name) => None
     case name +: _ => Some(s"it has the hint $name")
+    case _ if EarlyStops.lieAbove(join) && clauseOf(join).exists(_.canFail) =>
+      Some("its condition may fail on rows that a limit above it does not need")
     case _ =>
       Setting.MODE.choice(conf, "auto", "always", "never") match {
         case "always" => None

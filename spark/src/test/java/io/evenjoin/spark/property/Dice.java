@@ -11,8 +11,11 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
-/** The chance in one case of a property. {@code -Dseed=N} replays a case, and {@code -Dcases=N} explores further. */
-final class Dice {
+/**
+ * The chance in one case of a property. {@code -Dseed=N} replays a case; {@code -Dcases=N} and {@code -DfirstSeed=N} explore
+ * further.
+ */
+public final class Dice {
     private final long seed;
     private final Random random;
 
@@ -22,10 +25,10 @@ final class Dice {
     }
 
     /** Tries every case, and fails with all that did. */
-    static void check(int cases, int threads, Consumer<Dice> property) {
+    public static void check(int cases, int threads, Consumer<Dice> property) {
         LongStream seeds = replaying()
                 ? LongStream.of(Long.getLong("seed"))
-                : LongStream.range(0, Integer.getInteger("cases", cases));
+                : LongStream.range(0, Integer.getInteger("cases", cases)).map(i -> Long.getLong("firstSeed", 0) + i);
         ExecutorService pool = Executors.newFixedThreadPool(threads);
         List<CompletableFuture<Void>> runs = seeds.mapToObj(
                         seed -> CompletableFuture.runAsync(() -> check(seed, property), pool))
@@ -34,7 +37,7 @@ final class Dice {
         assertAll(runs.stream().map(run -> run::join));
     }
 
-    static boolean replaying() {
+    public static boolean replaying() {
         return Long.getLong("seed") != null;
     }
 
@@ -46,20 +49,20 @@ final class Dice {
         }
     }
 
-    long seed() {
+    public long seed() {
         return seed;
     }
 
     @SafeVarargs
-    final <T> T pick(T... choices) {
+    public final <T> T pick(T... choices) {
         return choices[random.nextInt(choices.length)];
     }
 
-    boolean oneIn(int cases) {
+    public boolean oneIn(int cases) {
         return random.nextInt(cases) == 0;
     }
 
-    long number() {
+    public long number() {
         return random.nextLong();
     }
 }

@@ -16,7 +16,7 @@ import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
 import org.apache.spark.sql.execution.adaptive.QueryStageExec;
 
 /** What the suites made of Spark's own tests share. The profile spark-suites unpacks their files. */
-final class Suites {
+public final class Suites {
     static final Path FILES = Path.of("target", "spark-suites", package$.MODULE$.SPARK_VERSION());
     static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
@@ -38,7 +38,7 @@ final class Suites {
     }
 
     /** A metric, summed over our operators in a plan that has run. One that was only planned adds nothing. */
-    static long total(String metric, SparkPlan plan) {
+    public static long total(String metric, SparkPlan plan) {
         List<SparkPlan> below = new ArrayList<>(Expressions.list(plan.children()));
         below.addAll(Expressions.list(plan.subqueries()));
         if (plan instanceof AdaptiveSparkPlanExec adaptive) {

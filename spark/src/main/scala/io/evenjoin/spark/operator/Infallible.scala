@@ -1,10 +1,10 @@
-package io.evenjoin.spark.aggregate
+package io.evenjoin.spark.operator
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.types._
 
 /** The common expressions that give a value for any row. Spark does not say which can fail, so the rest are assumed to. */
-private object Infallible {
+object Infallible {
   def apply(expression: Expression): Boolean = isInfallibleItself(expression) && expression.children.forall(apply)
 
   private def isInfallibleItself(expression: Expression): Boolean = expression match {

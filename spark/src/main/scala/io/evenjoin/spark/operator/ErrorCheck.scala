@@ -1,0 +1,59 @@
+package io.evenjoin.spark.operator
+
+import scala.jdk.CollectionConverters._
+
+import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.core.report.JoinProgress
+import io.evenjoin.core.spec.{JoinType, Packing}
+import io.evenjoin.spark.rows.{Expressions, Operands}
+import io.evenjoin.spark.run.{JoinRun, Table}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Or}
+import org.apache.spark.sql.execution.{FilterExec, RDDScanExec, SparkPlan}
+import org.apache.spark.util.LongAccumulator
+
+/**
+ * Raises the error of an ON clause if Spark's own join would have, before any of the result is released.
+ *
+ * Spark evaluates a clause on pairs with equal keys, from left to right. We evaluate parts of it on every row, and a
+ * semi or anti join tries a row's partners in another order than Spark. So an error is at first only counted, and its
+ * row or pair matches nothing. That result is right unless Spark would reach the error, which a second join finds out.
+ *
+ * {{{
+ *   join --- no error counted ------------------------------------------------------------------> result
+ *     \
+ *      +--- the rows that threw      -+-- joined with the other side,  --+-- nothing throws ----> result
+ *      +--- semi, anti: the left rows |   under the clause as written    +-- Spark's own error
+ *           that found no match      -+
+ * }}}
+ */
+private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Runnable {
+  private val errors: Both[LongAccumulator] = Both.of(_ => join.session.sparkContext.longAccumulator)
+
+  /** The join's own, which count their errors here. */
+  val operands: Operands = clause.operands(join.joinType, errors)
+
+  override def run(): Unit = join.session.withActive {
+    val failed = Side.values.filterNot(errors.on(_).isZero)
+    if (join.joinType.emitsPairs) failed.foreach(side => joinAsWritten(side, rowsThatThrow(side)))
+    else if (failed.nonEmpty) joinAsWritten(Side.LEFT, unmatchedRows)
+  }
+
+  private def joinAsWritten(side: Side, suspects: SparkPlan): Unit =
+    rows(clause.asWritten(errors.left), Both.of(each => if (each == side) suspects else join.sides.on(each)), Nil).count()
+
+  private def rowsThatThrow(side: Side): SparkPlan = {
+    val tests = operands.layouts.on(side).computed.asScala.collect { case column: NullOnError => column.throws }
+    FilterExec(tests.reduce(Or), join.sides.on(side))
+  }
+
+  private def unmatchedRows: SparkPlan =
+    RDDScanExec(join.left.output, rows(clause.operands(JoinType.ANTI, errors), join.sides, join.left.output), "unmatched")
+
+  private def rows(of: Operands, sides: Both[SparkPlan], output: Seq[Attribute]): RDD[InternalRow] = {
+    val tables = sides.map[Table](new PlanTable(_, droppedIfNull = Nil))
+    new JoinRun(join.session.sparkContext, join.conf, of, tables, Packing.NONE, JoinProgress.NONE, () => ())
+      .rows(Expressions.list(output), _ => ())
+  }
+}

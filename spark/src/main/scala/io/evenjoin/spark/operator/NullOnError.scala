@@ -1,0 +1,47 @@
+package io.evenjoin.spark.operator
+
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.codegen.{CodeGenerator, CodegenContext, ExprCode}
+import org.apache.spark.sql.catalyst.expressions.codegen.Block._
+import org.apache.spark.sql.types.DataType
+import org.apache.spark.util.LongAccumulator
+
+/**
+ * The child's value, or null if it throws, which is counted for the [[ErrorCheck]]. It is declared conditional so that
+ * Spark does not move a common subexpression out of the `try`.
+ */
+final case class NullOnError(child: Expression, errors: LongAccumulator) extends UnaryExpression with ConditionalExpression {
+  override def dataType: DataType = child.dataType
+  override def nullable: Boolean = true
+  override def alwaysEvaluatedInputs: Seq[Expression] = Nil
+  override def withNewAlwaysEvaluatedInputs(inputs: Seq[Expression]): NullOnError = this
+  override def branchGroups: Seq[Seq[Expression]] = Nil
+
+  /** True for the rows on which the child throws. */
+  def throws: Expression = IsNull(copy(child = IsNull(child)))
+
+  override def eval(input: InternalRow): Any =
+    try child.eval(input)
+    catch {
+      case _: Exception =>
+        errors.add(1L)
+        null
+    }
+
+  override protected def doGenCode(context: CodegenContext, result: ExprCode): ExprCode = {
+    val attempt = child.genCode(context)
+    result.copy(code = code"""
+      boolean ${result.isNull} = true;
+      ${CodeGenerator.javaType(dataType)} ${result.value} = ${CodeGenerator.defaultValue(dataType)};
+      try {
+        ${attempt.code}
+        ${result.isNull} = ${attempt.isNull};
+        ${result.value} = ${attempt.value};
+      } catch (Exception ignored) {
+        ${context.addReferenceObj("errors", errors)}.add(1L);
+      }""")
+  }
+
+  override protected def withNewChildInternal(newChild: Expression): NullOnError = copy(child = newChild)
+}

@@ -1,0 +1,127 @@
+package io.evenjoin.spark.differential;
+
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.suites.Suites;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.types.DataTypes;
+
+/** Two sessions with the same tables and settings: a stock Spark, which shuffles its joins, and one with the extension. */
+final class Sessions {
+    static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    /** What our operator was seen to do for a query. */
+    enum Event {
+        JOINED,
+        HOT_KEY,
+        LATER_ROUND,
+        SPILLED,
+        FOLDED,
+        COMMITTED
+    }
+
+    private final SparkSession stock;
+    private final SparkSession ours;
+    private final Path folder;
+    private final Set<Event> events = new HashSet<>();
+
+    Sessions(Path folder) {
+        this.folder = folder;
+        stock = builder().create();
+        ours = builder().withExtensions(new EvenJoinExtensions()).create();
+        set(Setting.MODE.key(), "always");
+        set("spark.sql.autoBroadcastJoinThreshold", "-1");
+        set("spark.sql.shuffle.partitions", "3");
+        set("spark.sql.session.timeZone", "UTC");
+        set("spark.sql.datetime.java8API.enabled", "true");
+        set("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS");
+        for (SparkSession session : List.of(stock, ours)) {
+            session.udf().register("parse_int", (UDF1<String, Integer>) Integer::valueOf, DataTypes.IntegerType);
+        }
+    }
+
+    /** Starts the context that all sessions share. */
+    static SparkSession start() {
+        return builder().master("local[" + THREADS + "]").getOrCreate();
+    }
+
+    void set(String key, String value) {
+        stock.conf().set(key, value);
+        ours.conf().set(key, value);
+    }
+
+    /** Stores a query's rows as Parquet, to be read under this name. */
+    void table(String name, String query) {
+        String path = newPath().toString();
+        stock.sql(query).write().parquet(path);
+        stock.read().parquet(path).createOrReplaceTempView(name);
+        ours.read().schema(stock.table(name).schema()).parquet(path).createOrReplaceTempView(name);
+    }
+
+    Outcome ofStock(String query) {
+        return attempt(() -> stock.sql(query).collectAsList());
+    }
+
+    /** @param written whether the rows go through a Parquet write, and are read back by the stock session */
+    Outcome ofOurs(String query, boolean written) {
+        events.clear();
+        return attempt(() -> written ? write(ours.sql(query)) : collect(ours.sql(query)));
+    }
+
+    /** Of the last query that the extension ran to its end. */
+    Set<Event> events() {
+        return events;
+    }
+
+    private List<Row> collect(Dataset<Row> query) {
+        List<Row> rows = query.collectAsList();
+        SparkPlan plan = query.queryExecution().executedPlan();
+        note(Event.JOINED, Suites.total("rounds", plan) > 0);
+        note(Event.HOT_KEY, Suites.total("keysHotInBoth", plan) > 0);
+        note(Event.LATER_ROUND, Suites.total("rounds", plan) > 2);
+        note(Event.SPILLED, Suites.total("spilledBytes", plan) > 0);
+        note(Event.FOLDED, plan.toString().contains("Fold "));
+        return rows;
+    }
+
+    private List<Row> write(Dataset<Row> query) {
+        Path path = newPath();
+        query.write().parquet(path.toString());
+        note(Event.COMMITTED, Files.exists(path.resolve("_manifest.json")));
+        note(Event.JOINED, events.contains(Event.COMMITTED));
+        return stock.read().parquet(path.toString()).collectAsList();
+    }
+
+    private void note(Event event, boolean happened) {
+        if (happened) {
+            events.add(event);
+        }
+    }
+
+    private Path newPath() {
+        return folder.resolve(UUID.randomUUID().toString());
+    }
+
+    private static Outcome attempt(Supplier<List<Row>> query) {
+        try {
+            return Outcome.of(query.get());
+        } catch (Exception | AssertionError failure) {
+            return Outcome.of(failure);
+        }
+    }
+
+    private static org.apache.spark.sql.classic.SparkSession.Builder builder() {
+        return org.apache.spark.sql.classic.SparkSession.builder().config("spark.log.level", "OFF");
+    }
+}

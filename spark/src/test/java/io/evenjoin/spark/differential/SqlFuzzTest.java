@@ -1,0 +1,136 @@
+package io.evenjoin.spark.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.evenjoin.spark.differential.Sessions.Event;
+import io.evenjoin.spark.property.Dice;
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Random queries on random tables give a stock Spark's rows. They never fail where it finishes, and where it fails, they
+ * finish only if the failing values do not matter to the result. A difference is saved as a case file, in
+ * {@code target/fuzz}, for {@link CaseFilesTest}.
+ */
+class SqlFuzzTest {
+    private static final int CASES = 16;
+    private static final int QUERIES_PER_CASE = 8;
+
+    private final Map<String, Integer> counts = new ConcurrentHashMap<>();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void agreesWithStockSpark() {
+        SparkSession context = Sessions.start();
+        try {
+            Dice.check(CASES, Sessions.THREADS, this::runCase);
+        } finally {
+            System.out.println("Queries: " + new TreeMap<>(counts));
+            context.stop();
+        }
+        if (!Dice.replaying()) {
+            assertThat(counts.get(Event.JOINED.name())).isGreaterThan(counts.get("all") / 2);
+            assertThat(counts)
+                    .containsKeys(Stream.of(Event.values()).map(Event::name).toArray(String[]::new));
+            assertThat(counts).containsKey("failed on both");
+            assertThat(counts.getOrDefault("refused by Spark", 0)).isLessThan(counts.get("all") / 20);
+        }
+    }
+
+    private void runCase(Dice dice) {
+        Sessions sessions = new Sessions(folder);
+        List<String> tables = new ArrayList<>();
+        for (int number = 0; number < 2; number++) {
+            String query = RandomTable.query(dice, 100 + number);
+            sessions.table("t" + number, query);
+            tables.add("table t" + number + "\n" + query);
+        }
+        assertAll(IntStream.range(0, QUERIES_PER_CASE)
+                .mapToObj(number -> () -> runQuery(dice.seed() + "-" + number, tables, sessions, dice)));
+    }
+
+    private void runQuery(String name, List<String> tables, Sessions sessions, Dice dice) throws IOException {
+        List<String> settings = applySettings(sessions, dice);
+        boolean written = dice.oneIn(5);
+        String marked = written ? new RandomQuery(dice).selection() : new RandomQuery(dice).any();
+        String query = Fallible.RAISING.spell(marked);
+        Outcome stock = sessions.ofStock(query);
+        Outcome ours = sessions.ofOurs(query, written);
+        count("all");
+        sessions.events().forEach(event -> count(event.name()));
+        Optional<String> difference = difference(stock, ours, marked, sessions);
+        if (difference.isPresent()) {
+            Path file = Files.createDirectories(Path.of("target", "fuzz")).resolve(name + ".test");
+            String entry = (written ? "write\n" : "query\n") + query + "\n----\n" + String.join("\n", stock.lines());
+            Files.writeString(
+                    file, String.join("\n\n", String.join("\n\n", tables), String.join("\n", settings), entry + "\n"));
+            String message = "%s, in spark/%s: %s".formatted(difference.get(), file, query);
+            System.out.println("Seed " + dice.seed() + ": " + message);
+            throw new AssertionError(message, ours.failed() ? ours.failure() : stock.failure());
+        }
+    }
+
+    private Optional<String> difference(Outcome stock, Outcome ours, String marked, Sessions sessions) {
+        if (!stock.failed()) {
+            return unless(
+                    ours.lines().equals(stock.lines()),
+                    ours.failed() ? ours.lines().get(0) : "other rows");
+        }
+        if (!stock.failedOnData()) {
+            // Spark refuses some correlated subqueries, and must do so with the extension too.
+            count("refused by Spark");
+            return unless(ours.failed(), "no refusal");
+        }
+        if (ours.failed()) {
+            count("failed on both");
+            return unless(ours.failedOnData(), ours.lines().get(0));
+        }
+        count("failed on Spark alone");
+        return unless(
+                Stream.of(Fallible.NULL_ON_ERROR, Fallible.VALUE_ON_ERROR)
+                        .allMatch(safe ->
+                                sessions.ofStock(safe.spell(marked)).lines().equals(ours.lines())),
+                "an error was hidden");
+    }
+
+    /** Sizes so small that a few dozen rows make hot keys, later rounds and spills. */
+    private static List<String> applySettings(Sessions sessions, Dice dice) {
+        Map<String, Object> settings = new TreeMap<>();
+        settings.put("spark.sql.ansi.enabled", !dice.oneIn(4));
+        settings.put("spark.sql.adaptive.enabled", dice.oneIn(2));
+        settings.put("spark.sql.codegen.factoryMode", dice.oneIn(10) ? "NO_CODEGEN" : "FALLBACK");
+        settings.put(Setting.SEED.key(), dice.number());
+        settings.put(Setting.CORES.key(), dice.pick(1, 2, 4));
+        settings.put(Setting.BATCH_ROWS.key(), dice.pick(1, 7, 4096));
+        settings.put(Setting.MIN_TASK_ROWS.key(), dice.pick(4, 16, 4096));
+        settings.put(Setting.MAX_FAN_OUT.key(), dice.pick(2, 64));
+        settings.put(Setting.SAMPLE_STRIDE.key(), dice.pick(1, 4, 1000));
+        settings.put(Setting.TASK_MEMORY_BYTES.key(), dice.pick(4000, 64 << 20));
+        settings.forEach((key, value) -> sessions.set(key, value.toString()));
+        return settings.entrySet().stream().map(setting -> "set " + setting).toList();
+    }
+
+    private void count(String what) {
+        counts.merge(what, 1, Integer::sum);
+    }
+
+    private static Optional<String> unless(boolean agrees, String difference) {
+        return agrees ? Optional.empty() : Optional.of(difference);
+    }
+}
