@@ -65,7 +65,8 @@ record SqlEpisodePlayer(
                             episode.sql().sink(),
                             clicks,
                             out,
-                            episode.sql().queries(run.frontend()),
+                            episode.sql().queries(),
+                            episode.sql().mayStaySparks(),
                             episode.settings(),
                             expected));
             if (run.frontend() == Frontend.SQL_COMMAND

@@ -26,7 +26,7 @@ public enum Promise {
     DISCREET("the secret shows in no process list, log or manifest", found(Inspection.Subject.EXPOSED_SECRETS)),
     ONE_VERSION("a result is of one version of its input, or the error is INPUT_CHANGED", Statements::ofTwoVersions),
     NO_WORSE("with the jar, Spark finishes whatever it finishes without", Statements::worseThanControl),
-    TAKEN_OVER("a hinted join, and a write directly over it, are evenjoin's", Statements::notOurs);
+    TAKEN_OVER("a join of repeatable sides, and a write directly over any, are evenjoin's", Statements::notOurs);
 
     private interface Check {
         Stream<String> violations(History history);

@@ -78,6 +78,7 @@ final class Statements {
         return Trial.ours(history)
                 .filter(trial ->
                         trial.execution().finished() && trial.execution().frontend() != Frontend.JOIN_COMMAND)
+                .filter(trial -> !trial.execution().request().mayStaySparks())
                 .filter(trial -> trial.execution().lines(Execution.PLAN).stream()
                         .noneMatch((trial.execution().request().sink().ourWrite() ? OUR_WRITE : OUR_JOIN)
                                 .asMatchPredicate()))

@@ -37,6 +37,7 @@ public record SqlClient(Client client, StockSpark stock) {
                 "--table=impressions=" + Store.IMPRESSIONS,
                 "--conf=spark.extraListeners=" + StageAnnouncer.NAME,
                 request.queries().get(0));
+        StockSpark.AS_IF_LARGE.forEach((key, value) -> sql.command().add("--conf=" + key + "=" + value));
         // The launcher puts this on the class path, where Spark looks for the listener.
         sql.environment().put("HADOOP_CONF_DIR", StockSpark.harnessJar());
         return sql;

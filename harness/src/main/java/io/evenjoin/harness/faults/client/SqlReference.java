@@ -1,7 +1,6 @@
 package io.evenjoin.harness.faults.client;
 
 import io.evenjoin.harness.faults.history.Fingerprint;
-import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.schedule.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,7 +53,7 @@ public record SqlReference(Path folder) {
                     CREATE VIEW impressions AS FROM '%s/*.parquet';
                     CREATE MACRO monotonically_increasing_id() AS row_number() OVER ()""".formatted(folderOf(version), impressions()));
             List<Fingerprint> answers = new ArrayList<>();
-            for (String query : sql.queries(Frontend.CONTROL)) {
+            for (String query : sql.queries()) {
                 answers.add(
                         sql.sink().stores()
                                 ? Reference.fingerprint(statement, query)

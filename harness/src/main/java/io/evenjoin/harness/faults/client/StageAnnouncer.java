@@ -16,6 +16,7 @@ import org.apache.spark.scheduler.SparkListenerExecutorExcludedForStage;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerStageCompleted;
 import org.apache.spark.scheduler.SparkListenerStageSubmitted;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.StageInfo;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionStart;
 import org.apache.spark.storage.RDDInfo;
@@ -31,6 +32,7 @@ import scala.jdk.javaapi.CollectionConverters;
  *   route     our shuffle                                once one of them has ended
  *   join      our stages after that                      the stage of the sort-merge join
  *   consume   Spark's operators read the join's rows     the same stage
+ *   halfway   half of the last of those has ended        half of it has ended
  * </pre>
  */
 public final class StageAnnouncer extends SparkListener {
@@ -42,6 +44,8 @@ public final class StageAnnouncer extends SparkListener {
 
     private String plan = "";
     private boolean routed;
+    private int lastStage = -1;
+    private int tasksUntilHalfway;
 
     @Override
     public void onStageSubmitted(SparkListenerStageSubmitted event) {
@@ -49,7 +53,19 @@ public final class StageAnnouncer extends SparkListener {
         if (stage.attemptNumber() > 0) {
             stderr.println(Execution.REACTION + "stage run again");
         } else if (plan.contains("Join")) {
-            namesOf(stage).forEach(this::announce);
+            List<String> names = namesOf(stage);
+            names.forEach(this::announce);
+            if (names.contains(plan.contains("EvenJoinWrite") ? "join" : "consume")) {
+                lastStage = stage.stageId();
+                tasksUntilHalfway = (stage.numTasks() + 1) / 2;
+            }
+        }
+    }
+
+    @Override
+    public void onTaskEnd(SparkListenerTaskEnd event) {
+        if (event.stageId() == lastStage && event.taskInfo().successful() && --tasksUntilHalfway == 0) {
+            announce("halfway");
         }
     }
 

@@ -25,6 +25,10 @@ import java.util.stream.Stream;
 public record StockSpark(Path home, Path evenjoin, List<String> workers, String nameNode) {
     public static final String MASTER = "stock-master";
 
+    /** The tables are small. These make each engine choose the join that it would for large ones, and do nothing else. */
+    static final Map<String, String> AS_IF_LARGE =
+            Map.of("spark.sql.autoBroadcastJoinThreshold", "-1", "spark.evenjoin.minJoinBytes", "0");
+
     private static final String URL = "spark://" + MASTER + ":7077";
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
@@ -69,6 +73,7 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
         settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + nameNode + ":" + Store.NAME_NODE_PORT);
         settings.put("spark.extraListeners", StageAnnouncer.NAME);
         settings.put("spark.log.level", "WARN");
+        settings.putAll(AS_IF_LARGE);
         if (request.frontend() == Frontend.SPARK_WITH_JAR) {
             command.addAll(
                     List.of("--jars", jarsNamed("evenjoin-spark.*").get(0).toString()));

@@ -17,5 +17,6 @@ public record SqlRequest(
         String clicks,
         String out,
         List<String> queries,
+        boolean mayStaySparks,
         Map<String, String> settings,
         List<Fingerprint> expected) {}

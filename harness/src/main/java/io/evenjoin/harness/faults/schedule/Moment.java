@@ -19,7 +19,9 @@ public enum Moment {
     /** The command has exited. */
     DONE("", Integer.MAX_VALUE),
     /** Only in a statement: another operator, or Spark's own write, reads the join's rows. */
-    CONSUME("consume", 1);
+    CONSUME("consume", 1),
+    /** Only in a statement: half of the tasks that write or consume the join's rows have ended. */
+    HALFWAY("halfway", 1);
 
     private final String stage;
     private final int occurrence;

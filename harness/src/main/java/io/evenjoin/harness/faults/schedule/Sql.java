@@ -1,8 +1,8 @@
 package io.evenjoin.harness.faults.schedule;
 
-import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.Sink;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A statement to come, in words that Spark and DuckDB share. */
@@ -23,7 +23,7 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
     private static final int VERSIONS = 6;
 
     private static final String JOIN = """
-            SELECT /*+ %s */ l.*, impression_id, r.device_id AS device_id_right, shown_at, bid, slot
+            SELECT l.*, impression_id, r.device_id AS device_id_right, shown_at, bid, slot
             FROM %s l %s JOIN %s r ON l.device_id = r.device_id AND %s""";
 
     private static final String SLOW_SUM = """
@@ -33,7 +33,7 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
 
     /** Few rows, in as many days as the version's number. The last column is the one that a partitioned write uses. */
     private static final String VERSION = """
-            SELECT /*+ %s */ click_id, impression_id, day
+            SELECT click_id, impression_id, day
             FROM (SELECT *, click_id %% %d AS day FROM clicks WHERE click_id < 20000) l
             JOIN (SELECT * FROM impressions WHERE impression_id < 20000) r ON l.device_id = r.device_id""";
 
@@ -46,19 +46,23 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
                   FROM joined GROUP BY ALL)""".formatted(how.equals("full") ? "click_id % 2" : "slot");
     }
 
-    /** The tables are small, so a hint asks each engine for the join that it would use on large ones. */
-    public List<String> queries(Frontend frontend) {
-        String hint = frontend == Frontend.CONTROL ? "MERGE(l)" : "EVENJOIN";
-        String join = JOIN.formatted(hint, sides.left, how, sides.right, condition.sql);
+    public List<String> queries() {
+        String join = JOIN.formatted(sides.left, how, sides.right, condition.sql);
         return switch (sink) {
             case WRITE, INSERT_OVERWRITE -> List.of(join);
             case AGGREGATE -> List.of(over(join, report(how)));
             case SLOW_EXPRESSION -> List.of(over(join, SLOW_SUM.formatted(sides.number)));
             case OVERWRITES, PARTITIONED_OVERWRITES ->
                 IntStream.rangeClosed(2, VERSIONS + 1)
-                        .mapToObj(days -> VERSION.formatted(hint, days))
+                        .mapToObj(days -> VERSION.formatted(days))
                         .toList();
         };
+    }
+
+    /** Whether docs/spark.md leaves the join to Spark: its rows could differ on a rerun, and could not be taken back. */
+    public boolean mayStaySparks() {
+        return !sink.ourWrite()
+                && Set.of(Sides.SUMMED, Sides.RANKED, Sides.NUMBERED).contains(sides);
     }
 
     @Override

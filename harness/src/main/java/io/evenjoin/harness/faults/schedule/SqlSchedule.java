@@ -137,12 +137,13 @@ public final class SqlSchedule {
 
     /** Mostly while the result is made, when there is most to lose. */
     private Moment moment(Sink sink) {
-        Moment last = sink.ourWrite() ? Moment.JOIN : Moment.CONSUME;
+        Moment last = dice.oneOf(List.of(sink.ourWrite() ? Moment.JOIN : Moment.CONSUME, Moment.HALFWAY));
         return dice.oneIn(3) ? dice.oneOf(List.of(Moment.PROFILE, Moment.ROUTE, Moment.JOIN)) : last;
     }
 
     private Strike strike(FaultKind kind, int machines, Moment moment, Duration hold) {
-        return new Strike(kind, dice.some(machines, workers), moment, Duration.ofMillis(dice.between(0, 1500)), hold);
+        Duration delay = Duration.ofMillis(moment == Moment.HALFWAY ? 0 : dice.between(0, 1500));
+        return new Strike(kind, dice.some(machines, workers), moment, delay, hold);
     }
 
     private Strike changeOfInput() {

@@ -166,7 +166,7 @@ record Strikes(Dice dice, Setup setup, List<String> clients) {
     private Duration delayInto(Moment moment) {
         int mostMillis = switch (moment) {
             case START -> 8000;
-            case PROFILE, ROUTE, JOIN, CONSUME -> 2000;
+            case PROFILE, ROUTE, JOIN, CONSUME, HALFWAY -> 2000;
             case NEXT_ROUND, PAD -> 300;
             case COMMIT, SECOND_COMMIT_STEP -> 200;
             case THIRD_COMMIT_STEP, FOURTH_COMMIT_STEP, DONE -> 20;

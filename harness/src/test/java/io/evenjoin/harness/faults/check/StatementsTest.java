@@ -204,7 +204,8 @@ class StatementsTest {
     private Story execute(Frontend frontend, Sink sink, int from, int until, Reply reply, Fingerprint answer) {
         List<String> queries = sink.overwrites() ? List.of("first", "second") : List.of("only");
         String out = frontend == CONTROL ? "control" : "out";
-        SqlRequest request = new SqlRequest(frontend, sink, "clicks", out, queries, Map.of(), List.of(INNER, FULL));
+        SqlRequest request =
+                new SqlRequest(frontend, sink, "clicks", out, queries, false, Map.of(), List.of(INNER, FULL));
         return story.add(new Execution(1, "a join", request, Story.span(from, until), List.of(), reply, answer));
     }
 

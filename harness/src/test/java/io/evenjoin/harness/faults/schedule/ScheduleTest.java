@@ -32,7 +32,7 @@ class ScheduleTest {
 
         assertThat(strikes).map(Strike::kind).containsAll(EnumSet.complementOf(onlyOfStatements));
         assertThat(ofStatements).map(Strike::kind).containsAll(onlyOfStatements);
-        assertThat(ofStatements).map(Strike::moment).contains(Moment.CONSUME);
+        assertThat(ofStatements).map(Strike::moment).contains(Moment.CONSUME, Moment.HALFWAY);
         assertThat(strikes).map(Strike::moment).containsAll(EnumSet.range(Moment.START, Moment.DONE));
     }
 
