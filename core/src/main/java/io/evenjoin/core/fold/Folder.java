@@ -1,6 +1,7 @@
 package io.evenjoin.core.fold;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.error.Balance;
 import io.evenjoin.core.fold.Strips.Strip;
 import io.evenjoin.core.result.Pieces;
 import io.evenjoin.core.spec.JoinSpec;
@@ -30,6 +31,7 @@ public final class Folder implements Iterator<Batch> {
     private final Strips strips;
     private final long maxBytes;
     private Strip waiting;
+    private long rowsFolded;
 
     public Folder(Fold fold, JoinSpec spec, Pieces pieces, long memoryBytes) {
         this.fold = fold;
@@ -56,6 +58,10 @@ public final class Folder implements Iterator<Batch> {
             groups.add(waiting);
             waiting = null;
         } while (groups.sizeBytes() < maxBytes && hasNext());
+        rowsFolded += groups.rows();
+        if (!hasNext()) {
+            Balance.require(strips.pairsTaken() - rowsFolded, "rows of the join are in no group");
+        }
         return groups.build();
     }
 }

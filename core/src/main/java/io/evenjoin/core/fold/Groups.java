@@ -60,6 +60,11 @@ final class Groups {
         }
     }
 
+    /** The rows of the join in all groups. */
+    long rows() {
+        return Arrays.stream(rows).sum();
+    }
+
     long sizeBytes() {
         return numbering.keyBytes()
                 + numbering.size() * (BYTES_PER_GROUP + (long) totals.size() * Totals.WORDS * Long.BYTES);

@@ -23,6 +23,7 @@ final class Strips {
     private Tile tile;
     private Map<Total, Totals> ofPartners;
     private int rowsDone;
+    private long pairsTaken;
 
     /**
      * @param rows as many on either side: row by row, they are a list of pairs
@@ -41,6 +42,11 @@ final class Strips {
         this.batchRows = batchRows;
     }
 
+    /** The rows of the join that the pieces so far stand for. */
+    long pairsTaken() {
+        return pairsTaken;
+    }
+
     /** Null from the end on. */
     Strip next() {
         if (tile == null || rowsDone == tile.chunk(narrow.other()).rows()) {
@@ -49,6 +55,7 @@ final class Strips {
             if (piece == null) {
                 return null;
             }
+            pairsTaken += (piece instanceof PackedTile packed ? packed.tile() : piece).rows();
             if (piece instanceof Pairs pairs) {
                 return new Strip(
                         Both.of(side -> new Chunk(pairs.batch(side), pairs.positions(side), 0, pairs.count())),

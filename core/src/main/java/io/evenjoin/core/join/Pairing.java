@@ -22,6 +22,8 @@ final class Pairing implements Pieces {
     private final PairFilter filter;
     private final Both<Loaded> sides;
     private final KeyGroups groups;
+    private final PairBalance balance;
+    private final Workspace workspace;
     private final Windows windows;
     private final Side outerSide;
     private final Members outer;
@@ -37,11 +39,19 @@ final class Pairing implements Pieces {
     private int outerDone;
     private int innerDone;
 
-    Pairing(JoinSpec spec, PairFilter filter, Both<Loaded> sides, KeyGroups groups) {
+    Pairing(
+            JoinSpec spec,
+            PairFilter filter,
+            Both<Loaded> sides,
+            KeyGroups groups,
+            PairBalance balance,
+            Workspace workspace) {
         this.spec = spec;
         this.filter = filter;
         this.sides = sides;
         this.groups = groups;
+        this.balance = balance;
+        this.workspace = workspace;
         windows = spec.band().exists() ? new Windows(spec, sides.map(Loaded::batch), groups) : null;
         outerSide = Windows.outerSide(spec);
         outer = groups.members().on(outerSide);
@@ -113,21 +123,26 @@ final class Pairing implements Pieces {
     }
 
     private boolean listWindow(int outerRow) {
+        workspace.stopIfKilled();
         windows.enter(group);
         int innerFrom = inner.starts()[group];
-        innerDone = Math.max(innerDone, windows.from(outerRow));
-        for (int to = windows.to(outerRow); innerDone < to; innerDone++) {
+        int from = windows.from(outerRow);
+        int to = windows.to(outerRow);
+        for (innerDone = Math.max(innerDone, from); innerDone < to; ) {
             if (isFull()) {
                 return false;
             }
             int innerRow = inner.positions()[innerFrom + innerDone];
             if (windows.allows(outerRow, innerRow)) {
                 list(outerRow, innerRow);
-                if (!spec.visitsPairs()) {
-                    break;
-                }
+                innerDone = spec.visitsPairs() ? innerDone + 1 : to;
+            } else {
+                int next = Math.min(to, windows.nextAfterMiss(outerRow, innerDone));
+                balance.rejected(next - innerDone);
+                innerDone = next;
             }
         }
+        balance.rejected(inner.rows(group) - Math.max(0, to - from));
         return true;
     }
 
@@ -141,6 +156,7 @@ final class Pairing implements Pieces {
     }
 
     private Pairs takeListed() {
+        workspace.stopIfKilled();
         Pairs pairs = pairs(listed);
         listed = 0;
         listLimit = outerRows.length;
@@ -148,6 +164,7 @@ final class Pairing implements Pieces {
             return pairs;
         }
         Pairs passed = pairs(filter.retain(pairs));
+        balance.rejected(pairs.count() - passed.count());
         for (Side side : Side.values()) {
             if (spec.type().tracksMatches(side)) {
                 sides.on(side).mark(passed.positions(side), 0, passed.count());

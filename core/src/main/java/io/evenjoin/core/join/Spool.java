@@ -31,7 +31,7 @@ public final class Spool {
 
     private record Held(byte[] packed) implements Content {}
 
-    private record Spilled(long offset, int length) implements Content {}
+    private record Spilled(long position) implements Content {}
 
     private record Unpacked(Batch batch) implements Content {}
 
@@ -91,10 +91,11 @@ public final class Spool {
     }
 
     void add(Block block) {
+        workspace.stopIfKilled();
         byte[] packed = block.packed();
         Content content = workspace.tryHold(packed.length)
                 ? new Held(packed)
-                : new Spilled(workspace.spill(packed), packed.length);
+                : new Spilled(workspace.spillFile().append(packed));
         entries.add(new Entry(block.header(), content));
         tally = tally.plus(block.header().tally());
     }
@@ -160,11 +161,12 @@ public final class Spool {
     }
 
     private void unpack(Entry entry, BatchBuilder builder) {
+        workspace.stopIfKilled();
         if (entry.content() instanceof Held held) {
             builder.unpack(held.packed(), entry.header().rows());
         } else if (entry.content() instanceof Spilled spilled) {
             builder.unpack(
-                    workspace.read(spilled.offset(), spilled.length()),
+                    workspace.spillFile().read(spilled.position()),
                     entry.header().rows());
         } else {
             builder.append(((Unpacked) entry.content()).batch());

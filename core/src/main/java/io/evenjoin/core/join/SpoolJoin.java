@@ -21,18 +21,23 @@ final class SpoolJoin {
     private final JoinSpec spec;
     private final PairFilter filter;
     private final Both<Spool> spools;
+    private final Workspace workspace;
+    private final PairBalance balance;
     private final Both<Matches> matches;
     private final Side smaller;
     private final Both<List<Slice>> slices;
     private Both<Slice> groupedSlices;
     private KeyGroups groups;
 
-    SpoolJoin(JoinSpec spec, PairFilter filter, Both<Spool> spools, long workingBytes) {
+    SpoolJoin(JoinSpec spec, PairFilter filter, Both<Spool> spools, Workspace workspace) {
         this.spec = spec;
         this.filter = filter;
         this.spools = spools;
+        this.workspace = workspace;
+        balance = new PairBalance(spec, spools);
         matches = spools.map(Matches::new);
         smaller = spools.left().workingBytes() < spools.right().workingBytes() ? LEFT : RIGHT;
+        long workingBytes = workspace.workingBytes();
         long forSmaller = Math.min(spools.on(smaller).workingBytes(), workingBytes / 2);
         slices = Both.of(side -> spools.on(side).slices(side == smaller ? forSmaller : workingBytes - forSmaller));
     }
@@ -55,10 +60,10 @@ final class SpoolJoin {
     }
 
     Pieces pairs() {
-        return Pieces.ofEach(
+        return balance.checking(Pieces.ofEach(
                 slices.on(smaller),
                 outer -> Pieces.ofEach(
-                        slices.on(smaller.other()), inner -> pairs(Both.of(side -> side == smaller ? outer : inner))));
+                        slices.on(smaller.other()), inner -> pairs(Both.of(side -> side == smaller ? outer : inner)))));
     }
 
     /** Call once the pairs are exhausted. */
@@ -83,11 +88,13 @@ final class SpoolJoin {
                 spools.on(side).load(chosen.on(side)),
                 matches.on(side).rows(),
                 chosen.on(side).firstRow()));
-        return new Pairing(spec, filter, sides, grouped);
+        balance.grouped(sides.map(Loaded::batch), grouped);
+        return new Pairing(spec, filter, sides, grouped, balance, workspace);
     }
 
     private KeyGroups groups(Both<Slice> chosen) {
         if (!chosen.equals(groupedSlices)) {
+            workspace.stopIfKilled();
             groups = null;
             groups = KeyGroups.of(Both.of(side -> spools.on(side).load(chosen.on(side))), spec.keys(), spec.hash());
             groupedSlices = chosen;

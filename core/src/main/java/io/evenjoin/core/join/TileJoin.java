@@ -3,6 +3,7 @@ package io.evenjoin.core.join;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.Balance;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.PackedRows;
@@ -50,6 +51,7 @@ public final class TileJoin {
 
     private static final class Counter {
         long received;
+        long joined;
         long alone;
         long settled;
         long passedOn;
@@ -74,7 +76,8 @@ public final class TileJoin {
                     ? splitter.receive(fetch, blocks)
                     : List.of(Spool.receive(spec, fetch, blocks, workspace));
             parts.forEach(this::count);
-            return Pieces.ofEach(parts, part -> joinBucket(bucket, without(part, bucket.passedOn()), 1));
+            return Pieces.ofEach(parts, part -> joinBucket(bucket, without(part, bucket.passedOn()), 1))
+                    .thenRun(this::requireAllRowsJoined);
         }
         Both<Spool> spools = Spool.receive(spec, fetch, blocks, workspace);
         count(spools);
@@ -104,6 +107,13 @@ public final class TileJoin {
     private void count(Both<Spool> received) {
         for (Side side : Side.values()) {
             counters.on(side).received += received.on(side).rows();
+        }
+    }
+
+    private void requireAllRowsJoined() {
+        for (Side side : Side.values()) {
+            Counter rows = counters.on(side);
+            Balance.require(rows.received - rows.joined - rows.passedOn, side + " rows of a bucket were in no part");
         }
     }
 
@@ -143,6 +153,9 @@ public final class TileJoin {
     }
 
     private Pieces emit(SpoolJoin join, Both<Spool> spools) {
+        for (Side side : Side.values()) {
+            counters.on(side).joined += spools.on(side).rows();
+        }
         Pieces matching = join.pairs();
         Pieces stored = () -> packOrCount(matching.next());
         return stored.then(() -> settle(join, Side.LEFT))
@@ -183,7 +196,7 @@ public final class TileJoin {
     }
 
     private SpoolJoin spoolJoin(Both<Spool> spools) {
-        return new SpoolJoin(spec, filter, spools, workspace.workingBytes());
+        return new SpoolJoin(spec, filter, spools, workspace);
     }
 
     private static long workingBytes(Both<Spool> spools) {

@@ -19,7 +19,8 @@ import java.util.Arrays;
  * </pre>
  *
  * Where the second bound does not rise with the first, the window has rows that fail it, so {@link #allows} has the last
- * word. If the inner side is the greater in the first bound, all values are inverted, which mirrors the picture.
+ * word, and a {@link MaxTree} skips long runs of them: one long interval would else widen every later window.
+ * If the inner side is the greater in the first bound, all values are inverted, which mirrors the picture.
  */
 final class Windows {
     /** For fewer rows than these on either side, trying every pair is quicker than sorting. */
@@ -34,6 +35,7 @@ final class Windows {
     private final long inversion;
     private long[] sorted = new long[0];
     private long[] reach = new long[0];
+    private MaxTree ends;
     private int group = -1;
     private int rows;
     private boolean isSorted;
@@ -58,6 +60,7 @@ final class Windows {
     void enter(int next) {
         if (next != group) {
             group = next;
+            ends = null;
             rows = groups.members().on(outer.other()).rows(group);
             isSorted = Math.min(rows, groups.members().on(outer).rows(group)) >= MIN_SORTED_ROWS;
             if (isSorted) {
@@ -83,6 +86,19 @@ final class Windows {
         return first.strict() ? SortedLongs.below(sorted, rows, value) : SortedLongs.atMost(sorted, rows, value);
     }
 
+    /** The next place in the window that is worth trying, after one that {@link #allows} has refused. */
+    int nextAfterMiss(int outerRow, int place) {
+        int next = place + 1;
+        long value = secondValues.on(outer)[outerRow] ^ inversion;
+        if (!isSorted || next % MaxTree.LEAF_VALUES != 0 || value == Long.MIN_VALUE) {
+            return next;
+        }
+        if (ends == null) {
+            ends = new MaxTree(rows, this::secondValueAt);
+        }
+        return ends.nextLeafAbove(next, second.strict() ? value : value - 1);
+    }
+
     boolean allows(int outerRow, int innerRow) {
         Side inner = outer.other();
         return first.holds(outer, firstValues.on(outer)[outerRow], firstValues.on(inner)[innerRow])
@@ -99,6 +115,11 @@ final class Windows {
             pairs += Math.max(0, to(members.positions()[i]) - from(members.positions()[i]));
         }
         return pairs;
+    }
+
+    private long secondValueAt(int place) {
+        KeyGroups.Members members = groups.members().on(outer.other());
+        return secondValues.on(outer.other())[members.positions()[members.starts()[group] + place]] ^ inversion;
     }
 
     /** Sorts the values, which is fast for plain longs, and then looks up each row's place among them. */
@@ -122,7 +143,7 @@ final class Windows {
         }
         long greatest = Long.MIN_VALUE;
         for (int i = 0; i < rows; i++) {
-            greatest = Math.max(greatest, secondValues.on(outer.other())[members.positions()[start + i]] ^ inversion);
+            greatest = Math.max(greatest, secondValueAt(i));
             reach[i] = greatest;
         }
     }

@@ -1,13 +1,9 @@
 package io.evenjoin.core.join;
 
-import java.io.File;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.util.function.Supplier;
-
-/** The memory that a task was granted, and the file that takes whatever does not fit. A third holds packed blocks. */
+/**
+ * What a task gives the join: the memory that it was granted, of which a third holds packed blocks; a file for whatever
+ * does not fit; and a way to learn that it has been killed.
+ */
 public final class Workspace implements AutoCloseable {
     /** Hashes, table cells, group numbers and positions. */
     private static final int KERNEL_BYTES_PER_ROW = 32;
@@ -16,15 +12,15 @@ public final class Workspace implements AutoCloseable {
     private static final long MAX_WORKING_BYTES = 1 << 30;
 
     private final long memoryBytes;
-    private final Supplier<File> newFile;
+    private final SpillFile spillFile;
+    private final Runnable stopIfKilled;
     private long heldBytes;
-    private long spilledBytes;
-    private File file;
-    private RandomAccessFile spill;
 
-    public Workspace(long memoryBytes, Supplier<File> newFile) {
+    /** @param stopIfKilled throws once the task is to stop */
+    public Workspace(long memoryBytes, SpillFile.Disk disk, Runnable stopIfKilled) {
         this.memoryBytes = memoryBytes;
-        this.newFile = newFile;
+        this.spillFile = new SpillFile(disk);
+        this.stopIfKilled = stopIfKilled;
     }
 
     /** The memory with which rows of this size are joined without spilling. */
@@ -42,7 +38,7 @@ public final class Workspace implements AutoCloseable {
     }
 
     public long spilledBytes() {
-        return spilledBytes;
+        return spillFile.sizeBytes();
     }
 
     boolean tryHold(int bytes) {
@@ -55,42 +51,17 @@ public final class Workspace implements AutoCloseable {
         heldBytes -= bytes;
     }
 
-    /** Returns where the bytes went. */
-    public long spill(byte[] bytes) {
-        try {
-            if (spill == null) {
-                file = newFile.get();
-                spill = new RandomAccessFile(file, "rw");
-            }
-            spill.seek(spilledBytes);
-            spill.write(bytes);
-            spilledBytes += bytes.length;
-            return spilledBytes - bytes.length;
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot spill to " + file, e);
-        }
+    SpillFile spillFile() {
+        return spillFile;
     }
 
-    public byte[] read(long offset, int length) {
-        try {
-            byte[] bytes = new byte[length];
-            spill.seek(offset);
-            spill.readFully(bytes);
-            return bytes;
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read back " + file, e);
-        }
+    /** Every loop that can run long without yielding a piece calls this, for each block or each outer row. */
+    void stopIfKilled() {
+        stopIfKilled.run();
     }
 
     @Override
     public void close() {
-        try {
-            if (spill != null) {
-                spill.close();
-                Files.deleteIfExists(file.toPath());
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot remove " + file, e);
-        }
+        spillFile.close();
     }
 }

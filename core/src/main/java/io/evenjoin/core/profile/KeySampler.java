@@ -84,7 +84,7 @@ public final class KeySampler {
     }
 
     private long nextRow() {
-        return strideStart + Key.reduce(Key.mix(strideStart + 1), (int) stride);
+        return strideStart + Key.reduce(Key.mix(strideStart + hash.seed()), (int) stride);
     }
 
     private void keep(long sample) {
@@ -100,7 +100,7 @@ public final class KeySampler {
         sampleCount /= 2;
         stride *= 2;
         for (int i = 0; i < sampleCount; i++) {
-            samples[i] = samples[2 * i + (int) (Key.mix(stride + i) & 1)];
+            samples[i] = samples[2 * i + (int) (Key.mix(hash.seed() + stride + i) & 1)];
         }
     }
 }

@@ -1,9 +1,9 @@
 package io.evenjoin.core.round;
 
+import static io.evenjoin.core.error.Balance.require;
+
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.report.HotKey;
@@ -28,6 +28,8 @@ import java.util.Map;
  *   <li>the packed keys' chunks hold exactly their rows;
  *   <li>each row that may need padding was padded, found not to need it, or passed on, exactly once.
  * </ul>
+ *
+ * Each task has already accounted for its own pairs, and the commit compares these totals with the files.
  */
 public final class Ledger {
     private final JoinSpec spec;
@@ -157,18 +159,5 @@ public final class Ledger {
     public double sentRatio(long refetchedBytes) {
         long plain = rounds.get(0).bytesRouted();
         return plain == 0 ? 1 : (double) (sentBytes + refetchedBytes) / (double) plain;
-    }
-
-    private static void require(long balance, String what) {
-        require(BigInteger.valueOf(balance), what);
-    }
-
-    private static void require(BigInteger balance, String what) {
-        if (balance.signum() != 0) {
-            throw new EvenJoinException(
-                    ErrorCode.COUNTS_DISAGREE,
-                    balance + " " + what + ".",
-                    "Nothing was committed. This is a bug in evenjoin; please report it.");
-        }
     }
 }

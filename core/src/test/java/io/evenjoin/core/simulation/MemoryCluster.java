@@ -201,7 +201,8 @@ final class MemoryCluster implements Stages {
         long bytes = job.tuning().taskMemoryBytes();
         return new Workspace(
                 random.nextLong(bytes / 3, bytes),
-                () -> spills.resolve("spill" + random.nextLong()).toFile());
+                () -> spills.resolve("spill" + random.nextLong()).toFile(),
+                () -> {});
     }
 
     private static Mapper.Input input(Side side, Iterator<Batch> batches) {

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.util.LongAccumulator;
 import scala.Product2;
@@ -105,13 +104,8 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
 
     private Workspace workspace(TaskMemory memory, TaskContext context) {
         long least = Math.min(MIN_WORKSPACE_BYTES, spec.tuning().taskMemoryBytes() / 3);
-        Workspace workspace = new Workspace(
-                Math.max(least, memory.getUsed()),
-                () -> SparkEnv.get()
-                        .blockManager()
-                        .diskBlockManager()
-                        .createTempLocalBlock()
-                        ._2());
+        Workspace workspace =
+                new Workspace(Math.max(least, memory.getUsed()), new ExecutorDisk(), context::killTaskIfInterrupted);
         context.addTaskCompletionListener(ended -> {
             // Blocks are spilled as they were held, so the two sizes are the same.
             context.taskMetrics().incMemoryBytesSpilled(workspace.spilledBytes());

@@ -159,7 +159,7 @@ public final class WarmUp implements Stages {
                                 && block.header().mapper() >= span.fromMapper()
                                 && block.header().mapper() < span.toMapper()))
                 .iterator();
-        try (Workspace workspace = new Workspace(TUNING.taskMemoryBytes(), null)) {
+        try (Workspace workspace = new Workspace(TUNING.taskMemoryBytes(), null, () -> {})) {
             TileJoin join = new TileJoin(spec, null, tile, workspace);
             Pieces pieces = join.join(blocks);
             for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {

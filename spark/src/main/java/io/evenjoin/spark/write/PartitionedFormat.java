@@ -4,6 +4,7 @@ import io.evenjoin.core.result.PieceSink;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.run.ExecutorDisk;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
@@ -48,14 +48,7 @@ record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implem
     @Override
     public PieceSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
         FileSource files = sources.apply(FileKind.PLAIN);
-        FolderSpool spool = new FolderSpool(
-                folders.layouts().map(SideLayout::shapes),
-                memoryBytes,
-                () -> SparkEnv.get()
-                        .blockManager()
-                        .diskBlockManager()
-                        .createTempLocalBlock()
-                        ._2());
+        FolderSpool spool = new FolderSpool(folders.layouts().map(SideLayout::shapes), memoryBytes, new ExecutorDisk());
         return new PartitionedWriter(
                 new HiveFolders(folders),
                 spool,

@@ -5,32 +5,29 @@ import static io.evenjoin.core.result.Pairs.PADDING;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Packer;
 import io.evenjoin.core.batch.Shape;
-import io.evenjoin.core.join.Workspace;
+import io.evenjoin.core.join.SpillFile;
 import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.Tile.Chunk;
-import java.io.File;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
- * Keeps each folder's rows in one local file until they are asked for. Each {@link Slab} is followed by a link to its
+ * Keeps each folder's rows in one local file until they are asked for. Each {@link Slab} begins with a link to its
  * folder's slab before, so that memory holds one number a folder, however many rows there are.
  *
  * <pre>
- *   [slab of a][link] [slab of b][link] [slab of a][link]        link = its slab's length, the link before
- *               ^                 ^                 |  ^
- *               +-----------------|-----------------+  |
- *                             latest of b          latest of a
+ *   [none, slab of a] [none, slab of b] [link, slab of a]
+ *   ^                 ^                 ^ |
+ *   +-----------------|-----------------|-+
+ *                latest of b       latest of a
  * </pre>
  */
 public final class FolderSpool implements AutoCloseable {
     private static final long NO_LINK = -1;
-    private static final int LINK_BYTES = Integer.BYTES + Long.BYTES;
 
     /** A smaller product costs less as pairs, which share a slab with others. */
     private static final int MIN_PRODUCT_PAIRS = 256;
@@ -46,17 +43,17 @@ public final class FolderSpool implements AutoCloseable {
 
     private final Both<List<Shape>> shapes;
     private final long maxHeldBytes;
-    private final Workspace file;
+    private final SpillFile file;
     private final Packer packer = new Packer();
     private final Slab passing;
     private final Map<Integer, Slab> heldPairs = new HashMap<>();
     private final Map<Integer, Long> latestLinks = new HashMap<>();
     private long heldBytes;
 
-    public FolderSpool(Both<List<Shape>> shapes, long memoryBytes, Supplier<File> newFile) {
+    public FolderSpool(Both<List<Shape>> shapes, long memoryBytes, SpillFile.Disk disk) {
         this.shapes = shapes;
         this.maxHeldBytes = Math.max(MIN_HELD_BYTES, memoryBytes / (3 * COPIES));
-        this.file = new Workspace(0, newFile);
+        this.file = new SpillFile(disk);
         this.passing = new Slab(shapes);
     }
 
@@ -105,10 +102,9 @@ public final class FolderSpool implements AutoCloseable {
 
     void replay(int folder, Consumer<Piece> reader) {
         for (long at = latestLinks.get(folder); at != NO_LINK; ) {
-            ByteBuffer link = ByteBuffer.wrap(file.read(at, LINK_BYTES));
-            int length = link.getInt();
-            reader.accept(passing.unpack(file.read(at - length, length)));
-            at = link.getLong();
+            ByteBuffer record = ByteBuffer.wrap(file.read(at));
+            at = record.getLong();
+            reader.accept(passing.unpack(record));
         }
     }
 
@@ -142,13 +138,8 @@ public final class FolderSpool implements AutoCloseable {
     private void write(int folder, Slab slab) {
         byte[] packed = slab.pack(packer);
         long before = latestLinks.getOrDefault(folder, NO_LINK);
-        file.spill(packed);
-        latestLinks.put(
-                folder,
-                file.spill(ByteBuffer.allocate(LINK_BYTES)
-                        .putInt(packed.length)
-                        .putLong(before)
-                        .array()));
+        ByteBuffer record = ByteBuffer.allocate(Long.BYTES + packed.length);
+        latestLinks.put(folder, file.append(record.putLong(before).put(packed).array()));
     }
 
     private boolean isTooLarge(Chunk chunk) {

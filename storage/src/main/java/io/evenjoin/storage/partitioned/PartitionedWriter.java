@@ -108,8 +108,8 @@ public final class PartitionedWriter implements PieceSink<ArrayList<DataFile>> {
     private void cut(Chunk left, Chunk right) {
         List<Chunk> rightParts = parts(right, row -> folders.of(left.batch(), PADDING, right.batch(), row));
         for (Chunk leftPart : parts(left, row -> folders.of(left.batch(), row, right.batch(), PADDING))) {
-            stopIfKilled.run();
             for (Chunk rightPart : rightParts) {
+                stopIfKilled.run();
                 int folder = folders.of(left.batch(), first(leftPart), right.batch(), first(rightPart));
                 spool.addProduct(folder, leftPart, rightPart);
             }

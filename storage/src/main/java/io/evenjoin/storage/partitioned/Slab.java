@@ -54,8 +54,7 @@ final class Slab {
     }
 
     /** The piece is valid until this slab next changes. */
-    Piece unpack(byte[] packed) {
-        ByteBuffer bytes = ByteBuffer.wrap(packed);
+    Piece unpack(ByteBuffer bytes) {
         clear(bytes.get() == 1);
         for (Side side : Side.values()) {
             int rows = bytes.getInt();

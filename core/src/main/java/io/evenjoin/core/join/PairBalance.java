@@ -1,0 +1,54 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.error.Balance;
+import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.spec.JoinSpec;
+
+/**
+ * Accounts for every pair of a left and a right spool. Each term is counted in another place, so a piece, a key or a
+ * slice that is dropped or doubled leaves a balance.
+ *
+ * <pre>
+ *   left rows x right rows  =  pairs of different keys  +  pairs that fail the condition  +  pairs emitted
+ *   from the blocks' headers   from the groups' sizes      by the band and the filter        from the pieces
+ * </pre>
+ *
+ * Without a condition no pair may fail, so the pieces must hold exactly the sum of the groups' products.
+ */
+final class PairBalance {
+    private final JoinSpec spec;
+    private long unaccounted;
+
+    PairBalance(JoinSpec spec, Both<Spool> spools) {
+        this.spec = spec;
+        unaccounted = spools.left().rows() * spools.right().rows();
+    }
+
+    void grouped(Both<Batch> slices, KeyGroups groups) {
+        unaccounted -= (long) slices.left().rows() * slices.right().rows();
+        for (int group = 0; group < groups.count(); group++) {
+            unaccounted += groups.pairs(group);
+        }
+    }
+
+    void rejected(long pairs) {
+        unaccounted -= spec.conditional() ? pairs : 0;
+    }
+
+    /** The same pieces, which throw at their end if a balance is left. A semi or anti join has no pairs to count. */
+    Pieces checking(Pieces pieces) {
+        return () -> {
+            Piece piece = pieces.next();
+            if (piece != null) {
+                unaccounted -= piece.rows();
+            } else if (spec.type().emitsPairs()) {
+                Balance.require(unaccounted, "pairs of equal keys were neither emitted nor rejected");
+            }
+            return piece;
+        };
+    }
+}

@@ -1,0 +1,112 @@
+package io.evenjoin.core.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.spec.Band;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.JoinType;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The loops that can run long without yielding a piece. */
+@Timeout(value = 60, threadMode = SEPARATE_THREAD)
+class BoundedWorkTest {
+    private static final int ROWS = 1_000_000;
+    private static final long AMPLE = 1 << 30;
+    private static final Batch ONE_KEY = Kernel.rows(ROWS, row -> 0, row -> row, row -> row);
+
+    @TempDir
+    Path spills;
+
+    private boolean killed;
+
+    /** The long interval comes first, so every window begins with it: they add up to 5 x 10^11 rows. */
+    @Test
+    void oneLongIntervalDoesNotMakeAnOverlapJoinQuadratic() {
+        Batch right = Kernel.rows(ROWS, row -> 0, row -> row, row -> row == 0 ? ROWS : row);
+        assertThat(overlaps(Kernel.OVERLAP, new Both<>(ONE_KEY, right))).isEqualTo(2L * ROWS - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skippingLosesNoOverlap(boolean strict) {
+        Random random = new Random(1);
+        for (int rows = 8; rows < 600; rows += 4) {
+            long[] starts = random.longs(rows, 0, 100).toArray();
+            long[] ends = IntStream.range(0, rows)
+                    .mapToLong(row -> starts[row] + random.nextInt(-1, random.nextInt(30) == 0 ? 100 : 2))
+                    .toArray();
+            Batch batch = Kernel.rows(rows, row -> 0, row -> starts[(int) row], row -> ends[(int) row]);
+            int gap = strict ? 1 : 0;
+            long expected = IntStream.range(0, rows)
+                    .mapToLong(a -> IntStream.range(0, starts.length)
+                            .filter(b -> starts[a] + gap <= ends[b] && starts[b] + gap <= ends[a])
+                            .count())
+                    .sum();
+            assertThat(overlaps(Kernel.overlap(strict), Both.of(side -> batch))).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "SEMI", "ANTI"})
+    void aConditionThatRejectsEveryPairStopsAtTheNextList(JoinType type) {
+        JoinSpec spec = Kernel.spec(type, Band.NONE, true);
+        Workspace workspace = workspace(AMPLE);
+        PairFilter killing = candidates -> {
+            assertThat(killed).as("called after the kill").isFalse();
+            killed = true;
+            return 0;
+        };
+        SpoolJoin join =
+                new SpoolJoin(spec, killing, Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace), workspace);
+        assertThatThrownBy(join.pairs()::next).isInstanceOf(CancellationException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100_000, AMPLE})
+    void splittingAndSlicingStop(long memoryBytes) {
+        JoinSpec spec = Kernel.spec(JoinType.SEMI, Band.NONE, false);
+        try (Workspace workspace = workspace(memoryBytes)) {
+            Both<Spool> spools = Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace);
+            killed = true;
+            assertStops(spools, all -> new Splitter(spec, workspace).split(all, 1));
+            assertStops(spools, all -> new Clusterer(spec, workspace).cluster(all));
+            assertStops(
+                    spools,
+                    all -> new SpoolJoin(spec, null, all, workspace).pairs().next());
+            assertStops(spools, all -> Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace));
+        }
+    }
+
+    private static void assertStops(Both<Spool> spools, Consumer<Both<Spool>> work) {
+        assertThatThrownBy(() -> work.accept(spools)).isInstanceOf(CancellationException.class);
+    }
+
+    private long overlaps(Band band, Both<Batch> rows) {
+        JoinSpec spec = Kernel.spec(JoinType.INNER, band, false);
+        Workspace workspace = workspace(AMPLE);
+        return Kernel.count(new SpoolJoin(spec, Pairs::count, Kernel.spools(spec, rows, workspace), workspace).pairs());
+    }
+
+    private Workspace workspace(long memoryBytes) {
+        return new Workspace(memoryBytes, () -> spills.resolve("spill").toFile(), () -> {
+            if (killed) {
+                throw new CancellationException();
+            }
+        });
+    }
+}

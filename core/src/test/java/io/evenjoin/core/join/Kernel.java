@@ -1,0 +1,82 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Packer;
+import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyHash;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.shuffle.Tally;
+import io.evenjoin.core.spec.Band;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Packing;
+import io.evenjoin.core.spec.Tuning;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Joins inside one task, of rows that have a key and an interval. */
+final class Kernel {
+    static final Band OVERLAP = overlap(false);
+
+    private static final int BLOCK_ROWS = 1000;
+
+    private Kernel() {}
+
+    static Band overlap(boolean strict) {
+        return new Band(List.of(
+                new Band.Bound(Side.RIGHT, new Both<>(2, 1), strict),
+                new Band.Bound(Side.LEFT, new Both<>(1, 2), strict)));
+    }
+
+    static JoinSpec spec(JoinType type, Band band, boolean filtered) {
+        return new JoinSpec(
+                type,
+                Both.of(side -> List.of(Shape.LONG, Shape.LONG, Shape.LONG)),
+                Both.of(side -> new Key(List.of(new Key.Part(0, false)))),
+                band,
+                filtered,
+                new Tuning(1, 1 << 30, 256, 1, 2, 1),
+                Packing.NONE,
+                KeyHash.of(1));
+    }
+
+    /** Each column is a function of the row's number. */
+    static Batch rows(int count, LongUnaryOperator key, LongUnaryOperator start, LongUnaryOperator end) {
+        return new Batch(
+                count,
+                Stream.of(key, start, end)
+                        .<Column>map(value -> new LongColumn(
+                                LongStream.range(0, count).map(value).toArray(), null))
+                        .toList());
+    }
+
+    static Both<Spool> spools(JoinSpec spec, Both<Batch> rows, Workspace workspace) {
+        return Both.of(side -> {
+            Spool spool = new Spool(spec, side, workspace);
+            Batch batch = rows.on(side);
+            for (int from = 0; from < batch.rows(); from += BLOCK_ROWS) {
+                int to = Math.min(batch.rows(), from + BLOCK_ROWS);
+                Tally tally = new Tally(to - from, batch.sizeBytes(from, to), 0);
+                spool.add(new Block(new Block.Header(side, 0, 0, from, tally), new Packer().pack(batch, from, to)));
+            }
+            return spool;
+        });
+    }
+
+    static long count(Pieces pieces) {
+        long rows = 0;
+        for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
+            rows += piece.rows();
+        }
+        return rows;
+    }
+}
