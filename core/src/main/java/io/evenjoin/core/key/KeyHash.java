@@ -70,6 +70,11 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         finish(batch.rows(), hashes);
     }
 
+    /** Hashes the binary value at {@code bytes[from .. to)}, after which the array must have slack. */
+    public long hash(byte[] bytes, int from, int to) {
+        return add(1, bytes, from, to);
+    }
+
     private void addLongs(long[] values, int rows, long[] hashes) {
         for (int i = 0; i < rows; i++) {
             hashes[i] = add(hashes[i], values[i], NO_TAG);
@@ -80,13 +85,7 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         int[] offsets = column.offsets();
         byte[] bytes = column.bytes();
         for (int i = 0; i < rows; i++) {
-            int at = offsets[i];
-            int end = offsets[i + 1];
-            long hash = hashes[i];
-            for (; end - at > Long.BYTES; at += Long.BYTES) {
-                hash = add(hash, Words.get(bytes, at), NO_TAG);
-            }
-            hashes[i] = add(hash, Words.get(bytes, at) & Words.mask(end - at), LAST_WORD + end - at);
+            hashes[i] = add(hashes[i], bytes, offsets[i], offsets[i + 1]);
         }
     }
 
@@ -100,6 +99,15 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         for (int i = 0; i < rows; i++) {
             hashes[i] = Key.mix(hashes[i] + seed);
         }
+    }
+
+    private long add(long before, byte[] bytes, int from, int to) {
+        long hash = before;
+        int at = from;
+        for (; to - at > Long.BYTES; at += Long.BYTES) {
+            hash = add(hash, Words.get(bytes, at), NO_TAG);
+        }
+        return add(hash, Words.get(bytes, at) & Words.mask(to - at), LAST_WORD + to - at);
     }
 
     /** 2^61 is 1 modulo the prime, so the product's upper bits are simply added to its lower ones. */

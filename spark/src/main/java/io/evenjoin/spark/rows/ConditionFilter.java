@@ -24,13 +24,14 @@ final class ConditionFilter implements PairFilter {
 
     @Override
     public int retain(Pairs candidates) {
-        // A condition that few pairs pass can run for long between two pieces.
-        TaskContext.get().killTaskIfInterrupted();
+        TaskContext task = TaskContext.get();
         int[] leftRows = candidates.leftRows();
         int[] rightRows = candidates.rightRows();
         int kept = 0;
         int shown = Pairs.PADDING;
         for (int i = 0; i < candidates.count(); i++) {
+            // A condition may call a slow function of the user's.
+            task.killTaskIfInterrupted();
             if (leftRows[i] != shown) {
                 shown = leftRows[i];
                 joined.withLeft(views.left().at(candidates.left(), shown));

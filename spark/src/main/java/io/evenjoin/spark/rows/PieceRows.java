@@ -60,9 +60,9 @@ public final class PieceRows implements Iterator<InternalRow> {
     }
 
     private void show(int leftRow, int rightRow) {
+        task.killTaskIfInterrupted();
         if (rowsDone == 0 || leftRow != leftShown) {
-            // One tile may have more rows than anyone will wait for.
-            task.killTaskIfInterrupted();
+
             leftShown = leftRow;
             joined.withLeft(views.left().at(piece.batch(Side.LEFT), leftRow));
         }

@@ -90,9 +90,10 @@ final class Folds implements Outlet<Boolean> {
     }
 
     private static Iterator<Object> fold(Fold fold, TaskWork work, Iterator<TilePlan> tiles, TaskContext context) {
-        TaskMemory memory = TaskMemory.reserve(context, Math.min(work.sinkMemoryBytes(), MAX_MEMORY_BYTES));
+
         List<TileOutcome> outcomes = new ArrayList<>();
         Pieces pieces = work.join(tiles, outcomes::add, context);
+        TaskMemory memory = TaskMemory.reserve(context, Math.min(work.sinkMemoryBytes(), MAX_MEMORY_BYTES));
         Pieces watched = () -> {
             context.killTaskIfInterrupted();
             return pieces.next();

@@ -24,8 +24,9 @@ record Sinks<R>(SinkFactory<R> sinks) implements Outlet<R>, Serializable {
     private Attempt<R> attempt(TaskWork work, Iterator<TilePlan> tiles, TaskContext context) {
         List<TileOutcome> outcomes = new ArrayList<>();
         String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
+        Pieces pieces = work.join(tiles, outcomes::add, context);
         try (PieceSink<R> sink = sinks.open(name, work.sinkMemoryBytes())) {
-            Pieces pieces = work.join(tiles, outcomes::add, context);
+
             for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
                 context.killTaskIfInterrupted();
                 sink.accept(piece);

@@ -29,7 +29,7 @@ import scala.Product2;
 /** What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle. */
 record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopies copies, LongAccumulator pairsTried)
         implements Serializable {
-    /** With less a task would only crawl, so it takes this much even if the memory manager has none to grant. */
+    /** With less a task would only crawl, so it reserves this much before anything else. */
     private static final long MIN_WORKSPACE_BYTES = 4 << 20;
 
     /** One side's rows for a mapper; see {@link Mapper.Input}. */
@@ -57,7 +57,9 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
     /** Rows of an earlier round, in their stable order. The workspace lasts as long as the task. */
     List<Rows> reread(Fetch fetch, TaskContext context) {
         long bytes = Math.min(3 * fetch.bytes(), spec.tuning().taskMemoryBytes() / 3);
-        Workspace workspace = workspace(TaskMemory.reserve(context, bytes), context);
+        long kept = keepMinimum(context);
+        Workspace workspace =
+                workspace(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), context);
         Iterator<Block> blocks = copies.find(fetch, context).orElseGet(() -> shuffles.read(fetch, context));
         Both<Spool> spools = Spool.receive(spec, fetch, blocks, workspace);
         copies.count(fetch, context);
@@ -78,16 +80,17 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
             pairsTried.add(candidates.count());
             return condition.retain(candidates);
         };
+        long kept = keepMinimum(context);
         return Pieces.ofEach(() -> tiles, tile -> {
             long wanted = Workspace.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
             TaskMemory memory =
-                    TaskMemory.reserve(context, Math.min(wanted, spec.tuning().taskMemoryBytes() * 2 / 3));
-            Workspace workspace = workspace(memory, context);
+                    TaskMemory.reserve(context, Math.min(wanted, spec.tuning().taskMemoryBytes() * 2 / 3) - kept);
+            Workspace workspace = workspace(kept + memory.getUsed(), context);
             TileJoin join = new TileJoin(spec, filter, tile, workspace);
             Iterator<Block> blocks = shuffles.read(tile.fetch(), context);
             // With all the memory that it wanted, the workspace has room for the blocks until the tile ends.
             List<Block> held = new ArrayList<>();
-            if (copies.wanted() && tile instanceof TilePlan.Bucket && memory.getUsed() >= wanted) {
+            if (copies.wanted() && tile instanceof TilePlan.Bucket && kept + memory.getUsed() >= wanted) {
                 blocks.forEachRemaining(held::add);
             }
             return join.join(held.isEmpty() ? blocks : held.iterator()).thenRun(() -> {
@@ -102,10 +105,13 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
         });
     }
 
-    private Workspace workspace(TaskMemory memory, TaskContext context) {
-        long least = Math.min(MIN_WORKSPACE_BYTES, spec.tuning().taskMemoryBytes() / 3);
-        Workspace workspace =
-                new Workspace(Math.max(least, memory.getUsed()), new ExecutorDisk(), context::killTaskIfInterrupted);
+    private long keepMinimum(TaskContext context) {
+        return TaskMemory.keepMinimum(
+                context, Math.min(MIN_WORKSPACE_BYTES, spec.tuning().taskMemoryBytes() / 3));
+    }
+
+    private static Workspace workspace(long memoryBytes, TaskContext context) {
+        Workspace workspace = new Workspace(memoryBytes, new ExecutorDisk(), context::killTaskIfInterrupted);
         context.addTaskCompletionListener(ended -> {
             // Blocks are spilled as they were held, so the two sizes are the same.
             context.taskMetrics().incMemoryBytesSpilled(workspace.spilledBytes());

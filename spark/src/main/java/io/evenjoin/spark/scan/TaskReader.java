@@ -3,6 +3,7 @@ package io.evenjoin.spark.scan;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.spark.rows.RowBatcher;
+import io.evenjoin.spark.run.TaskMemory;
 import io.evenjoin.spark.scan.Listing.Part;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.SplitReader;
@@ -63,6 +64,7 @@ record TaskReader(
         private final InputMetrics metrics = TaskContext.get().taskMetrics().inputMetrics();
         private final long earlierBytes = metrics.bytesRead();
         private final Function0<Object> bytesRead = SparkHadoopUtil.get().getFSBytesReadOnThreadCallback();
+        private final TaskMemory memory = TaskMemory.reserve(TaskContext.get(), 0);
         private SparkColumns.Rows otherRows;
         private long leftInPart;
 
@@ -92,6 +94,7 @@ record TaskReader(
             columns.addAll(fromSpark.columns());
             columns.addAll(constants.build().columns());
             leftInPart -= fromSpark.rows();
+            memory.growTo(reader.heldBytes() + fromSpark.sizeBytes(0, fromSpark.rows()));
             metrics.incRecordsRead(fromSpark.rows());
             metrics.setBytesRead(earlierBytes + (Long) bytesRead.apply());
             return new Batch(fromSpark.rows(), wanted.stream().map(columns::get).toList());

@@ -8,6 +8,7 @@ import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.storage.partitioned.Folders;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,16 @@ final class HiveFolders implements Folders {
     private final Both<RowView> views;
     private final UnsafeProjection values;
     private final JoinedRow joined = new JoinedRow();
-    private final Map<UnsafeRow, Integer> numbers = new HashMap<>();
+    private final Map<Values, Integer> numbers = new HashMap<>();
     private final List<UnsafeRow> byNumber = new ArrayList<>();
+
+    /** A row's hash has a fixed seed. A hash map keeps colliding keys in a search tree, if it can compare them. */
+    private record Values(UnsafeRow row) implements Comparable<Values> {
+        @Override
+        public int compareTo(Values other) {
+            return Arrays.compare(row.getBytes(), other.row.getBytes());
+        }
+    }
 
     /** @param texts each column's value as a string, given a row of the columns alone */
     record Recipe(Both<SideLayout> layouts, List<Attribute> columns, List<String> names, List<Expression> texts)
@@ -64,12 +73,12 @@ final class HiveFolders implements Folders {
     public int of(Batch left, int leftRow, Batch right, int rightRow) {
         UnsafeRow row = values.apply(
                 joined.apply(views.left().at(left, leftRow), views.right().at(right, rightRow)));
-        Integer known = numbers.get(row);
+        Integer known = numbers.get(new Values(row));
         if (known != null) {
             return known;
         }
         UnsafeRow kept = row.copy();
-        numbers.put(kept, byNumber.size());
+        numbers.put(new Values(kept), byNumber.size());
         byNumber.add(kept);
         return byNumber.size() - 1;
     }

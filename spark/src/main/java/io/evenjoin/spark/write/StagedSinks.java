@@ -6,21 +6,23 @@ import io.evenjoin.spark.run.SinkFactory;
 import io.evenjoin.spark.run.TaskMemory;
 import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.ResultWriter;
 import io.evenjoin.storage.store.Daemons;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.TaskContext;
-import org.apache.spark.executor.OutputMetrics;
 
 /** Gives each attempt of a task a writer into the job's staging folder. */
 @SuppressWarnings("NonApiType") // A receipt must be serialisable.
 record StagedSinks(StagingArea staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
     @Override
     public PieceSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
-        TaskMemory memory = TaskMemory.reserve(TaskContext.get(), Math.min(memoryBytes, format.writerMemoryBytes()));
-        OutputMetrics metrics = TaskContext.get().taskMetrics().outputMetrics();
-        PieceSink<ArrayList<DataFile>> writer =
-                format.writer(kind -> new CountedFiles(staging.filesOf(kind, attemptName), metrics), memory.getUsed());
+        TaskContext task = TaskContext.get();
+        long wanted = Math.min(memoryBytes, format.writerMemoryBytes());
+        TaskMemory memory = TaskMemory.reserve(task, Math.max(ResultWriter.MIN_MEMORY_BYTES, wanted));
+
+        PieceSink<ArrayList<DataFile>> writer = format.writer(
+                kind -> new CountedFiles(staging.filesOf(kind, attemptName), task), Math.min(wanted, memory.getUsed()));
         return staging.isLocal() ? writer : new RemoteSink(writer);
     }
 

@@ -1,6 +1,8 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Words;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyHash;
 import java.util.Arrays;
 import org.apache.parquet.schema.PrimitiveType;
 
@@ -10,6 +12,12 @@ import org.apache.parquet.schema.PrimitiveType;
  */
 final class HashDictionary implements Dictionary {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+    /** Random, so that nobody can choose values that share a slot. The ids, and so the files, do not depend on it. */
+    private static final KeyHash HASH = KeyHash.random();
+
+    private static final long RANDOM_ODD = Key.mix(HASH.seed()) | 1;
+
     private static final int INITIAL_ENTRIES = 16;
 
     /** Up to here the table grows in long strides, since every trial fills one. */
@@ -148,7 +156,8 @@ final class HashDictionary implements Dictionary {
     }
 
     private int slotOf(long key) {
-        return (int) (mix(mix(key)) >>> Long.numberOfLeadingZeros(slots.length - 1));
+        return (int) (mix(mix(key + HASH.point(), GOLDEN_RATIO), RANDOM_ODD)
+                >>> Long.numberOfLeadingZeros(slots.length - 1));
     }
 
     private boolean holds(int id, Values values, int index) {
@@ -166,15 +175,10 @@ final class HashDictionary implements Dictionary {
         if (length < Long.BYTES) {
             return (long) length << 56 | (Words.get(bytes, from) & Words.mask(length));
         }
-        int lastWord = from + length - Long.BYTES;
-        long hash = length;
-        for (int at = from; at < lastWord; at += Long.BYTES) {
-            hash = mix(hash ^ Words.get(bytes, at));
-        }
-        return mix(hash ^ Words.get(bytes, lastWord)) | Long.MIN_VALUE;
+        return HASH.hash(bytes, from, from + length) | Long.MIN_VALUE;
     }
 
-    private static long mix(long word) {
-        return (word ^ (word >>> 32)) * GOLDEN_RATIO;
+    private static long mix(long word, long odd) {
+        return (word ^ (word >>> 32)) * odd;
     }
 }

@@ -23,7 +23,7 @@ record Limits(
     private static final int MIB = 1 << 20;
     private static final int GROUPS_PER_ATTEMPT = 4;
     private static final int GROUPS_PER_FILE = 4;
-    private static final int MIN_GROUP_BYTES = 4 * MIB;
+    private static final int MIN_GROUP_BYTES = MIB;
     private static final int TYPICAL_STAGES_PER_GROUP = 32;
 
     /** A wide table gets more memory, or its pages would hold a handful of rows; a reader holds a page a leaf. */

@@ -26,6 +26,9 @@ import org.apache.parquet.schema.MessageType;
  * </pre>
  */
 public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
+    /** What it takes with the smallest row groups. */
+    public static final long MIN_MEMORY_BYTES = 6 << 20;
+
     /** A shorter run of one row is cheaper to copy than to describe, unless the rows are fat. */
     private static final int MIN_RUN_ROWS = 32;
 
@@ -41,7 +44,7 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         this(layout, files, layout.limits());
     }
 
-    /** Makes do with less than {@link ResultLayout#writerMemoryBytes}, down to 24 MiB, by writing smaller row groups. */
+    /** Makes do with less than {@link ResultLayout#writerMemoryBytes}, by writing smaller row groups. */
     public ResultWriter(ResultLayout layout, FileSource files, long memoryBytes) {
         this(layout, files, layout.limits().within(memoryBytes));
     }

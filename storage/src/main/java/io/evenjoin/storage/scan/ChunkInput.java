@@ -48,6 +48,10 @@ final class ChunkInput extends InputStream {
         return taken;
     }
 
+    long heldBytes() {
+        return buffer.length;
+    }
+
     long remainingBytes() {
         return limit - position + unfetchedBytes;
     }

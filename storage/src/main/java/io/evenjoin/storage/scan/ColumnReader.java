@@ -92,6 +92,11 @@ final class ColumnReader {
         return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null);
     }
 
+    long heldBytes() {
+        long windowBytes = (2L * Long.BYTES + 1) * window.length + (long) Integer.BYTES * offsets.length;
+        return pages.heldBytes() + windowBytes + bytes.length;
+    }
+
     private void turnPage(long rowsAhead, long rowsWanted) {
         Pages.Page page = pages.next(rowsAhead);
         levels = page.levels();

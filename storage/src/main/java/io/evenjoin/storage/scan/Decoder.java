@@ -6,7 +6,7 @@ import org.apache.parquet.format.Type;
 
 /** One page's values that are not null, in order. */
 interface Decoder {
-    static Decoder of(Encoding encoding, SchemaElement column, Cursor page, Dictionary dictionary) {
+    static Decoder of(Encoding encoding, SchemaElement column, Cursor page, int rows, Dictionary dictionary) {
         return switch (encoding) {
             case PLAIN -> new PlainDecoder(column, page);
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> dictionary.decoder(page);
@@ -15,7 +15,7 @@ interface Decoder {
             case DELTA_BINARY_PACKED ->
                 new DeltaDecoder(page, column.getType() == Type.INT32 ? Integer.SIZE : Long.SIZE);
             case DELTA_LENGTH_BYTE_ARRAY -> new DeltaLengthDecoder(page);
-            case DELTA_BYTE_ARRAY -> new PrefixDecoder(page);
+            case DELTA_BYTE_ARRAY -> new PrefixDecoder(page, rows);
             default -> throw new Malformed("values are encoded as " + encoding);
         };
     }

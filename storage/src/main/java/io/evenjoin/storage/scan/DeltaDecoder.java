@@ -54,10 +54,10 @@ final class DeltaDecoder implements Decoder {
         }
     }
 
-    /** Reads all that is left. */
-    long largest() {
+    /** Reads all that is left, up to a page's rows: a few bytes can claim billions of values. */
+    long largest(int rows) {
         long largest = 0;
-        while (valuesRead < total) {
+        while (valuesRead < Math.min(total, rows)) {
             largest = Math.max(largest, next());
         }
         return largest;

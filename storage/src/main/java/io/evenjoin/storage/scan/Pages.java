@@ -25,6 +25,7 @@ final class Pages {
     private Dictionary dictionary;
     private long rowsLeft;
     private byte[] buffer = new byte[0];
+    private int giantPageBytes;
 
     /**
      * @param rowsPassed the rows of the pages before this one that were not read
@@ -73,6 +74,15 @@ final class Pages {
                         : version2(header, rowsPassed);
             }
         }
+    }
+
+    /** The memory of its buffers, its dictionary and the latest page. */
+    long heldBytes() {
+        return input.heldBytes()
+                + buffer.length
+                + giantPageBytes
+                + dictionary.bytes().length
+                + (long) Long.BYTES * dictionary.entries().length;
     }
 
     private PageHeader nextHeader() {
@@ -130,7 +140,7 @@ final class Pages {
                 // A page of nothing but nulls may leave out even its encoding's header.
                 values.remaining() == 0
                         ? new PlainDecoder(column, values)
-                        : Decoder.of(encoding, column, values, dictionary),
+                        : Decoder.of(encoding, column, values, rows(header), dictionary),
                 values.bytes().length > GIANT_BYTES);
     }
 
@@ -146,7 +156,8 @@ final class Pages {
 
     private Cursor decompress(CompressionCodec codec, Cursor source, int length) {
         byte[] target = length + SLACK_BYTES <= buffer.length ? buffer : new byte[roomFor(length + SLACK_BYTES)];
-        if (target.length <= GIANT_BYTES) {
+        giantPageBytes = target.length > GIANT_BYTES ? target.length : 0;
+        if (giantPageBytes == 0) {
             buffer = target;
         }
         decompressor.decompress(codec, source, target, length);

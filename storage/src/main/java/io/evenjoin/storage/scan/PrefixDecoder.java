@@ -15,8 +15,8 @@ final class PrefixDecoder implements Decoder {
     private byte[] bytes = new byte[SLACK_BYTES];
     private long previous;
 
-    PrefixDecoder(Cursor page) {
-        longestPrefixBytes = new DeltaDecoder(page.fork(), Integer.SIZE).largest();
+    PrefixDecoder(Cursor page, int rows) {
+        longestPrefixBytes = new DeltaDecoder(page.fork(), Integer.SIZE).largest(rows);
         prefixLengths = DeltaDecoder.take(page);
         suffixes = new DeltaLengthDecoder(page);
     }

@@ -81,6 +81,11 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         return new Batch(rows, List.of(taken));
     }
 
+    /** The memory that it holds, which follows the sizes of the file's pages and dictionaries. */
+    public long heldBytes() {
+        return readers.stream().mapToLong(ColumnReader::heldBytes).sum();
+    }
+
     private void explaining(Runnable step) {
         try {
             step.run();

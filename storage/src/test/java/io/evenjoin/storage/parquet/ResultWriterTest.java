@@ -128,7 +128,8 @@ class ResultWriterTest {
     @Test
     void anySchemaMakesDoWithLittleMemory() {
         for (int leaves : new int[] {1, 12, 500, 20_000}) {
-            assertThat(Limits.forLeaves(leaves).within(0).memoryBytes()).isLessThanOrEqualTo(24L * MIB);
+            assertThat(Limits.forLeaves(leaves).within(0).memoryBytes())
+                    .isLessThanOrEqualTo(ResultWriter.MIN_MEMORY_BYTES);
         }
     }
 
