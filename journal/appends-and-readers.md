@@ -25,6 +25,15 @@ On HDFS, a driver's lease outlives it by a minute. A repeat that ignored this wo
 waits, after its join, for others that are moving files, and rolls back any that takes over 75 s. That is safe for a live one, which fails.
 
 `PartitionContract` crashes an append, fails a call, loses its answer, loses contact or delays it, at every call, and then runs it again.
+By hand, once each on a local disk: a join of 30,000 rows was appended to 300 partitions, appended again with the driver killed as its first file moved in, and
+then run again. The right answer is 60,000 rows.
+
+| writer | files that had moved in at the kill | rows after the repeat |
+| --- | --- | --- |
+| ours | 50 of about 4,200 | 60,000 |
+| Spark's | 38 of 600 | 90,000 |
+
+We write a file for each task and partition, and so made seven times as many files as Spark's two tasks did.
 
 **What no design can do.** A driver may die after its last move and before its caller hears of it. The rows are then all there, and a repeat adds them
 again. Moving the commit point only moves that moment; a table format has it too, unless the user gives each append an id.
