@@ -2,7 +2,7 @@ package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, FoldStrategy}
 import io.evenjoin.spark.operator.{EarlyStops, RandomSplits}
-import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinFirst, ResolvePreferences}
+import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinFirst, ResolvePreferences, VersionInputs}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
 import org.apache.spark.sql.SparkSessionExtensions
@@ -14,6 +14,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => RandomSplits)
     extensions.injectPreCBORule(_ => EarlyStops)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
+    extensions.injectPreCBORule(_ => VersionInputs)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => FoldStrategy)
     extensions.injectColumnar(_ => JoinFirst)

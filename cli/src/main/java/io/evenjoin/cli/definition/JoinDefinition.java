@@ -3,6 +3,7 @@ package io.evenjoin.cli.definition;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.Job;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ public record JoinDefinition(
                 How.parse(options.getOrDefault("how", "")),
                 Names.split(options.getOrDefault("left-on", "")),
                 Names.split(options.getOrDefault("right-on", "")),
-                Optional.ofNullable(options.get("where")),
+                Optional.ofNullable(options.getOrDefault(Job.WHERE_AS_RUN, options.get("where"))),
                 Names.split(options.getOrDefault("select", "")),
                 options.containsKey("nulls-equal"),
                 Names.split(options.getOrDefault("never-match", "")));

@@ -2,6 +2,7 @@ package io.evenjoin.cli.join;
 
 import io.evenjoin.cli.definition.JoinDefinition;
 import io.evenjoin.cli.definition.JoinOptions;
+import io.evenjoin.cli.session.ResultSettings;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.table.Catalog;
@@ -10,6 +11,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.write.Partitioning;
 import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.commit.Job;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -61,15 +63,18 @@ public final class JobOptions {
         String destination = destination(session);
         Inputs inputs = Inputs.open(session.hadoop(), definition());
         SparkSession spark = session.spark();
+        Map<String, String> options = manifestOptions(spark);
+        JoinQuery query = inputs.query(spark);
+        query.whereAsRun().ifPresent(where -> options.put(Job.WHERE_AS_RUN, where));
         WriteRequest request = new WriteRequest(
                 destination,
                 overwrite,
                 inputs.left().location(),
                 inputs.right().location(),
-                manifestOptions(spark),
+                options,
                 size.limit(definition()),
                 Partitioning.NONE);
-        return new JoinJob(inputs, inputs.query(spark), declared, request);
+        return new JoinJob(inputs, query, declared, request);
     }
 
     private String destination(Session session) throws IOException {
@@ -93,6 +98,10 @@ public final class JobOptions {
         String timeZone = spark.conf().get(SparkSettings.TIME_ZONE);
         if (!timeZone.equals("UTC")) {
             options.put(JoinDefinition.TIME_ZONE, timeZone);
+        }
+        String settings = ResultSettings.of(spark);
+        if (!settings.isEmpty()) {
+            options.put("conf", settings);
         }
         if (size.isPacked()) {
             options.put(WriteRequest.PACKED, "true");

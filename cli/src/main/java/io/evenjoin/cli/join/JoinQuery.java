@@ -12,7 +12,9 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.write.FixedCondition;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.AnalysisException;
@@ -25,17 +27,48 @@ final class JoinQuery {
     private final JoinDefinition definition;
     private final Dataset<Row> left;
     private final Dataset<Row> right;
+    private final FixedCondition fixed;
+    private final Dataset<Row> joined;
 
     JoinQuery(JoinDefinition definition, Dataset<Row> left, Dataset<Row> right) {
         this.definition = definition;
         this.left = left.as(Names.of(Side.LEFT));
         this.right = right.as(Names.of(Side.RIGHT));
+        List<Column> columns = selection();
+        Dataset<Row> join = join(keyCondition());
+        fixed = definition
+                .where()
+                .map(where -> fix(join, where))
+                .orElseGet(() -> new FixedCondition(join, Optional.empty()));
+        joined = fixed.joined().select(columns.toArray(Column[]::new));
     }
 
     Dataset<Row> joined() {
-        Column[] columns = OutputColumn.of(definition, columns(Side.LEFT), columns(Side.RIGHT)).stream()
+        return joined;
+    }
+
+    /** The condition with the values of {@code now()} and the like, if it has any. */
+    Optional<String> whereAsRun() {
+        return fixed.asRun();
+    }
+
+    private static FixedCondition fix(Dataset<Row> join, String where) {
+        if (FixedCondition.hasSubquery(join)) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "--where \"" + where + "\" has a subquery, and a join reads only its two tables.",
+                    "Put its value into the condition, or write the join in Spark SQL.");
+        }
+        return FixedCondition.of(join, where);
+    }
+
+    private List<Column> selection() {
+        return OutputColumn.of(definition, columns(Side.LEFT), columns(Side.RIGHT)).stream()
                 .map(column -> column(column.side(), column.source()).as(column.name()))
-                .toArray(Column[]::new);
+                .toList();
+    }
+
+    private Column keyCondition() {
         Column onKeys = IntStream.range(0, definition.leftKeys().size())
                 .mapToObj(this::equality)
                 .reduce(Column::and)
@@ -46,7 +79,7 @@ final class JoinQuery {
         Placeholders.requireUsable(
                 definition.neverMatch(),
                 Stream.of(Side.values()).flatMap(side -> keys(side).stream()).toList());
-        return join(on).select(columns);
+        return on;
     }
 
     /** The key columns of the rows that could match. */

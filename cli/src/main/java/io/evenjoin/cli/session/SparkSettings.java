@@ -14,6 +14,7 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.watch.Quorum;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URL;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,9 +31,10 @@ import org.apache.spark.sql.SparkSession;
 /** Everything that a command tells Spark and Hadoop. */
 public record SparkSettings(Map<String, String> values, Optional<ClusterClient> cluster) {
     public static final String TIME_ZONE = "spark.sql.session.timeZone";
+    private static final String STANDALONE = "spark://";
     private static final String HADOOP_PREFIX = "spark.hadoop.";
 
-    private static final Map<String, String> EVERYWHERE = Map.ofEntries(
+    static final Map<String, String> EVERYWHERE = Map.ofEntries(
             entry("spark.app.name", "evenjoin"),
             entry("spark.ui.enabled", "false"),
             // A condition means the same on every machine that runs or verifies it.
@@ -83,6 +85,15 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
                     ErrorCode.BAD_OPTION,
                     "--master '" + master + "' is no Spark master.",
                     "Give one such as spark://host:7077, or local[8] for 8 cores of this machine.");
+        }
+        if (master.startsWith(STANDALONE)
+                && Stream.of(master.substring(STANDALONE.length()).split(","))
+                        .allMatch(address ->
+                                new InetSocketAddress(address.replaceFirst(":\\d+/?$", ""), 0).isUnresolved())) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--master '" + master + "' names no host that is known here.",
+                    "Check its spelling, and that this machine can look the name up.");
         }
         SparkSettings settings = new SparkSettings(EVERYWHERE, Optional.empty())
                 .with(FaultSettings.OF_HDFS_CLIENT)

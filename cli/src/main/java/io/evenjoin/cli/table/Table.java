@@ -1,14 +1,14 @@
 package io.evenjoin.cli.table;
 
-import static java.util.stream.Collectors.toSet;
 import static org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS;
-import static scala.jdk.javaapi.CollectionConverters.asJava;
-import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.scan.VersionedParquet;
 import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.store.Concurrently;
+import io.evenjoin.storage.version.FileVersions;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -25,22 +25,17 @@ import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
-import org.apache.spark.sql.execution.datasources.InMemoryFileIndex;
-import org.apache.spark.sql.execution.datasources.NoopCache$;
 import org.apache.spark.sql.execution.datasources.PartitionSpec;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.types.StructType;
 import scala.Option;
-import scala.collection.immutable.Map$;
 import scala.collection.immutable.Map.Map1;
 
 /**
  * An input table whose footers have all been read. Left alone, Spark would run a job to read just one of them: it would
  * find a truncated file only halfway through the join, and silently drop a column that only newer files have.
  */
-public record Table(TableFiles files, List<Footer> footers) implements Source {
+public record Table(TableFiles files, FileVersions versions, List<Footer> footers) implements Source {
     private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
     /** Delta Lake, Hudi and Spark's streams keep files that are no part of the table beside those that are. */
     private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
@@ -51,10 +46,12 @@ public record Table(TableFiles files, List<Footer> footers) implements Source {
         ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop)
                 .withMetadataFilter(SKIP_ROW_GROUPS)
                 .build();
-        List<Footer> footers = Concurrently.map(files.files(), file -> footer(file, hadoop, schemaOnly));
+        FileVersions versions = files.versions();
+        List<Footer> footers = Concurrently.map(files.files(), file -> footer(file, versions, hadoop, schemaOnly));
         Set<List<Object>> schemas = new HashSet<>();
         return new Table(
                 files,
+                versions,
                 footers.stream().filter(footer -> schemas.add(schemaOf(footer))).toList());
     }
 
@@ -78,40 +75,13 @@ public record Table(TableFiles files, List<Footer> footers) implements Source {
         StructType stored = new StoredColumns(spark.sessionState().conf()).of(footers);
         PartitionSpec partitions = Partitions.of(files, stored);
         return spark.baseRelationToDataFrame(new HadoopFsRelation(
-                index(spark, partitions),
+                ListedIndex.of(spark, files, partitions),
                 partitions.partitionColumns(),
                 stored,
                 Option.empty(),
-                new ParquetFileFormat(),
-                Map$.MODULE$.empty(),
+                new VersionedParquet(versions),
+                new Map1<>("ignoreMissingFiles", "false"),
                 spark));
-    }
-
-    /** Spark lists the files once more, to learn which machines hold them. */
-    private FileIndex index(SparkSession spark, PartitionSpec partitions) {
-        String recursive = String.valueOf(partitions.partitionColumns().isEmpty());
-        InMemoryFileIndex index = new InMemoryFileIndex(
-                spark,
-                asScala(List.of(files.root())).toSeq(),
-                new Map1<>("recursiveFileLookup", recursive),
-                Option.empty(),
-                NoopCache$.MODULE$,
-                Option.apply(partitions),
-                Option.empty());
-        if (!paths(asJava(index.allFiles())).equals(paths(files.files()))) {
-            throw new EvenJoinException(
-                    ErrorCode.INPUT_CHANGED,
-                    "The files of " + files.root() + " changed while they were listed.",
-                    "Run the job again once nothing writes to its input.");
-        }
-        return index;
-    }
-
-    private static Set<Path> paths(List<FileStatus> files) {
-        return files.stream()
-                .filter(file -> file.getLen() > 0)
-                .map(FileStatus::getPath)
-                .collect(toSet());
     }
 
     /** Refuses what Spark would read as other rows than the table has. */
@@ -143,10 +113,15 @@ public record Table(TableFiles files, List<Footer> footers) implements Source {
         }
     }
 
-    private static Footer footer(FileStatus file, Configuration hadoop, ParquetReadOptions options) throws IOException {
+    private static Footer footer(
+            FileStatus file, FileVersions versions, Configuration hadoop, ParquetReadOptions options)
+            throws IOException {
         try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options)) {
             return new Footer(file.getPath(), reader.getFooter());
         } catch (IOException | RuntimeException failure) {
+            if (JobFailures.mayComeOfChangedInput(failure)) {
+                versions.find(file.getPath()).orElseThrow().requireOf(file.getPath(), hadoop);
+            }
             throw JobFailures.ofReading(file.getPath().toString(), failure);
         }
     }

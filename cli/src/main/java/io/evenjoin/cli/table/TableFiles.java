@@ -3,6 +3,8 @@ package io.evenjoin.cli.table;
 import io.evenjoin.cli.console.Suggestions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.StorageFailure;
+import io.evenjoin.storage.version.FileVersions;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -26,6 +29,18 @@ import org.apache.hadoop.fs.UnsupportedFileSystemException;
  */
 public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> files) {
     public static TableFiles list(Configuration hadoop, String location) throws IOException {
+        try {
+            return listReadable(hadoop, location);
+        } catch (IOException failure) {
+            Optional<EvenJoinException> denial = StorageFailure.deniedInput(location, failure);
+            if (denial.isPresent()) {
+                throw denial.get();
+            }
+            throw failure;
+        }
+    }
+
+    private static TableFiles listReadable(Configuration hadoop, String location) throws IOException {
         Path root = qualified(hadoop, location);
         FileSystem fileSystem = root.getFileSystem(hadoop);
         List<FileStatus> files = new ArrayList<>();
@@ -54,6 +69,11 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
     public static Path qualified(Configuration hadoop, String location) throws IOException {
         try {
             Path path = new Path(location);
+            if ("hdfs".equals(path.toUri().getScheme())
+                    && path.toUri().getAuthority() == null
+                    && !"hdfs".equals(FileSystem.getDefaultUri(hadoop).getScheme())) {
+                throw new IllegalArgumentException("it names no host");
+            }
             Path qualified = path.getFileSystem(hadoop).makeQualified(path);
             if (isLocal(qualified)) {
                 Links.requireNoStepBack(location.replaceFirst("^file:", ""));
@@ -70,6 +90,10 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
 
     public long bytes() {
         return files.stream().mapToLong(FileStatus::getLen).sum();
+    }
+
+    public FileVersions versions() {
+        return FileVersions.asListed(files, fileSystem.getConf());
     }
 
     public boolean isLocal() {

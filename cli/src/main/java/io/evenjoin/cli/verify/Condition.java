@@ -20,7 +20,7 @@ record Condition(String sql) {
     private static final Pattern QUALIFIER =
             Pattern.compile("'[^']*'|\"[^\"]*\"|\\b(left|right)(?=\\s*\\.)", Pattern.CASE_INSENSITIVE);
     private static final Map<String, String> OPERATORS =
-            Map.of("<=>", " IS NOT DISTINCT FROM ", "!", " NOT ", "div", "//");
+            Map.of("<=>", " IS NOT DISTINCT FROM ", "!", " NOT ", "div", "//", "timestamp_ntz", "TIMESTAMP");
 
     /** Translates word by word, which suffices for comparisons, arithmetic, intervals and the usual functions. */
     static Condition ofSpark(String condition) {

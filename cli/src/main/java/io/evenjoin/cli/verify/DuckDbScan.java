@@ -5,10 +5,10 @@ import static io.evenjoin.cli.duckdb.DuckDb.literal;
 
 import io.evenjoin.cli.definition.Names;
 import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.cli.table.Concurrently;
 import io.evenjoin.cli.table.PartitionColumn;
 import io.evenjoin.cli.table.PartitionType;
 import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

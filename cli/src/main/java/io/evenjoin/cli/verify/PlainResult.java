@@ -42,7 +42,7 @@ record PlainResult(Manifest manifest, TableFiles files) {
             return input;
         }
         TableFiles copy = copy(hadoop, input.path(), scratch);
-        return Input.of(copy.root().toString(), copy.files());
+        return Input.of(copy.root().toString(), copy.files(), copy.versions());
     }
 
     private static TableFiles copy(Configuration hadoop, String table, Optional<Path> scratch) throws IOException {

@@ -20,7 +20,6 @@ import java.util.function.DoubleConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.hadoop.fs.FileStatus;
 
 /**
  * The fingerprint of the true result, by DuckDB's own join. Rows that agree on all that the ON clause reads have the
@@ -80,9 +79,7 @@ record ReferenceJoin(
         List<Object> parts = new ArrayList<>(List.of(duckDb.query("SELECT version()"), groupJoin()));
         for (ReferenceSide side : sides.values()) {
             parts.add(groups(side.side(), keyTypes(), side.view(), "true"));
-            for (FileStatus file : side.table().files()) {
-                parts.add(List.of(file.getPath(), file.getLen(), file.getModificationTime()));
-            }
+            side.table().files().stream().map(side.table().versions()::describe).forEach(parts::add);
         }
         return parts.toString();
     }

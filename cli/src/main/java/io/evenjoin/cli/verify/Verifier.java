@@ -168,7 +168,7 @@ final class Verifier {
     private ReferenceSide input(Side side) throws IOException, SQLException {
         Input recorded = side.of(manifest.left(), manifest.right());
         TableFiles table = TableFiles.list(hadoop, recorded.path());
-        if (!Input.of(recorded.path(), table.files()).equals(recorded)) {
+        if (!Input.of(recorded.path(), table.files(), table.versions()).equals(recorded)) {
             changedInputs.add("The files of " + recorded.path() + " have changed since the commit.");
         }
         List<FileStatus> readHere =

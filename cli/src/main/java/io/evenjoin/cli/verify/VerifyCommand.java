@@ -130,7 +130,9 @@ public final class VerifyCommand implements Callable<Integer> {
                     failure);
         }
         return new EvenJoinException(
-                ErrorCode.CORRUPT_INPUT,
+                gist.matches("(?i).*(unsupported|not implemented).*")
+                        ? ErrorCode.UNREADABLE_COLUMN
+                        : ErrorCode.CORRUPT_INPUT,
                 "DuckDB cannot read the result or its inputs: " + gist,
                 "Check the file that it names; nothing was verified.",
                 failure);

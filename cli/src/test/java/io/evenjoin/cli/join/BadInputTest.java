@@ -46,7 +46,11 @@ class BadInputTest {
             --on=device_id --master=lokal                 | BAD_OPTION        | lokal
             --on=device_id --conf=spark.evenjoin.core=1   | BAD_OPTION        | Did you mean 'spark.evenjoin.cores'?
             --on=device_id --where=country='Z\uFFFDrich'  | BAD_OPTION        | not in this locale's encoding
-            --on=devise_id                                | UNKNOWN_COLUMN    | Did you mean 'device_id'?
+            --on=device_id --master=spark://no.invalid:1  | BAD_OPTION        | names no host
+        --on=device_id --conf=spark.memory.fraction=x | BAD_OPTION        | A setting cannot be used
+        --on=device_id --conf=spark.serializer=No.Way | MISSING_CLASS     | No.Way
+        --on=device_id --where=bid>(SELECT(1))        | BAD_CONDITION     | has a subquery
+        --on=devise_id                                | UNKNOWN_COLUMN    | Did you mean 'device_id'?
             --on=country                                  | UNKNOWN_COLUMN    | right table has no column 'country'
             --on=device_id --select=right.bit             | UNKNOWN_COLUMN    | Did you mean 'right.bid'?
             --on=device_id --select=bid --how=semi        | UNKNOWN_COLUMN    | Choose from: device_id, country, tags.
@@ -88,6 +92,19 @@ class BadInputTest {
             duckDb.execute("COPY (SELECT 1 device_id) TO '" + work.path("left/1.parquet") + "' (COMPRESSION brotli)");
         }
         work.join("--on", "device_id").failed(2, "UNREADABLE_COLUMN", "needs BrotliCodec");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "s3a://bucket/t, MISSING_CLASS, S3AFileSystem",
+        "abfs://a@b/t, MISSING_CLASS, AzureBlobFileSystem",
+        "s4://bucket/t, BAD_OPTION, s4",
+        "hdfs:///t, BAD_OPTION, names no host",
+        "hdfs://no.invalid/t, BAD_OPTION, no.invalid"
+    })
+    void doesNotAdviseARetryForAPathThatCanNeverWork(String path, String error, String mention) {
+        Run.of("join", path, work.path("right"), "--on=device_id", "--out", work.out(), "--master=local")
+                .failed(2, error, mention);
     }
 
     @Test

@@ -8,9 +8,11 @@ import static io.evenjoin.core.error.ErrorKind.USER;
 /** Every error that a user can meet. The names are stable. */
 public enum ErrorCode {
     BAD_OPTION(USER, "An option or setting has a value that cannot be used."),
-    MISSING_INPUT(USER, "An input path does not exist or holds no Parquet file."),
+    MISSING_CLASS(USER, "A file system or a setting needs a jar that is not installed."),
+    MISSING_INPUT(USER, "An input path does not exist, may not be read, or holds no Parquet file."),
     CORRUPT_INPUT(USER, "An input file is truncated or corrupt."),
-    UNREADABLE_COLUMN(USER, "A column has a type that Spark cannot read, or different types in different files."),
+    UNREADABLE_COLUMN(
+            USER, "A column has a type, codec or encoding that cannot be read, or different types in different files."),
     UNKNOWN_COLUMN(USER, "A column is in neither table."),
     INCOMPARABLE_KEYS(USER, "The two sides' keys have types that cannot be compared."),
     DUPLICATE_KEY(USER, "A key that was declared unique is not."),
@@ -18,6 +20,9 @@ public enum ErrorCode {
     BAD_QUERY(USER, "A query cannot be parsed, resolved or evaluated."),
 
     OUTPUT_EXISTS(USER, "The output folder holds something else."),
+    STALE_RESULT(
+            USER,
+            "The same command has committed before, when its condition meant something else, such as an earlier time."),
     NO_ATOMIC_RENAME(USER, "The output's file system cannot commit atomically."),
 
     RESULT_TOO_LARGE(REFUSED, "The result would exceed the row limit or the free space."),

@@ -16,6 +16,7 @@ import org.apache.spark.sql.catalyst.expressions.PlanExpression;
 import org.apache.spark.sql.catalyst.util.RebaseDateTime.RebaseSpec;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.datasources.DataSourceUtils;
+import org.apache.spark.sql.execution.datasources.FileFormat;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
 import org.apache.spark.sql.internal.SQLConf;
@@ -46,7 +47,8 @@ record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String i
 
     static Optional<Eligibility> of(FileSourceScanExec scan) {
         // Table formats such as Delta extend Spark's format, and read more into a file than it says.
-        if (scan.relation().fileFormat().getClass() != ParquetFileFormat.class) {
+        FileFormat format = scan.relation().fileFormat();
+        if (format.getClass() != ParquetFileFormat.class && !(format instanceof VersionedParquet)) {
             return Optional.empty();
         }
         SQLConf conf = scan.relation().sparkSession().sessionState().conf();

@@ -65,11 +65,12 @@ public final class ParquetScan {
         this.scan = scan;
 
         context = JavaSparkContext.fromSparkContext(scan.sparkContext());
-        listing = new Listing(scan);
+
         Configuration settings = scan.relation()
                 .sparkSession()
                 .sessionState()
                 .newHadoopConfWithOptions(scan.relation().options());
+        listing = new Listing(scan, settings);
         hadoop = context.broadcast(new SerializableConfiguration(settings));
         List<Checked> checked = check(listing.files(), eligibility, settings);
         readableFiles = checked.stream().map(Checked::rows).toList();

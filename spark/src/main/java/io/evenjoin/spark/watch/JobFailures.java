@@ -28,11 +28,37 @@ public final class JobFailures {
         return EvenJoinException.within(failure)
                 .or(() ->
                         chain(failure).flatMap(cause -> ofSpark(cause).stream()).findFirst())
+                .or(() -> SetupFailures.of(failure))
                 .orElseGet(() -> ofUnexpected(failure));
     }
 
     /** Blames the file only if nothing points elsewhere. */
     public static EvenJoinException ofReading(String file, Throwable failure) {
+        return StorageFailure.deniedInput(file, failure)
+                .or(() -> unsupported(file, failure))
+                .or(() -> SetupFailures.of(failure))
+                .orElseGet(() -> unreadable(file, failure));
+    }
+
+    /** Valid files that Spark's reader cannot read. */
+    private static Optional<EvenJoinException> unsupported(String file, Throwable failure) {
+        String reason = gist(rootCause(failure));
+        String problem;
+        if (has(failure, ClassNotFoundException.class) && reason.endsWith("Codec")) {
+            problem = "needs " + reason.substring(reason.lastIndexOf('.') + 1) + ", which Spark lacks.";
+        } else if (has(failure, UnsupportedOperationException.class)) {
+            problem = "has an encoding that Spark does not support: " + reason;
+        } else {
+            return Optional.empty();
+        }
+        return Optional.of(new EvenJoinException(
+                ErrorCode.UNREADABLE_COLUMN,
+                file + " " + problem,
+                "Write it again with the default encodings, and zstd, snappy, gzip or lz4_raw.",
+                failure));
+    }
+
+    private static EvenJoinException unreadable(String file, Throwable failure) {
 
         if (has(failure, FileNotFoundException.class)) {
             return new EvenJoinException(
@@ -47,13 +73,7 @@ public final class JobFailures {
             return ofUnexpected(failure);
         }
         String reason = gist(rootCause(failure));
-        if (has(failure, ClassNotFoundException.class) && reason.endsWith("Codec")) {
-            return new EvenJoinException(
-                    ErrorCode.UNREADABLE_COLUMN,
-                    file + " needs " + reason.substring(reason.lastIndexOf('.') + 1) + ", which Spark lacks.",
-                    "Write it again with zstd, snappy, gzip or lz4.",
-                    failure);
-        }
+
         return new EvenJoinException(
                 ErrorCode.CORRUPT_INPUT,
                 file + " is truncated, corrupt or not Parquet: " + reason.replace(file, "it"),
@@ -84,6 +104,10 @@ public final class JobFailures {
         return code == ErrorCode.TOO_FEW_MACHINES
                 || (code == ErrorCode.JOB_FAILED
                         && (pointsAtMachines(failure) || gist(failure).contains(LOST_EXECUTOR)));
+    }
+
+    public static boolean mayComeOfChangedInput(Throwable failure) {
+        return of(failure).code() != ErrorCode.INTERRUPTED && !blamesOnlyMachines(failure);
     }
 
     static boolean pointsAtMachines(Throwable failure) {

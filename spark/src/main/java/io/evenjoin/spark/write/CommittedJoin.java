@@ -5,9 +5,11 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.run.JoinOutcome;
+import io.evenjoin.spark.scan.ScannedFiles;
 import io.evenjoin.spark.size.BoundedJoin;
 import io.evenjoin.spark.size.Room;
 import io.evenjoin.spark.watch.Gate;
+import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.spark.watch.Watchdog;
 import io.evenjoin.storage.commit.Admission;
 import io.evenjoin.storage.commit.CommitStep;
@@ -15,6 +17,7 @@ import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Destination;
 import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.parquet.DataFile;
@@ -29,6 +32,7 @@ public final class CommittedJoin {
     private static final double DONE_BEFORE_COMMIT = 0.97;
 
     private final SparkSession spark;
+    private final InputFiles inputs;
     private final Output output;
     private final WriteRequest request;
     private final Job job;
@@ -40,6 +44,7 @@ public final class CommittedJoin {
      */
     public CommittedJoin(SparkSession spark, InputFiles inputs, Output output, WriteRequest request) {
         this.spark = spark;
+        this.inputs = inputs;
         this.output = output;
         this.request = request;
         output.requireApartFrom(inputs.roots());
@@ -73,7 +78,9 @@ public final class CommittedJoin {
     /** Whether the output holds this very join's result now, even if the request would overwrite it. */
     public boolean isCommitted() {
         try {
-            return output.preview(job, IfExists.KEEP).isPresent();
+            return output.preview(job, IfExists.KEEP)
+                    .filter(found -> !job.outdates(found.manifest().job()))
+                    .isPresent();
         } catch (EvenJoinException refusal) {
             if (refusal.code() != ErrorCode.OUTPUT_EXISTS) {
                 throw refusal;
@@ -89,9 +96,28 @@ public final class CommittedJoin {
      * @throws io.evenjoin.core.error.EvenJoinException for every failure; only COMMIT_UNKNOWN may leave a result
      */
     public Committed run(Supplier<PlannedJoin> planner, JoinProgress progress) {
+        List<ScannedFiles> scans = inputs.scans(spark);
         try (Watchdog watchdog = Watchdog.forWriting(spark, output)) {
-            return watchdog.watch(progress, gate -> attempt(planner, watchdog, gate, progress));
+            return requireCurrent(watchdog.watch(progress, gate -> attempt(planner, scans, watchdog, gate, progress)));
         }
+    }
+
+    /** It also settles an unknown outcome: the earlier run did commit. */
+    private Committed requireCurrent(Committed found) {
+        Manifest result = found.manifest();
+        if (job.outdates(result.job())) {
+            throw new EvenJoinException(
+                    ErrorCode.STALE_RESULT,
+                    "This command committed %s rows to %s at %s, when its condition meant %s. Now it means %s."
+                            .formatted(
+                                    result.rows(),
+                                    output,
+                                    result.committedAt(),
+                                    result.options().get(Job.WHERE_AS_RUN),
+                                    job.options().get(Job.WHERE_AS_RUN)),
+                    "Keep that result, which is whole, or pass --overwrite for a new one.");
+        }
+        return found;
     }
 
     private IfExists ifExists() {
@@ -99,9 +125,15 @@ public final class CommittedJoin {
     }
 
     private Committed attempt(
-            Supplier<PlannedJoin> planner, Watchdog watchdog, Gate<Committed> gate, JoinProgress progress) {
+            Supplier<PlannedJoin> planner,
+            List<ScannedFiles> scans,
+            Watchdog watchdog,
+            Gate<Committed> gate,
+            JoinProgress progress) {
+
         Admission admission = output.admit(job, ifExists());
         if (admission instanceof Committed earlier) {
+            scans.forEach(ScannedFiles::requireUnchanged);
             return earlier;
         }
         try (PendingCommit commit = (PendingCommit) admission) {
@@ -112,13 +144,29 @@ public final class CommittedJoin {
             SizeLimit limit = request.limit();
             Room room = new Room(output::freeBytes, commit.staging()::writtenBytes);
             BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(output), room, limit.refusal());
-            JoinOutcome<? extends List<DataFile>> outcome = bounded.run(MergedKeys.before(sinks, join), progress);
+            JoinOutcome<? extends List<DataFile>> outcome =
+                    ofOneVersion(scans, () -> bounded.run(MergedKeys.before(sinks, join), progress));
             progress.update("commit", DONE_BEFORE_COMMIT);
             List<DataFile> written =
                     outcome.receipts().stream().flatMap(List::stream).toList();
             List<DataFile> files = sinks.complete(written);
             return gate.guard(() -> commit.publish(files, outcome.report(), step -> reach(step, gate, progress)));
         }
+    }
+
+    /** A changed input may break a job in any way, so it is looked for after a failure too. */
+    private static <T> T ofOneVersion(List<ScannedFiles> scans, Supplier<T> join) {
+        T outcome;
+        try {
+            outcome = join.get();
+        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+            if (JobFailures.mayComeOfChangedInput(failure)) {
+                scans.forEach(ScannedFiles::requireUnchanged);
+            }
+            throw failure;
+        }
+        scans.forEach(ScannedFiles::requireUnchanged);
+        return outcome;
     }
 
     private static void reach(CommitStep step, Gate<?> gate, JoinProgress progress) {

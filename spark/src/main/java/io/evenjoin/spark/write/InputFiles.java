@@ -2,9 +2,11 @@ package io.evenjoin.spark.write;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
-import io.evenjoin.core.batch.Both;
+import io.evenjoin.spark.scan.ScannedFiles;
+import io.evenjoin.spark.scan.VersionedParquet;
 import io.evenjoin.storage.commit.Input;
 import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.version.FileVersions;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,6 +14,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
@@ -22,7 +25,7 @@ import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
  * The files that a join reads, from the listing that its scans use. A listing of our own could hold a file that came a
  * moment later, and a repeat would then take the result for complete.
  */
-public record InputFiles(Both<LogicalPlan> sides) {
+public record InputFiles(Join join) {
     static InputFiles of(Dataset<Row> joined) {
         LogicalPlan plan = joined.queryExecution().analyzed();
         while (!(plan instanceof Join) && plan.children().size() == 1) {
@@ -35,16 +38,21 @@ public record InputFiles(Both<LogicalPlan> sides) {
     }
 
     public static InputFiles of(Join join) {
-        return new InputFiles(new Both<>(join.left(), join.right()));
+        return new InputFiles(join);
     }
 
     Job describe(WriteRequest request) {
         return new Job(
-                describe(request.left(), sides.left()), describe(request.right(), sides.right()), request.options());
+                describe(request.left(), join.left()), describe(request.right(), join.right()), request.options());
+    }
+
+    /** Those of subqueries too. */
+    List<ScannedFiles> scans(SparkSession spark) {
+        return ScannedFiles.of(spark, join);
     }
 
     List<Path> roots() {
-        Stream<Path> tables = Stream.of(sides.left(), sides.right())
+        Stream<Path> tables = Stream.of(join.left(), join.right())
                 .flatMap(side -> versioned(side).stream())
                 .map(VersionedRelation::root);
         return Stream.concat(tables, indexes().flatMap(index -> asJava(index.rootPaths()).stream()))
@@ -56,7 +64,7 @@ public record InputFiles(Both<LogicalPlan> sides) {
     }
 
     private Stream<PartitioningAwareFileIndex> indexes() {
-        return Stream.of(sides.left(), sides.right())
+        return Stream.of(join.left(), join.right())
                 .flatMap(InputFiles::leavesOf)
                 .flatMap(Optional::stream);
     }
@@ -80,7 +88,16 @@ public record InputFiles(Both<LogicalPlan> sides) {
                 path,
                 leavesOf(side).allMatch(Optional::isPresent)
                         ? leavesOf(side).flatMap(index -> filesOf(index.get())).toList()
-                        : List.of());
+                        : List.of(),
+                versionsOf(side));
+    }
+
+    private static FileVersions versionsOf(LogicalPlan side) {
+        return side.collectLeaves().head() instanceof LogicalRelation table
+                        && table.relation() instanceof HadoopFsRelation files
+                        && files.fileFormat() instanceof VersionedParquet format
+                ? format.versions()
+                : FileVersions.NONE;
     }
 
     private static Stream<Optional<PartitioningAwareFileIndex>> leavesOf(LogicalPlan side) {

@@ -50,7 +50,11 @@ private final class SparkColumns(val schema: StructType, reader: PartitionedFile
 
     private def naming[T](read: => T): T =
       try read
-      catch { case NonFatal(failure) => throw FileDataSourceV2.attachFilePath(path.urlEncoded, failure) }
+      catch {
+        case NonFatal(failure) =>
+          ParquetFile.explainFailureOfSpark(slice.file, hadoop)
+          throw FileDataSourceV2.attachFilePath(path.urlEncoded, failure)
+      }
   }
 }
 

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.StructType;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,9 +100,10 @@ class CommittedJoinTest {
 
     @Test
     void namesACorruptFile() throws IOException {
-        Dataset<Row> joined = join("inner");
+        StructType columns = table("left").schema();
         Path file = Path.of(URI.create(table("left").inputFiles()[0]));
         Files.write(file, new byte[(int) Files.size(file)]);
+        Dataset<Row> joined = spark.read().schema(columns).parquet(path("left")).join(table("right"), expr("a = b"));
 
         assertFails(ErrorCode.CORRUPT_INPUT, file.getFileName().toString(), () -> run(joined, JoinProgress.NONE));
         assertThat(names()).containsExactly("left", "right");

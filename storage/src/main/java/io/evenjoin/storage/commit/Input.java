@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenjoin.storage.version.FileVersions;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
@@ -11,15 +12,12 @@ import org.apache.hadoop.fs.FileStatus;
 /**
  * One side of a join, as the job found it.
  *
- * @param digest SHA-256 over every file's full name, size and modification time; or a table's id and snapshot
+ * @param digest SHA-256 over every file's full name and version; or a table's id and snapshot
  */
 public record Input(String path, int files, long bytes, String digest) {
-    public static Input of(String path, Collection<FileStatus> files) {
+    public static Input of(String path, Collection<FileStatus> files, FileVersions versions) {
         MessageDigest digest = sha256();
-        files.stream()
-                .map(file -> file.getPath() + "\0" + file.getLen() + "\0" + file.getModificationTime() + "\0")
-                .sorted()
-                .forEachOrdered(line -> digest.update(line.getBytes(UTF_8)));
+        files.stream().map(versions::describe).sorted().forEachOrdered(line -> digest.update(line.getBytes(UTF_8)));
         long bytes = files.stream().mapToLong(FileStatus::getLen).sum();
         return new Input(path, files.size(), bytes, HexFormat.of().formatHex(digest.digest()));
     }

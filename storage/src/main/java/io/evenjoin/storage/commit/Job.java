@@ -1,13 +1,18 @@
 package io.evenjoin.storage.commit;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** All that decides a result. */
 public record Job(Input left, Input right, Map<String, String> options) {
-    /** Why the earlier job's result cannot stand for this one's, if it cannot. */
+    /** The option that holds a condition with the values that {@code now()} and the like had. */
+    public static final String WHERE_AS_RUN = "where-as-run";
+
+    /** Why the earlier job is another one, if it is. The result of the same one may still be {@linkplain #outdates stale}. */
     public Optional<String> differenceFrom(Job earlier) {
-        if (!options.equals(earlier.options)) {
+        if (!asGiven().equals(earlier.asGiven())) {
             return Optional.of("a join with other options, " + earlier.options);
         }
         if (!left.provablySameAs(earlier.left)) {
@@ -17,5 +22,16 @@ public record Job(Input left, Input right, Map<String, String> options) {
             return Optional.of("a join of other files than " + right.path() + " holds now");
         }
         return Optional.empty();
+    }
+
+    /** Whether the same condition means something else now. */
+    public boolean outdates(Job earlier) {
+        return !Objects.equals(options.get(WHERE_AS_RUN), earlier.options.get(WHERE_AS_RUN));
+    }
+
+    private Map<String, String> asGiven() {
+        Map<String, String> given = new HashMap<>(options);
+        given.remove(WHERE_AS_RUN);
+        return given;
     }
 }

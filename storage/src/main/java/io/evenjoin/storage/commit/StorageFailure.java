@@ -19,6 +19,9 @@ public final class StorageFailure {
             + "|File name too long|FileAlreadyExistsException|UnknownHostException|"
             + AccessDeniedException.class.getName());
 
+    private static final Pattern DENIED =
+            Pattern.compile("Permission denied|AccessDeniedException|AccessControlException");
+
     private StorageFailure() {}
 
     /** The failure and its causes, outermost first. */
@@ -49,6 +52,15 @@ public final class StorageFailure {
     public static boolean mayBeForLackOfRoom(Throwable failure) {
         return Stream.of(FULL, NO_PIPELINE, Copies.TOO_FEW)
                 .anyMatch(reason -> find(failure, reason).isPresent());
+    }
+
+    public static Optional<EvenJoinException> deniedInput(Object input, Throwable failure) {
+        return find(failure, DENIED)
+                .map(reason -> new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        input + " may not be read (" + reason + ").",
+                        "Let the user that runs the job read it, on every worker.",
+                        failure));
     }
 
     /** For a failure before any work, when the path itself may be to blame. */

@@ -100,7 +100,7 @@ final class ColumnReader {
     private void turnPage(long rowsAhead, long rowsWanted) {
         Pages.Page page = pages.next(rowsAhead);
         levels = page.levels();
-        values = page.values();
+        values = conversion.decoder(page.values());
         leftInPage = page.rows();
         int rowsAfterSkip = (int) (page.rowsPassed() + page.rows() - rowsAhead);
         while (leftInPage > rowsAfterSkip) {

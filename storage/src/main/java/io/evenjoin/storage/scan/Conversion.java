@@ -6,6 +6,7 @@ import io.evenjoin.core.batch.Words;
 enum Conversion {
     NONE,
     UNSIGNED_INT,
+    UNSIGNED_LONG,
     MILLIS_TO_MICROS,
     /** Eight bytes of nanoseconds in the day, then four of the Julian day. */
     INT96_TO_MICROS,
@@ -15,6 +16,10 @@ enum Conversion {
 
     private static final long JULIAN_DAY_OF_1970 = 2_440_588;
     private static final long MICROS_PER_DAY = 86_400_000_000L;
+
+    Decoder decoder(Decoder stored) {
+        return this == UNSIGNED_LONG ? new UnsignedDecoder(stored) : stored;
+    }
 
     void apply(long[] values, int count, Decoder source) {
         if (this != NONE) {
@@ -31,7 +36,7 @@ enum Conversion {
             case MILLIS_TO_MICROS -> Math.multiplyExact(value, 1000);
             case INT96_TO_MICROS -> micros(source.bytes(), Span.start(value));
             case BIG_ENDIAN_TO_LONG -> bigEndian(source.bytes(), shortest(source.bytes(), value));
-            case BIG_ENDIAN_TO_SHORTEST -> shortest(source.bytes(), value);
+            case BIG_ENDIAN_TO_SHORTEST, UNSIGNED_LONG -> shortest(source.bytes(), value);
         };
     }
 

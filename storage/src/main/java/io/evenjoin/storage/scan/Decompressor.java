@@ -34,7 +34,9 @@ final class Decompressor implements AutoCloseable {
         };
     }
 
-    void decompress(CompressionCodec codec, Cursor source, byte[] target, int length) {
+    void decompress(CompressionCodec stated, Cursor source, byte[] target, int length) {
+        CompressionCodec codec =
+                stated == CompressionCodec.LZ4 && !isFramed(source.fork(), length) ? CompressionCodec.LZ4_RAW : stated;
         // Hadoop's framing starts with two lengths, and its code allocates whatever the second says.
         Malformed.unless(
                 codec != CompressionCodec.LZ4 || length == 0 || firstBlockFits(source.fork()),
@@ -70,6 +72,15 @@ final class Decompressor implements AutoCloseable {
                         .toInputStream()
                         .readNBytes(target, 0, length);
         };
+    }
+
+    /**
+     * Under the name LZ4, fastparquet and early Arrow write bare blocks, and parquet-java puts Hadoop's frame around them.
+     * A frame starts with the length of some of the page. A bare block's first byte is at least 16, which would make that 256 MiB.
+     */
+    private static boolean isFramed(Cursor page, int length) {
+        return page.remaining() >= 2 * Integer.BYTES
+                && Integer.compareUnsigned(Integer.reverseBytes(page.readInt()), length) <= 0;
     }
 
     private static boolean firstBlockFits(Cursor frame) {

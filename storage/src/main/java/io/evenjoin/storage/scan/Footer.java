@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
@@ -75,6 +76,14 @@ public final class Footer {
                 .filter(each -> each.getKey().equals(key))
                 .findFirst()
                 .map(KeyValue::getValue);
+    }
+
+    /** Whether fastparquet compressed it with LZ4, in a way that parquet-java cannot read. */
+    boolean hasBareLz4() {
+        return String.valueOf(metadata.getCreated_by()).startsWith("fastparquet")
+                && rowGroups().stream()
+                        .flatMap(group -> group.getColumns().stream())
+                        .anyMatch(chunk -> chunk.getMeta_data().getCodec() == CompressionCodec.LZ4);
     }
 
     /** Whether a {@link SplitReader} can read this column of this file. */

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.StorageFailure;
+import io.evenjoin.storage.version.FileVersion;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -29,17 +31,17 @@ public final class ParquetFile implements AutoCloseable {
 
     private final InputFile file;
     private final Path path;
+    private final Configuration hadoop;
     private final FSDataInputStream stream;
 
     ParquetFile(InputFile file, Configuration hadoop) {
         this.file = file;
+        this.hadoop = hadoop;
         path = new Path(file.path());
         try {
             stream = path.getFileSystem(hadoop).open(path);
-        } catch (FileNotFoundException gone) {
-            throw changed(gone);
         } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
+            throw explainOpening(failure);
         }
     }
 
@@ -61,7 +63,20 @@ public final class ParquetFile implements AutoCloseable {
                 .orElseThrow();
     }
 
+    /** After Spark's reader has failed on a file: throws if that is no fault of the file's. */
+    public static void explainFailureOfSpark(InputFile file, Configuration hadoop) {
+        if (inspect(file, hadoop, footer -> Optional.of(footer.hasBareLz4())).orElse(false)) {
+            throw new EvenJoinException(
+                    ErrorCode.UNREADABLE_COLUMN,
+                    file.path()
+                            + " has the LZ4 of fastparquet, which Spark cannot read, and a column that only Spark can, such as one of nanoseconds.",
+                    "Write it again with zstd, snappy, gzip or lz4_raw.");
+        }
+    }
+
+    /** The version is checked with the file open, or another could take its name in between. */
     Optional<Footer> footer() {
+        requireUnchanged();
         Malformed.unless(file.lengthBytes() >= MAGIC.length() + TAIL_BYTES, "it is too short to be Parquet");
         Cursor tail = Cursor.allocate(TAIL_BYTES);
         read(file.lengthBytes() - TAIL_BYTES, tail.bytes(), 0, TAIL_BYTES);
@@ -99,6 +114,7 @@ public final class ParquetFile implements AutoCloseable {
         if (failure instanceof UncheckedIOException || failure instanceof EvenJoinException) {
             return failure;
         }
+        requireUnchanged();
         String reason = failure instanceof Malformed ? failure.getMessage() : "its content cannot be decoded";
         return new EvenJoinException(
                 ErrorCode.CORRUPT_INPUT,
@@ -108,11 +124,29 @@ public final class ParquetFile implements AutoCloseable {
     }
 
     EvenJoinException changed(Throwable cause) {
-        return new EvenJoinException(
-                ErrorCode.INPUT_CHANGED,
-                path + " changed or went away after the job had listed it.",
-                "Run the job again once nothing writes to its input.",
-                cause);
+        return FileVersion.changed(path, cause);
+    }
+
+    private RuntimeException explainOpening(IOException failure) {
+        Optional<EvenJoinException> denial = StorageFailure.deniedInput(path, failure);
+        if (denial.isPresent()) {
+            return denial.get();
+        }
+        if (failure instanceof FileNotFoundException) {
+            requireUnchanged();
+            // Java says this of a file that is there too, as when the process has too many open.
+            return file.version() == null ? changed(failure) : new UncheckedIOException(failure);
+        }
+        return new UncheckedIOException(failure);
+    }
+
+    private void requireUnchanged() {
+        if (file.version() != null) {
+            if (file.version().lengthBytes() != file.lengthBytes()) {
+                throw changed(null);
+            }
+            file.version().requireOf(path, hadoop);
+        }
     }
 
     @Override

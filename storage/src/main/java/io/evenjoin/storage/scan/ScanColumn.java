@@ -19,6 +19,7 @@ import org.apache.parquet.format.Type;
 /** A top-level column to read, and the SQL type to read it as. Only a decimal has a precision and a scale. */
 public record ScanColumn(String name, Kind kind, int precision, int scale) implements Serializable {
     private static final int MAX_LONG_DIGITS = 18;
+    private static final int UNSIGNED_LONG_DIGITS = 20;
 
     public enum Kind {
         BOOLEAN,
@@ -66,6 +67,9 @@ public record ScanColumn(String name, Kind kind, int precision, int scale) imple
     }
 
     private Optional<Conversion> decimalFrom(SchemaElement stored) {
+        if (is(stored, Type.INT64, ConvertedType.UINT_64) && precision == UNSIGNED_LONG_DIGITS && scale == 0) {
+            return Optional.of(Conversion.UNSIGNED_LONG);
+        }
         if (stored.getConverted_type() != ConvertedType.DECIMAL
                 || stored.getPrecision() != precision
                 || stored.getScale() != scale) {

@@ -1,4 +1,4 @@
-package io.evenjoin.cli.table;
+package io.evenjoin.storage.store;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -20,7 +20,7 @@ public final class Concurrently {
     private Concurrently() {}
 
     public static <F, T> List<T> map(List<F> files, FileTask<F, T> task) throws IOException {
-        ExecutorService threads = Executors.newFixedThreadPool(THREADS);
+        ExecutorService threads = Executors.newFixedThreadPool(THREADS, Daemons.named("evenjoin-files"));
         try {
             List<T> results = new ArrayList<>();
             for (Future<T> result : files.stream()

@@ -1,0 +1,43 @@
+package io.evenjoin.cli.session;
+
+import static java.util.stream.Collectors.joining;
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.internal.SQLConf;
+
+/**
+ * The settings that may change what a command means, such as ANSI mode or how old dates are read. Spark has hundreds, so
+ * each counts unless it is known to change only the speed.
+ */
+public final class ResultSettings {
+    private static final Pattern ONLY_SPEED =
+            Pattern.compile("spark\\.sql\\.(adaptive|shuffle|codegen|execution|optimizer"
+                    + "|cbo|join|ui|autoBroadcast|broadcast|inMemory|statistics|extendedExplain|sources\\.parallel"
+                    + "|files\\.(max|min|open)|parquet\\.(enable|columnarReader|filterPushdown)).*");
+
+    private ResultSettings() {}
+
+    /** Those that are not at their default, as {@code KEY=VALUE}. The time zone has a place of its own in a manifest. */
+    public static String of(SparkSession spark) {
+        Map<String, String> settings = new TreeMap<>(asJava(spark.conf().getAll()));
+        // Only Spark's own settings are modifiable, so a catalog's password goes here.
+        settings.keySet()
+                .removeIf(key -> !key.startsWith("spark.sql.") || !spark.conf().isModifiable(key));
+        settings.keySet().removeIf(ONLY_SPEED.asMatchPredicate());
+        settings.remove(SparkSettings.TIME_ZONE);
+        settings.entrySet().removeIf(setting -> setting.getValue().equalsIgnoreCase(defaultOf(setting.getKey())));
+        // The environment can change this default.
+        if (!spark.sessionState().conf().ansiEnabled()) {
+            settings.put(SQLConf.ANSI_ENABLED().key(), "false");
+        }
+        return settings.entrySet().stream().map(Map.Entry::toString).collect(joining(" "));
+    }
+
+    private static String defaultOf(String key) {
+        return SparkSettings.EVERYWHERE.getOrDefault(key, new SQLConf().getConfString(key));
+    }
+}

@@ -1,0 +1,97 @@
+package io.evenjoin.spark.scan
+
+import io.evenjoin.storage.version.FileVersions
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.FileStatus
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.FileSourceOptions
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Expression, PredicateHelper, SubqueryExpression}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
+import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
+import org.apache.spark.sql.execution.datasources._
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2ScanRelation, FileScan}
+import scala.jdk.CollectionConverters._
+
+/** The files that one scan of a plan reads, with their versions. Partitions that it leaves out may change freely. */
+final class ScannedFiles private (
+    files: Seq[FileStatus],
+    versions: FileVersions,
+    mayBeMissing: Boolean,
+    hadoop: Configuration) {
+
+  def requireUnchanged(): Unit = {
+    val now = FileVersions.of(files.map(_.getPath).asJava, hadoop)
+    now.byPath.forEach { (file, found) =>
+      if (!(mayBeMissing && found.isMissing)) versions.find(file).ifPresent(_.require(file, found))
+    }
+  }
+}
+
+object ScannedFiles extends PredicateHelper {
+
+  /** Spark takes all Parquet formats for equal, and would drop a change of a plan that has no other mark. */
+  private val Versioned = "evenjoin.versioned" -> "true"
+
+  /** A table format never gives one name to two files, and so needs no versions. */
+  def mayChange(index: FileIndex): Boolean = index.isInstanceOf[InMemoryFileIndex] || index.isInstanceOf[CatalogFileIndex]
+
+  /** The same plan, reading only the versions that its Parquet files have now. */
+  def withVersions(plan: LogicalPlan): LogicalPlan = plan.transformDownWithSubqueries {
+    case filter @ Filter(condition, table: LogicalRelation) => filter.copy(child = withVersions(table, Some(condition)))
+    case table: LogicalRelation => withVersions(table, None)
+  }
+
+  /** A scan that has no versions yet takes them now. */
+  def of(spark: SparkSession, plan: LogicalPlan): java.util.List[ScannedFiles] = within(spark, plan).asJava
+
+  private def withVersions(table: LogicalRelation, condition: Option[Expression]): LogicalRelation = table.relation match {
+    case source: HadoopFsRelation if source.fileFormat.getClass == classOf[ParquetFileFormat] && mayChange(source.location) =>
+      val files = list(source.location, partitionFilters(table, source, condition))
+      val format = new VersionedParquet(FileVersions.asListed(files.asJava, hadoop(source.sparkSession, source.options)))
+      table.copy(relation = source.copy(fileFormat = format, options = source.options + Versioned)(source.sparkSession))
+    case _ => table
+  }
+
+  private def within(spark: SparkSession, plan: LogicalPlan): Seq[ScannedFiles] = plan.subqueries.flatMap(within(spark, _)) ++ (plan match {
+    case Filter(condition, table: LogicalRelation) => ofTable(table, Some(condition))
+    case table: LogicalRelation => ofTable(table, None)
+    case stage: LogicalQueryStage => within(spark, stage.logicalPlan)
+    case table: DataSourceV2ScanRelation =>
+      Seq(table.scan).collect {
+        case scan: FileScan if mayChange(scan.fileIndex) =>
+          scanned(spark, list(scan.fileIndex, scan.partitionFilters), None, table.relation.options.asScala.toMap)
+      }
+    case _ => plan.children.flatMap(within(spark, _))
+  })
+
+  private def ofTable(table: LogicalRelation, condition: Option[Expression]): Option[ScannedFiles] = table.relation match {
+    case source: HadoopFsRelation if mayChange(source.location) =>
+      val filters = partitionFilters(table, source, condition)
+      val versions = Some(source.fileFormat).collect { case format: VersionedParquet => format.versions }
+      // Only the readers learn which partitions a subquery selects, so their checks must do.
+      Option.unless(versions.nonEmpty && filters.exists(SubqueryExpression.hasSubquery)) {
+        scanned(source.sparkSession, list(source.location, filters), versions, source.options)
+      }
+    case _ => None
+  }
+
+  private def scanned(spark: SparkSession, files: Seq[FileStatus], versions: Option[FileVersions], options: Map[String, String]) = {
+    val settings = hadoop(spark, options)
+    val mayBeMissing = spark.withActive(new FileSourceOptions(options).ignoreMissingFiles)
+    new ScannedFiles(files, versions.getOrElse(FileVersions.asListed(files.asJava, settings)), mayBeMissing, settings)
+  }
+
+  private def partitionFilters(table: LogicalRelation, source: HadoopFsRelation, condition: Option[Expression]): Seq[Expression] = {
+    // An index knows its columns by their stored names, which a query may spell in another case.
+    val stored = AttributeMap(table.output.map(column => column -> column))
+    val filters = condition.toSeq.flatMap(splitConjunctivePredicates).filter(_.deterministic)
+    val named = filters.map(_.transform { case column: Attribute => stored.getOrElse(column, column) })
+    DataSourceUtils.getPartitionFiltersAndDataFilters(source.partitionSchema, named)._1
+  }
+
+  private def list(index: FileIndex, partitionFilters: Seq[Expression]): Seq[FileStatus] =
+    index.listFiles(partitionFilters.filterNot(SubqueryExpression.hasSubquery), Nil).flatMap(_.files).map(_.fileStatus).filter(_.getLen > 0)
+
+  private def hadoop(spark: SparkSession, options: Map[String, String]) = spark.sessionState.newHadoopConfWithOptions(options)
+}

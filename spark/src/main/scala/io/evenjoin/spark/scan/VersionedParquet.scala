@@ -1,0 +1,57 @@
+package io.evenjoin.spark.scan
+
+import io.evenjoin.spark.rows.Frozen
+import io.evenjoin.storage.version.{FileVersion, FileVersions}
+import java.io.Closeable
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.Path
+import org.apache.spark.SparkException
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.{FileSourceOptions, InternalRow}
+import org.apache.spark.sql.execution.datasources.PartitionedFile
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.sources.Filter
+import org.apache.spark.sql.types.StructType
+import org.apache.spark.util.SerializableConfiguration
+import scala.util.{Failure, Try}
+
+/** Spark's Parquet format, for files of which only one version may be read. It carries those versions to every scan. */
+final class VersionedParquet(@transient val versions: FileVersions) extends ParquetFileFormat {
+  override def buildReaderWithPartitionValues(
+      spark: SparkSession,
+      dataSchema: StructType,
+      partitionSchema: StructType,
+      requiredSchema: StructType,
+      filters: Seq[Filter],
+      options: Map[String, String],
+      hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
+    val open = super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, requiredSchema, filters, options, hadoop)
+    val expected = spark.sparkContext.broadcast(new VersionedParquet.Shipped(new Frozen(versions)))
+    val settings = spark.sparkContext.broadcast(new SerializableConfiguration(hadoop))
+    val mayBeMissing = new FileSourceOptions(options).ignoreMissingFiles
+    file => {
+      val opened = Try(open(file))
+      Try(VersionedParquet.check(file.toPath, expected.value.versions, mayBeMissing, settings.value.value)) match {
+        case Failure(changed) =>
+          opened.collect { case rows: Closeable => rows.close() }
+          // Under ignoreCorruptFiles, Spark would pass over the file for any unchecked exception.
+          throw new SparkException(changed.getMessage, changed)
+        case _ => opened.get
+      }
+    }
+  }
+}
+
+private object VersionedParquet {
+
+  /** Thawed once on each executor. */
+  private final class Shipped(frozen: Frozen[FileVersions]) extends Serializable {
+    @transient lazy val versions: FileVersions = frozen.thaw()
+  }
+
+  private def check(file: Path, expected: FileVersions, mayBeMissing: Boolean, hadoop: Configuration): Unit =
+    expected.find(file).ifPresent { version =>
+      val now = FileVersion.of(file, hadoop)
+      if (!(mayBeMissing && now.isMissing)) version.require(file, now)
+    }
+}

@@ -1,0 +1,134 @@
+package io.evenjoin.spark.sql;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF2;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The SQL function {@code change} changes the table {@code t} when it is first called, and is always true. */
+class ChangedInputWriteTest {
+    private static final AtomicReference<Callable<?>> CHANGE = new AtomicReference<>();
+    private static final String JOIN = "SELECT a, b FROM t JOIN r ON t.k = r.k AND change(a, b)";
+
+    @AutoClose
+    private static Analyst analyst;
+
+    private final SparkSession spark = analyst.newSession();
+
+    @TempDir
+    private Path folder;
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        analyst = new Analyst(tables);
+    }
+
+    @BeforeEach
+    void registerFunction() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        UDF2<Long, Long, Boolean> change =
+                (a, b) -> CHANGE.getAndSet(() -> true).call() != null;
+        spark.udf().register("change", change, DataTypes.BooleanType);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "parquet | " + JOIN,
+                "orc     | " + JOIN,
+                "parquet | SELECT a, b FROM (SELECT * FROM t WHERE change(a, a)) t LEFT JOIN r USING (k)",
+                "parquet | SELECT a, b FROM (SELECT a, max(k) k FROM t WHERE change(a, a) GROUP BY a) t LEFT JOIN r USING (k)"
+            })
+    void aReplacedFileFailsTheWrite(String format, String query) {
+        createTable(format);
+        CHANGE.set(() -> replace(fileOf(1)));
+
+        assertThatThrownBy(() -> write(query)).hasStackTraceContaining("[INPUT_CHANGED]");
+        assertThat(folder.resolve("out")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DAY = 0", "day = (SELECT min(b) FROM r)"})
+    void aPartitionThatIsNotReadMayChangeAndOneThatIsMayGrow(String filter) {
+        createTable("parquet");
+        CHANGE.set(() -> replace(fileOf(1)) != null
+                && Files.exists(Files.copy(fileOf(0), fileOf(0).resolveSibling("more.parquet"))));
+
+        write(JOIN + " WHERE " + filter);
+
+        assertThat(folder.resolve("t/day=0/more.parquet")).exists();
+        assertThat(Analyst.sorted(spark.read().parquet(folder.resolve("out").toString())))
+                .isEqualTo(analyst.sparksRows("SELECT a, b FROM l JOIN r USING (k) WHERE day = 0"));
+        assertThat(folder.resolve("out/_manifest.json")).exists();
+    }
+
+    @Test
+    void aFileMayGoIfTheSessionAllowsThat() {
+        createTable("parquet");
+        spark.conf().set("spark.sql.files.ignoreMissingFiles", true);
+        CHANGE.set(() -> Files.deleteIfExists(fileOf(1)));
+
+        write(JOIN);
+
+        assertThat(folder.resolve("out/_manifest.json")).exists();
+    }
+
+    @Test
+    void aQueryMayOverwriteThePartitionsThatItReads() {
+        createTable("parquet");
+        String query = "SELECT a, k, day FROM t SEMI JOIN r USING (k)";
+        long rows = spark.sql(query).count();
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+
+        spark.sql(query)
+                .write()
+                .mode("overwrite")
+                .partitionBy("day")
+                .parquet(folder.resolve("t").toString());
+
+        assertThat(spark.read().parquet(folder.resolve("t").toString()).count()).isEqualTo(rows);
+    }
+
+    private void createTable(String format) {
+        String path = folder.resolve("t").toString();
+        spark.table("l").write().format(format).partitionBy("day").save(path);
+        spark.read().format(format).load(path).createOrReplaceTempView("t");
+    }
+
+    private void write(String query) {
+        spark.sql(query).write().parquet(folder.resolve("out").toString());
+    }
+
+    /** By another file of the same length and time. */
+    private Path replace(Path file) throws IOException {
+        return Files.move(Files.copy(file, folder.resolve("copy"), COPY_ATTRIBUTES), file, REPLACE_EXISTING);
+    }
+
+    private Path fileOf(int day) throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve("t/day=" + day))) {
+            return files.filter(file -> file.getFileName().toString().startsWith("part-"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.evenjoin.storage.version;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.EtagSource;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+
+/**
+ * Tells one content of a file from the next without reading it. Length and modification time alone do not, since
+ * {@code cp -p}, {@code rsync} and a rename all keep them.
+ *
+ * @param identity a local file's inode and change time, an HDFS file's id, or an object's etag; else empty
+ * @param mounts for a local file, whose view of the disks this is: a worker may have its own copy at the same path
+ */
+public record FileVersion(long lengthBytes, long modifiedMillis, String identity, String mounts)
+        implements Serializable {
+    /** Of a file that is not there. It matches no version, not even itself. */
+    public static final FileVersion MISSING = new FileVersion(-1, 0, "", "");
+
+    public static FileVersion of(Path file, Configuration hadoop) throws IOException {
+        try {
+            return LocalVersions.isLocal(file)
+                    ? LocalVersions.of(file)
+                    : of(file.getFileSystem(hadoop).getFileStatus(file));
+        } catch (FileNotFoundException | NoSuchFileException gone) {
+            return MISSING;
+        }
+    }
+
+    /** An object store gives the time in milliseconds in a listing, and in seconds otherwise. */
+    static FileVersion of(FileStatus file) {
+        if (file instanceof EtagSource object && object.getEtag() != null) {
+            return new FileVersion(file.getLen(), wholeSeconds(file.getModificationTime()), object.getEtag(), "");
+        }
+        String id = file instanceof HdfsFileStatus inode ? String.valueOf(inode.getFileId()) : "";
+        return new FileVersion(file.getLen(), file.getModificationTime(), id, "");
+    }
+
+    public static EvenJoinException changed(Path file, Throwable cause) {
+        return new EvenJoinException(
+                ErrorCode.INPUT_CHANGED,
+                file + " changed or went away after it was listed.",
+                "Run the job again once nothing writes to its input. In Spark SQL, refresh the table first.",
+                cause);
+    }
+
+    public boolean isMissing() {
+        return equals(MISSING);
+    }
+
+    /** Throws unless the file has this version now. */
+    public void requireOf(Path file, Configuration hadoop) {
+        try {
+            require(file, of(file, hadoop));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    public void require(Path file, FileVersion now) {
+        if (now.isMissing() && !isMissing() && !mounts.isEmpty() && !mounts.equals(LocalVersions.MOUNTS)) {
+            throw new EvenJoinException(
+                    ErrorCode.MISSING_INPUT,
+                    file + " was listed on the driver, but a worker has no such file.",
+                    "Keep the table where every worker can read it, such as on HDFS.");
+        }
+        if (now.isMissing() || (mounts.equals(now.mounts) ? !equals(now) : lengthBytes != now.lengthBytes)) {
+            throw changed(file, null);
+        }
+    }
+
+    boolean agreesWith(FileStatus listed) {
+        long modified = listed.getModificationTime();
+        return lengthBytes == listed.getLen()
+                && (modifiedMillis == modified || modifiedMillis == wholeSeconds(modified));
+    }
+
+    private static long wholeSeconds(long millis) {
+        return millis - millis % 1000;
+    }
+}
