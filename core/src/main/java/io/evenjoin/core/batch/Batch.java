@@ -46,6 +46,23 @@ public record Batch(int rows, List<Column> columns) {
         return bytes;
     }
 
+    /** No row takes more memory than this. */
+    public long maxRowBytes() {
+        long bytes = 0;
+        for (Column column : columns) {
+            bytes += column instanceof BytesColumn values ? Integer.BYTES + maxLength(values.offsets()) : Long.BYTES;
+        }
+        return bytes;
+    }
+
+    private int maxLength(int[] offsets) {
+        int length = 0;
+        for (int row = 0; row < rows; row++) {
+            length = Math.max(length, offsets[row + 1] - offsets[row]);
+        }
+        return length;
+    }
+
     private static long totalLength(int[] offsets, int[] positions, int from, int to) {
         long length = 0;
         for (int i = from; i < to; i++) {

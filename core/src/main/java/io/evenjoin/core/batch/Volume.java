@@ -11,6 +11,10 @@ public record Volume(double rows, double bytes) implements Serializable {
         return new Volume(rows + other.rows, bytes + other.bytes);
     }
 
+    public Volume minus(Volume other) {
+        return new Volume(rows - other.rows, bytes - other.bytes);
+    }
+
     public Volume times(double factor) {
         return new Volume(rows * factor, bytes * factor);
     }
@@ -18,6 +22,11 @@ public record Volume(double rows, double bytes) implements Serializable {
     /** The greater of the two in each measure. */
     public Volume atLeast(Volume other) {
         return new Volume(Math.max(rows, other.rows), Math.max(bytes, other.bytes));
+    }
+
+    /** Each measure over the other's, or zero where that has none. */
+    public Volume inUnitsOf(Volume other) {
+        return new Volume(other.rows == 0 ? 0 : rows / other.rows, other.bytes == 0 ? 0 : bytes / other.bytes);
     }
 
     /** How many times the other this is, in the measure where that is more. */

@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.key.Key;
+import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -21,11 +21,8 @@ import java.util.stream.IntStream;
  *                                    +--> ...
  * </pre>
  */
-record Clusterer(JoinSpec spec, Workspace workspace) {
+record Clusterer(JoinSpec spec, Workspace workspace, KeyOrder order) {
     private static final int MAX_PARTS = 256;
-
-    /** Differs from every depth of {@link Splitter}, whose parts would otherwise all land in one of ours. */
-    private static final long SALT = -1;
 
     /** The spools that it is given are discarded, unless they are small enough to be the only part. */
     List<Both<Spool>> cluster(Both<Spool> spools) {
@@ -64,10 +61,10 @@ record Clusterer(JoinSpec spec, Workspace workspace) {
     }
 
     /** A counting sort of the rows' positions. Overwrites the hashes, and returns where each part ends. */
-    private static int[] sortByPart(long[] hashes, int rows, int parts, int[] positions) {
+    private int[] sortByPart(long[] hashes, int rows, int parts, int[] positions) {
         int[] next = new int[parts + 1];
         for (int row = 0; row < rows; row++) {
-            hashes[row] = Key.reduce(Key.mix(hashes[row] + SALT), parts);
+            hashes[row] = order.part(hashes[row], parts);
             next[(int) hashes[row] + 1]++;
         }
         for (int part = 1; part < parts; part++) {

@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.plan.TilePlan.Budget;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
@@ -13,18 +14,20 @@ import java.util.Comparator;
 import java.util.List;
 
 /** The safety net: finds the keys of a bucket that the profile should have called hot. */
-record HeavyKeys(JoinSpec spec, double maxPairs) {
+record HeavyKeys(JoinSpec spec, Budget budget) {
     /** Where more than these are heavy in one bucket, they are in every bucket, and hashing has evened them out. */
     private static final int MAX_KEYS = 16;
 
     /** Exact where the rows fit in memory. Where they do not, a few keys fill the spools, and a sample finds them. */
     List<KeyCount> in(SpoolJoin join, Both<Spool> spools) {
-        if (!spec.visitsPairs() || product(spools.left().rows(), spools.right().rows()) <= maxPairs) {
+        if (!spec.visitsPairs()
+                || budget.equals(Budget.UNLIMITED)
+                || spools.left().rows() == 0
+                || spools.right().rows() == 0) {
             return List.of();
         }
         List<KeyCount> heavy = join.isWhole() ? counted(join) : sampled(spools);
         return heavy.stream()
-                .filter(key -> !isLightOncePacked(key))
                 .sorted(Comparator.comparingDouble(key -> -product(key.leftRows(), key.rightRows())))
                 .limit(MAX_KEYS)
                 .toList();
@@ -32,17 +35,23 @@ record HeavyKeys(JoinSpec spec, double maxPairs) {
 
     private List<KeyCount> counted(SpoolJoin join) {
         KeyGroups groups = join.wholeGroups();
-        Windows windows = spec.band().exists() ? new Windows(spec, Both.of(join::wholeBatch), groups) : null;
+        OutputEstimator estimator = join.wholeEstimator();
         KeyGroups.Members left = groups.members().left();
         List<KeyCount> heavy = new ArrayList<>();
         for (int group = 0; group < groups.count(); group++) {
-            if (groups.pairs(group) > maxPairs && (windows == null || windows.pairs(group) > maxPairs)) {
+            if (isHeavy(groups, group, estimator)) {
                 long hash = routingHash(join, left.positions()[left.starts()[group]]);
                 heavy.add(new KeyCount(
                         hash, left.rows(group), groups.members().right().rows(group)));
             }
         }
         return heavy;
+    }
+
+    private boolean isHeavy(KeyGroups groups, int group, OutputEstimator estimator) {
+        return (spec.filtered() && estimator.looksAtMore(group, budget.keyPairs()))
+                || (estimator.mayExceed((double) groups.pairs(group), budget.keyOutput())
+                        && estimator.of(group, budget.keyOutput()).exceeds(budget.keyOutput()));
     }
 
     private long routingHash(SpoolJoin join, int leftRow) {
@@ -60,13 +69,14 @@ record HeavyKeys(JoinSpec spec, double maxPairs) {
             spools.on(side).batches().forEachRemaining(sampler::add);
             profiles.add(sampler.profile());
         }
+        double pairBytes = spools.left().meanRowBytes() + spools.right().meanRowBytes();
+        double maxPairs = Math.min(budget.keyOutput().rows(), budget.keyOutput().bytes() / pairBytes);
         return Profile.merge(profiles).keys().stream()
-                .filter(key -> product(key.leftRows(), key.rightRows()) > maxPairs)
+                .filter(key -> (spec.band().exists()
+                                ? product(key.leftRows(), key.rightRows())
+                                : spec.pairs(key.leftRows(), key.rightRows()))
+                        > maxPairs)
                 .toList();
-    }
-
-    private boolean isLightOncePacked(KeyCount key) {
-        return spec.packs(key.leftRows(), key.rightRows()) && spec.pairs(key.leftRows(), key.rightRows()) <= maxPairs;
     }
 
     private static double product(long leftRows, long rightRows) {

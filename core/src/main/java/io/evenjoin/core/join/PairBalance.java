@@ -30,9 +30,7 @@ final class PairBalance {
 
     void grouped(Both<Batch> slices, KeyGroups groups) {
         unaccounted -= (long) slices.left().rows() * slices.right().rows();
-        for (int group = 0; group < groups.count(); group++) {
-            unaccounted += groups.pairs(group);
-        }
+        unaccounted += groups.pairs();
     }
 
     void rejected(long pairs) {

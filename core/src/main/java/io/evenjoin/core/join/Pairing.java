@@ -39,11 +39,13 @@ final class Pairing implements Pieces {
     private int outerDone;
     private int innerDone;
 
+    /** @param windows null if there is no band */
     Pairing(
             JoinSpec spec,
             PairFilter filter,
             Both<Loaded> sides,
             KeyGroups groups,
+            Windows windows,
             PairBalance balance,
             Workspace workspace) {
         this.spec = spec;
@@ -52,7 +54,7 @@ final class Pairing implements Pieces {
         this.groups = groups;
         this.balance = balance;
         this.workspace = workspace;
-        windows = spec.band().exists() ? new Windows(spec, sides.map(Loaded::batch), groups) : null;
+        this.windows = windows;
         outerSide = Windows.outerSide(spec);
         outer = groups.members().on(outerSide);
         inner = groups.members().on(outerSide.other());
@@ -193,9 +195,7 @@ final class Pairing implements Pieces {
     }
 
     private Tile.Chunk chunk(Side side) {
-        Members members = groups.members().on(side);
-        return new Tile.Chunk(
-                sides.on(side).batch(), members.positions(), members.starts()[group], members.starts()[group + 1]);
+        return Tile.Chunk.of(sides.on(side).batch(), groups.members().on(side), group);
     }
 
     private void markWholeGroups(Side side) {

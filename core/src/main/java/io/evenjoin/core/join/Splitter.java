@@ -4,16 +4,19 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.key.Key;
-import io.evenjoin.core.key.KeyIndex;
 import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.SlotBuffer;
 import io.evenjoin.core.shuffle.Tally;
 import io.evenjoin.core.spec.JoinSpec;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,7 +38,7 @@ record Splitter(JoinSpec spec, Workspace workspace) {
 
     /** Takes in a fetch, in parts that should each fit in memory with room to spare. */
     List<Both<Spool>> receive(Fetch fetch, Iterator<Block> blocks) {
-        Division division = byHash(Workspace.workingBytes(fetch.rows(), fetch.bytes()), 0);
+        Division division = byHash(Workspace.workingBytes(fetch.rows(), fetch.bytes()), KeyOrder.of(fetch.round()));
         Both<BatchBuilder> unpacked = spec.shapes().map(shapes -> new BatchBuilder(shapes, 0));
         fetch.receive(blocks, block -> {
             BatchBuilder rows = unpacked.on(block.header().side());
@@ -46,27 +49,38 @@ record Splitter(JoinSpec spec, Workspace workspace) {
         return division.finish();
     }
 
-    /** Divides a part again, differently at each depth, and discards it. */
-    List<Both<Spool>> split(Both<Spool> spools, int depth) {
-        return byHash(spools.left().workingBytes() + spools.right().workingBytes(), depth)
+    /** Divides a part again, within its range of the order, and discards it. */
+    List<Both<Spool>> split(Both<Spool> spools, KeyOrder order) {
+        return byHash(spools.left().workingBytes() + spools.right().workingBytes(), order)
                 .of(spools);
     }
 
     /** Discards the spools. */
-    Both<Spool> without(Both<Spool> spools, List<Long> hashes) {
-        KeyIndex unwanted =
-                new KeyIndex(hashes.stream().mapToLong(Long::longValue).toArray());
-        return new Division(this, 1, hash -> unwanted.indexOf(hash) == KeyIndex.ABSENT ? 0 : SlotBuffer.DROP)
+    Both<Spool> without(Both<Spool> spools, LongPredicate unwantedHash) {
+        return new Division(this, 1, hash -> unwantedHash.test(hash) ? SlotBuffer.DROP : 0)
                 .of(spools)
                 .get(0);
     }
 
-    private Division byHash(long workingBytes, int depth) {
+    /** The place of the first key, or the end if there are no rows. */
+    long firstPlace(Both<Spool> spools, KeyOrder order) {
+        LongSummaryStatistics places = LongStream.of(KeyOrder.END).summaryStatistics();
+        for (Side side : Side.values()) {
+            spools.on(side).batches().forEachRemaining(batch -> {
+                long[] hashes = new long[batch.rows()];
+                spec.hashKeys(side, batch, hashes);
+                Arrays.stream(hashes).map(order::place).forEach(places);
+            });
+        }
+        return places.getMin();
+    }
+
+    private Division byHash(long workingBytes, KeyOrder order) {
         long partBytes = Math.min(
                 workspace.workingBytes() / 2 + 1,
                 CACHES_PER_PART * spec.tuning().cacheBytes());
         int parts = (int) Math.min(MAX_PARTS, workingBytes / partBytes + 1);
-        return new Division(this, parts, hash -> Key.reduce(Key.mix(hash + depth), parts));
+        return new Division(this, parts, hash -> order.part(hash, parts));
     }
 
     private static final class Division {

@@ -104,6 +104,10 @@ public final class Spool {
         return tally.rows();
     }
 
+    double meanRowBytes() {
+        return (double) tally.bytes() / (double) tally.rows();
+    }
+
     long workingBytes() {
         return Workspace.workingBytes(tally.rows(), tally.bytes());
     }

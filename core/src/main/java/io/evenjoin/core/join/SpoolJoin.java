@@ -6,12 +6,15 @@ import static io.evenjoin.core.batch.Side.RIGHT;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.Spool.Slice;
 import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.plan.Share;
 import io.evenjoin.core.result.Pieces;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType.Alone;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Joins two spools of any size in bounded memory: every slice of one with every slice of the other, remembering the
@@ -26,10 +29,18 @@ final class SpoolJoin {
     private final Both<Matches> matches;
     private final Side smaller;
     private final Both<List<Slice>> slices;
-    private Both<Slice> groupedSlices;
-    private KeyGroups groups;
+    private final Share share;
+    private Grouped grouped;
+
+    /** Two slices, ready to be paired. The windows are null if there is no band. */
+    private record Grouped(Both<Slice> slices, KeyGroups groups, Windows windows) {}
 
     SpoolJoin(JoinSpec spec, PairFilter filter, Both<Spool> spools, Workspace workspace) {
+        this(spec, filter, spools, Share.WHOLE, workspace);
+    }
+
+    SpoolJoin(JoinSpec spec, PairFilter filter, Both<Spool> spools, Share share, Workspace workspace) {
+        this.share = share;
         this.spec = spec;
         this.filter = filter;
         this.spools = spools;
@@ -48,7 +59,29 @@ final class SpoolJoin {
     }
 
     KeyGroups wholeGroups() {
-        return groups(slices.map(only -> only.get(0)));
+        return grouped(slices.map(only -> only.get(0))).groups();
+    }
+
+    OutputEstimator wholeEstimator() {
+        return estimator(slices.map(only -> only.get(0)));
+    }
+
+    /**
+     * What {@link #pairs} would emit, if that is more than the limit.
+     *
+     * @param resolution the least output that must be told well
+     */
+    Optional<Volume> outputAbove(Volume limit, Volume resolution) {
+        if (limit.equals(Volume.UNLIMITED)
+                || (isWhole()
+                        && !wholeEstimator().mayExceed((double) wholeGroups().pairs(), limit))) {
+            return Optional.empty();
+        }
+        Volume output = Volume.NONE;
+        for (Both<Slice> chosen : slicePairs()) {
+            output = output.plus(estimator(chosen).ofAll(resolution));
+        }
+        return Optional.of(output).filter(found -> found.exceeds(limit));
     }
 
     Batch wholeBatch(Side side) {
@@ -60,10 +93,7 @@ final class SpoolJoin {
     }
 
     Pieces pairs() {
-        return balance.checking(Pieces.ofEach(
-                slices.on(smaller),
-                outer -> Pieces.ofEach(
-                        slices.on(smaller.other()), inner -> pairs(Both.of(side -> side == smaller ? outer : inner)))));
+        return balance.checking(Pieces.ofEach(slicePairs(), this::pairs));
     }
 
     /** Call once the pairs are exhausted. */
@@ -83,22 +113,48 @@ final class SpoolJoin {
     }
 
     private Pieces pairs(Both<Slice> chosen) {
-        KeyGroups grouped = groups(chosen);
+        Grouped ready = grouped(chosen);
         Both<Loaded> sides = Both.of(side -> new Loaded(
                 spools.on(side).load(chosen.on(side)),
                 matches.on(side).rows(),
                 chosen.on(side).firstRow()));
-        balance.grouped(sides.map(Loaded::batch), grouped);
-        return new Pairing(spec, filter, sides, grouped, balance, workspace);
+        balance.grouped(sides.map(Loaded::batch), ready.groups());
+        return new Pairing(spec, filter, sides, ready.groups(), ready.windows(), balance, workspace);
     }
 
-    private KeyGroups groups(Both<Slice> chosen) {
-        if (!chosen.equals(groupedSlices)) {
+    private List<Both<Slice>> slicePairs() {
+        return slices.on(smaller).stream()
+                .flatMap(outer -> slices.on(smaller.other()).stream()
+                        .map(inner -> Both.of(side -> side == smaller ? outer : inner)))
+                .toList();
+    }
+
+    private OutputEstimator estimator(Both<Slice> chosen) {
+        Grouped ready = grouped(chosen);
+        return new OutputEstimator(spec, filter, load(chosen), ready.groups(), ready.windows());
+    }
+
+    private Grouped grouped(Both<Slice> chosen) {
+        if (grouped == null || !chosen.equals(grouped.slices())) {
             workspace.stopIfKilled();
-            groups = null;
-            groups = KeyGroups.of(Both.of(side -> spools.on(side).load(chosen.on(side))), spec.keys(), spec.hash());
-            groupedSlices = chosen;
+            grouped = null; // Lets go of its batches before the next ones are loaded.
+            KeyGroups groups = ofShare(KeyGroups.of(load(chosen), spec.keys(), spec.hash()), chosen);
+            grouped =
+                    new Grouped(chosen, groups, spec.band().exists() ? new Windows(spec, load(chosen), groups) : null);
         }
-        return groups;
+        return grouped;
+    }
+
+    private KeyGroups ofShare(KeyGroups groups, Both<Slice> chosen) {
+        return share.equals(Share.WHOLE)
+                ? groups
+                : groups.divided(
+                        share.count(),
+                        Both.of(side ->
+                                row -> share.group(side, (long) chosen.on(side).firstRow() + row)));
+    }
+
+    private Both<Batch> load(Both<Slice> chosen) {
+        return Both.of(side -> spools.on(side).load(chosen.on(side)));
     }
 }

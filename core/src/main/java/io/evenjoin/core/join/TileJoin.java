@@ -3,8 +3,13 @@ package io.evenjoin.core.join;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.Balance;
+import io.evenjoin.core.join.TileOutcome.Rest;
+import io.evenjoin.core.key.KeyIndex;
+import io.evenjoin.core.plan.Share;
 import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.plan.TilePlan.Budget;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.PackedRows;
 import io.evenjoin.core.result.PackedChunk;
@@ -14,6 +19,7 @@ import io.evenjoin.core.result.Pieces;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.spec.JoinSpec;
 import java.math.BigInteger;
@@ -45,6 +51,7 @@ public final class TileJoin {
     private final Both<Counter> counters = Both.of(side -> new Counter());
     private final Map<Parcel.Id, RoaringBitmap> matched = new HashMap<>();
     private final List<KeyCount> passedOn = new ArrayList<>();
+    private Rest rest = Rest.NONE;
     private long pairs;
     private double bytesEmitted;
     private PackedRows packed = PackedRows.NONE;
@@ -76,7 +83,11 @@ public final class TileJoin {
                     ? splitter.receive(fetch, blocks)
                     : List.of(Spool.receive(spec, fetch, blocks, workspace));
             parts.forEach(this::count);
-            return Pieces.ofEach(parts, part -> joinBucket(bucket, without(part, bucket.passedOn()), 1))
+            KeyOrder order = KeyOrder.of(fetch.round()).within(parts.size());
+            return Pieces.ofEach(
+                            parts,
+                            part -> joinBucket(
+                                    bucket, without(part, bucket.passedOn(), bucket.joinedBelow()), order, 1))
                     .thenRun(this::requireAllRowsJoined);
         }
         Both<Spool> spools = Spool.receive(spec, fetch, blocks, workspace);
@@ -85,11 +96,14 @@ public final class TileJoin {
             return Pieces.ofEach(List.of(Side.values()), side -> store(chunk.product(), side, spools.on(side)));
         }
         SpoolJoin join = spoolJoin(spools);
+        if (tile instanceof TilePlan.Chunks chunks) {
+            join.outputAbove(chunks.budget(), chunks.budget()).ifPresent(output -> rest = new Rest(0, output));
+        }
         if (tile instanceof TilePlan.Padding padding) {
             join.matches(Side.LEFT).addAll(padding.matched());
             join.matches(Side.RIGHT).addAll(padding.matched());
         }
-        return emit(join, spools);
+        return rest.exists() ? Pieces.NONE : emit(join, spools);
     }
 
     /** Call once the pieces are exhausted. */
@@ -101,7 +115,8 @@ public final class TileJoin {
                 passedOn,
                 workspace.spilledBytes(),
                 packed,
-                bytesEmitted);
+                bytesEmitted,
+                rest);
     }
 
     private void count(Both<Spool> received) {
@@ -117,39 +132,58 @@ public final class TileJoin {
         }
     }
 
-    private Pieces joinBucket(TilePlan.Bucket bucket, Both<Spool> spools, int depth) {
+    private Pieces joinBucket(TilePlan.Bucket bucket, Both<Spool> spools, KeyOrder order, int depth) {
+        if (rest.exists()) {
+            return passOn(spools);
+        }
         long bytes = workingBytes(spools);
         if (bytes > workspace.workingBytes() && depth <= MAX_SPLIT_DEPTH) {
-            return Pieces.ofEach(splitter.split(spools, depth), part -> {
+            List<Both<Spool>> parts = splitter.split(spools, order);
+            return Pieces.ofEach(parts, part -> {
                 boolean mostlyOneKey = workingBytes(part) > 0.9 * bytes;
-                return joinBucket(bucket, part, mostlyOneKey ? MAX_SPLIT_DEPTH + 1 : depth + 1);
+                return joinBucket(
+                        bucket, part, order.within(parts.size()), mostlyOneKey ? MAX_SPLIT_DEPTH + 1 : depth + 1);
             });
         }
-        List<Both<Spool>> parts =
-                bytes > workspace.workingBytes() ? List.of(spools) : new Clusterer(spec, workspace).cluster(spools);
-        return Pieces.ofEach(parts, part -> joinPart(bucket, part));
+        List<Both<Spool>> parts = bytes > workspace.workingBytes()
+                ? List.of(spools)
+                : new Clusterer(spec, workspace, order).cluster(spools);
+        return Pieces.ofEach(parts, part -> rest.exists() ? passOn(part) : joinPart(bucket.budget(), part, order));
     }
 
-    private Pieces joinPart(TilePlan.Bucket bucket, Both<Spool> spools) {
+    private Pieces joinPart(Budget budget, Both<Spool> spools, KeyOrder order) {
         SpoolJoin join = spoolJoin(spools);
-        List<KeyCount> heavy = new HeavyKeys(spec, bucket.maxKeyPairs()).in(join, spools);
-        if (heavy.isEmpty()) {
-            return emit(join, spools);
-        }
+        List<KeyCount> heavy = new HeavyKeys(spec, budget).in(join, spools);
         passedOn.addAll(heavy);
-        Both<Spool> rest = without(spools, heavy.stream().map(KeyCount::hash).toList());
-        return emit(spoolJoin(rest), rest);
+        Both<Spool> light = without(spools, heavy.stream().map(KeyCount::hash).toList(), KeyOrder.END);
+        SpoolJoin ofLight = heavy.isEmpty() ? join : spoolJoin(light);
+        Volume room = budget.output().minus(new Volume((double) pairs, bytesEmitted));
+        ofLight.outputAbove(room, budget.keyOutput())
+                .ifPresent(output -> rest = new Rest(splitter.firstPlace(light, order), output));
+        return rest.exists() ? passOn(light) : emit(ofLight, light);
     }
 
-    private Both<Spool> without(Both<Spool> spools, List<Long> hashes) {
-        if (hashes.isEmpty()) {
+    private Pieces passOn(Both<Spool> spools) {
+        for (Side side : Side.values()) {
+            counters.on(side).passedOn += spools.on(side).rows();
+            spools.on(side).discard();
+        }
+        return Pieces.NONE;
+    }
+
+    /** Passes on these keys, and all from this place on. */
+    private Both<Spool> without(Both<Spool> spools, List<Long> hashes, long fromPlace) {
+        if (hashes.isEmpty() && fromPlace == KeyOrder.END) {
             return spools;
         }
-        Both<Spool> rest = splitter.without(spools, hashes);
+        KeyIndex keys = new KeyIndex(hashes.stream().mapToLong(Long::longValue).toArray());
+        KeyOrder order = KeyOrder.of(tile.fetch().round());
+        Both<Spool> kept = splitter.without(
+                spools, hash -> keys.indexOf(hash) != KeyIndex.ABSENT || order.place(hash) >= fromPlace);
         for (Side side : Side.values()) {
-            counters.on(side).passedOn += spools.on(side).rows() - rest.on(side).rows();
+            counters.on(side).passedOn += spools.on(side).rows() - kept.on(side).rows();
         }
-        return rest;
+        return kept;
     }
 
     private Pieces emit(SpoolJoin join, Both<Spool> spools) {
@@ -196,7 +230,8 @@ public final class TileJoin {
     }
 
     private SpoolJoin spoolJoin(Both<Spool> spools) {
-        return new SpoolJoin(spec, filter, spools, workspace);
+        return new SpoolJoin(
+                spec, filter, spools, tile instanceof TilePlan.Chunks chunks ? chunks.share() : Share.WHOLE, workspace);
     }
 
     private static long workingBytes(Both<Spool> spools) {

@@ -1,12 +1,16 @@
 package io.evenjoin.core.join;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.PackedRows;
+import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.Parcel;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -24,7 +28,8 @@ public record TileOutcome(
         List<KeyCount> passedOn,
         long spilledBytes,
         PackedRows packed,
-        double bytesEmitted)
+        double bytesEmitted,
+        Rest rest)
         implements Serializable {
     public TileOutcome(
             long pairs,
@@ -32,7 +37,7 @@ public record TileOutcome(
             Map<Parcel.Id, RoaringBitmap> matched,
             List<KeyCount> passedOn,
             long spilledBytes) {
-        this(pairs, rows, matched, passedOn, spilledBytes, PackedRows.NONE, 0);
+        this(pairs, rows, matched, passedOn, spilledBytes, PackedRows.NONE, 0, Rest.NONE);
     }
 
     /**
@@ -42,6 +47,37 @@ public record TileOutcome(
      * @param settled owned here, and found to need no such row
      */
     public record Rows(long received, long alone, long settled, long passedOn) implements Serializable {}
+
+    /**
+     * What a tile left undone, because it would have gone over its budget. A hot key's tile leaves all or nothing.
+     *
+     * @param fromPlace where in its {@link KeyOrder} a bucket stopped
+     * @param output at least this much is left to emit
+     */
+    public record Rest(long fromPlace, Volume output) implements Serializable {
+        public static final Rest NONE = new Rest(KeyOrder.END, Volume.NONE);
+
+        public boolean exists() {
+            return fromPlace < KeyOrder.END;
+        }
+    }
+
+    /**
+     * The plan that emits the same rows again, if there were any to emit. What the tile decided depends on its memory and
+     * on a sample, so this plan has the decisions as facts, and no budget.
+     */
+    public Optional<TilePlan> replayOf(TilePlan tile) {
+        if (tile instanceof TilePlan.Bucket) {
+            List<Long> hashes = passedOn.stream().map(KeyCount::hash).toList();
+            return Optional.of(new TilePlan.Bucket(tile.fetch(), TilePlan.Budget.UNLIMITED, hashes, rest.fromPlace()));
+        }
+        TilePlan unlimited = tile instanceof TilePlan.Chunks chunks ? chunks.withBudget(Volume.UNLIMITED) : tile;
+        return rest.exists() ? Optional.empty() : Optional.of(unlimited);
+    }
+
+    public boolean passesRowsOn() {
+        return rows.left().passedOn() + rows.right().passedOn() > 0;
+    }
 
     public long rowsEmitted() {
         return pairs + packed.stored() + rows.left().alone() + rows.right().alone();

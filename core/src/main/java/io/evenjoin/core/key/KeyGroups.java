@@ -5,7 +5,9 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Collisions.Candidates;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The rows of two batches, grouped by key. Grouping both sides, rather than probing row by row, gives every key's exact
@@ -50,6 +52,32 @@ public record KeyGroups(int count, Both<Members> members) {
 
     public long pairs(int group) {
         return (long) members.left().rows(group) * members.right().rows(group);
+    }
+
+    /** Of all the groups. */
+    public long pairs() {
+        long pairs = 0;
+        for (int group = 0; group < count; group++) {
+            pairs += pairs(group);
+        }
+        return pairs;
+    }
+
+    /** Each group divided into so many, by the part that each of its rows' positions is given. */
+    public KeyGroups divided(int parts, Both<IntUnaryOperator> partOfRow) {
+        int divided = Math.multiplyExact(count, parts);
+        return new KeyGroups(divided, Both.of(side -> {
+            Members old = members.on(side);
+            int[] groups = new int[old.positions().length];
+            Arrays.fill(groups, divided);
+            for (int group = 0; group < count; group++) {
+                for (int i = old.starts()[group]; i < old.starts()[group + 1]; i++) {
+                    groups[old.positions()[i]] =
+                            group * parts + partOfRow.on(side).applyAsInt(old.positions()[i]);
+                }
+            }
+            return sort(groups, divided);
+        }));
     }
 
     /** A counting sort. Rows in no group carry the number {@code count}, and end up last. */

@@ -2,6 +2,7 @@ package io.evenjoin.core.plan;
 
 import io.evenjoin.core.batch.Both;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +32,18 @@ final class BucketPairs {
                                 .mapToDouble(group -> inGroup(rowsByBucket.subList(group * size, (group + 1) * size)))
                                 .min()
                                 .orElseThrow();
+    }
+
+    /** The median term of that sum: about half the pairs of an ordinary bucket, whatever a few others hold. */
+    static double median(List<Both<Long>> rowsByBucket) {
+        Both<Double> usual = Both.of(side -> median(rowsByBucket.stream().mapToDouble(rows -> rows.on(side))));
+        return median(rowsByBucket.stream()
+                .mapToDouble(rows -> (rows.left() - usual.left()) * (rows.right() - usual.right())));
+    }
+
+    static double median(DoubleStream values) {
+        double[] sorted = values.sorted().toArray();
+        return sorted[sorted.length / 2];
     }
 
     private static double inGroup(List<Both<Long>> buckets) {

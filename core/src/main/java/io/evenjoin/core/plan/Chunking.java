@@ -1,5 +1,6 @@
 package io.evenjoin.core.plan;
 
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import java.util.ArrayList;
@@ -10,16 +11,19 @@ import java.util.stream.Collectors;
 
 /** One side of a key, with its parcels grouped into chunks. No chunk is empty. */
 public record Chunking(List<List<Parcel>> chunks) {
-    /** At most {@code count} chunks, as even as the parcels allow. */
+    /** At most {@code count} chunks, as even in rows and in bytes as the parcels allow. */
     public static Chunking even(List<Parcel> parcels, long count) {
-        double total = (double) ShuffleCounts.total(parcels).rows();
+        Volume total = ShuffleCounts.total(parcels).volume();
+        double weight = parcels.stream()
+                .mapToDouble(parcel -> parcel.tally().volume().over(total))
+                .sum();
         Map<Long, List<Parcel>> chunks = new TreeMap<>();
         double before = 0;
         for (Parcel parcel : parcels) {
-            double middle = before + parcel.rows() / 2.0;
-            chunks.computeIfAbsent((long) (middle / total * count), any -> new ArrayList<>())
+            double part = parcel.tally().volume().over(total) / weight;
+            chunks.computeIfAbsent((long) ((before + part / 2) * count), any -> new ArrayList<>())
                     .add(parcel);
-            before += parcel.rows();
+            before += part;
         }
         return new Chunking(List.copyOf(chunks.values()));
     }

@@ -10,9 +10,10 @@ import java.util.List;
  * @param rows the rows that it reads
  * @param pairs the rows that it emits
  * @param bytes the size of both, or zero if nothing is known of it
+ * @param certain the part of all that which is no guess
  * @param holders the workers or hosts that have its rows on their own disks
  */
-public record Demand(long rows, double pairs, double bytes, List<String> holders) {
+public record Demand(long rows, double pairs, double bytes, Volume certain, List<String> holders) {
     private static final int PRODUCT_RATIO = 4;
 
     /** Of a task that reads these rows, and emits none. */
@@ -20,8 +21,18 @@ public record Demand(long rows, double pairs, double bytes, List<String> holders
         this(fetch.rows(), 0, (double) fetch.bytes(), holders);
     }
 
+    public Demand(long rows, double pairs, double bytes, List<String> holders) {
+        this(rows, pairs, bytes, new Volume((double) rows + pairs, bytes), holders);
+    }
+
     public Demand(long rows, double pairs, List<String> holders) {
         this(rows, pairs, 0, holders);
+    }
+
+    /** Of both tasks, where this one would run. */
+    Demand plus(Demand other) {
+        return new Demand(
+                rows + other.rows, pairs + other.pairs, bytes + other.bytes, certain.plus(other.certain), holders);
     }
 
     public Volume volume() {

@@ -33,8 +33,13 @@ public final class LoadCap {
     /** Workers whose loads differ by less than this factor are equally good choices. */
     private static final double TIE = 1.05;
 
-    /** The cap holds for each of these. The rows are certain, while a condition may leave nothing of the pairs. */
-    private static final List<ToDoubleFunction<Demand>> MEASURES = List.of(Demand::rows, Demand::load, Demand::bytes);
+    /** The cap holds for each of these, since a guess at the output may be right for some tasks and not for others. */
+    private static final List<ToDoubleFunction<Demand>> MEASURES = List.of(
+            Demand::rows,
+            Demand::load,
+            task -> task.certain().rows(),
+            Demand::bytes,
+            task -> task.certain().bytes());
 
     private final List<Demand> tasks;
     private final List<Worker> preferred;
@@ -43,6 +48,8 @@ public final class LoadCap {
     private final int coresPerWorker;
     private final Map<Worker, double[]> loads = new HashMap<>();
     private final double[] totals = new double[MEASURES.size()];
+    private final Map<Worker, Double> stageRows = new HashMap<>();
+    private final double allStageRows;
 
     /**
      * @param workers at least one
@@ -52,11 +59,14 @@ public final class LoadCap {
         this.tasks = tasks;
         this.coresPerWorker = coresPerWorker;
         placedWorkers = workers.size();
+        allStageRows = tasks.stream().mapToDouble(Demand::rows).sum();
         preferred = Placement.of(tasks, workers, earlierLoads);
         owners = preferred.toArray(Worker[]::new);
         for (Worker worker : workers) {
             Volume earlier = earlierLoads.getOrDefault(worker.name(), Volume.NONE);
-            loads.put(worker, new double[] {earlier.rows(), earlier.rows(), earlier.bytes()});
+            loads.put(
+                    worker,
+                    new double[] {earlier.rows(), earlier.rows(), earlier.rows(), earlier.bytes(), earlier.bytes()});
         }
         for (int task = 0; task < tasks.size(); task++) {
             charge(task, 1);
@@ -98,7 +108,9 @@ public final class LoadCap {
                 .mapToDouble(worker -> ratio(worker, task, 1, liveWorkers))
                 .min()
                 .orElse(Double.POSITIVE_INFINITY);
-        return within(URGENT_CAP, task, liveWorkers).or(worker -> ratio(worker, task, 1, liveWorkers) <= TIE * best);
+        return within(URGENT_CAP, task, liveWorkers)
+                .and(worker -> worker.equals(preferred(task)) || stageRatio(worker, task, liveWorkers) <= URGENT_CAP)
+                .or(worker -> ratio(worker, task, 1, liveWorkers) <= TIE * best);
     }
 
     /** All of a worker's cores may take such a task at once, before any of them is assigned. */
@@ -118,7 +130,15 @@ public final class LoadCap {
         return ratio;
     }
 
+    /** The same for this stage's rows alone. They may emit more than all the earlier stages, which no estimate has told. */
+    private double stageRatio(Worker worker, int task, int liveWorkers) {
+        double rows = stageRows.getOrDefault(worker, 0.0)
+                + coresPerWorker * (double) tasks.get(task).rows();
+        return rows * Math.min(placedWorkers, liveWorkers) / Math.max(1, allStageRows);
+    }
+
     private void charge(int task, int sign) {
+        stageRows.merge(owners[task], sign * (double) tasks.get(task).rows(), Double::sum);
         double[] load = loadOf(owners[task]);
         Arrays.setAll(load, measure -> load[measure] + sign * size(task, measure));
     }

@@ -4,11 +4,13 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.Routes.HotRoute;
 import io.evenjoin.core.shuffle.Routes.Lanes;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -35,22 +37,37 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     /** Each bucket costs every mapper's worker a block to serve. Beyond this many, that outweighs small buckets' gain. */
     private static final int CHEAP_BUCKETS = 1000;
 
+    /** For each core. What a bucket passes on may be few rows with many pairs. */
+    private static final int MIN_LATER_BUCKETS = 4;
+
     public Routes firstRound(Profile profile) {
         int buckets = buckets(profile);
         double pairs = profile.keys().stream().mapToDouble(this::pairs).sum();
         Limits limits = Limits.of(
                 spec.tuning(), buckets, profile.rows().left() + profile.rows().right(), pairs);
         return routes(
-                1, buckets, new Shortlist(this, limits, profile.unseenRows()).of(profile.keys()), Map.of(), limits);
+                1,
+                buckets,
+                new Shortlist(this, limits, profile.unseenRows()).of(profile.keys()),
+                Map.of(),
+                new long[0],
+                limits);
     }
 
     /**
-     * Routes only the keys that the round before passed on.
+     * Routes only what the round before passed on.
      *
      * @param cuts by hash, for the keys that are cut by range
+     * @param joinedBelow see {@link Routes}
      */
-    public Routes laterRound(int round, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, Limits limits) {
-        return routes(round, 0, keys, cuts, limits);
+    public Routes laterRound(
+            int round, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, long[] joinedBelow, Limits limits) {
+        int buckets = Math.max(
+                joinedBelow.length,
+                Math.min(
+                        MIN_LATER_BUCKETS * spec.tuning().cores(), spec.tuning().maxBuckets()));
+        boolean allJoined = Arrays.stream(joinedBelow).allMatch(place -> place == KeyOrder.END);
+        return routes(round, allJoined ? 0 : buckets, keys, cuts, joinedBelow, limits);
     }
 
     /** The most rows that a parcel of this side of the key should have. */
@@ -91,7 +108,13 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         return Grid.of(sizes.left(), sizes.right(), pairs(key), limits);
     }
 
-    private Routes routes(int round, int buckets, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, Limits limits) {
+    private Routes routes(
+            int round,
+            int buckets,
+            List<KeyCount> keys,
+            Map<Long, Both<long[]>> cuts,
+            long[] joinedBelow,
+            Limits limits) {
         List<HotRoute> hotRoutes = new ArrayList<>();
         int slots = Routes.firstHotSlot(buckets);
         for (KeyCount key : keys) {
@@ -100,7 +123,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
             hotRoutes.add(new HotRoute(key.hash(), new Both<>(left, right)));
             slots += left.count() + right.count();
         }
-        return new Routes(round, buckets, hotRoutes, slots);
+        return new Routes(round, buckets, hotRoutes, slots, joinedBelow);
     }
 
     private Lanes lanes(KeyCount key, Side side, int firstSlot, Map<Long, Both<long[]>> cuts, Limits limits) {

@@ -2,6 +2,7 @@ package io.evenjoin.core.plan;
 
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Tally;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -15,7 +16,7 @@ public record Task(List<TilePlan> tiles, Demand demand) {
     private static final int MAX_PACKED_PARCELS = 1024;
 
     public static Task of(TilePlan tile, double pairs, List<String> holders) {
-        return of(tile, tile.fetch().output(pairs), holders);
+        return of(tile, Tally.output(tile.fetch().expected(), pairs), holders);
     }
 
     public static Task of(TilePlan tile, Volume output, List<String> holders) {
@@ -23,6 +24,15 @@ public record Task(List<TilePlan> tiles, Demand demand) {
         return new Task(
                 List.of(tile),
                 new Demand(fetch.rows(), output.rows(), (double) fetch.bytes() + output.bytes(), holders));
+    }
+
+    /** For a tile that may emit nothing of this. */
+    static Task ofGuessed(TilePlan tile, Volume output, List<String> holders) {
+        Demand guess = of(tile, output, holders).demand();
+        return new Task(
+                List.of(tile),
+                new Demand(
+                        guess.rows(), guess.pairs(), guess.bytes(), tile.fetch().volume(), holders));
     }
 
     /** Merges light tasks that want the same worker, since each task costs a launch and a file. */
@@ -36,6 +46,8 @@ public record Task(List<TilePlan> tiles, Demand demand) {
             Task merged = earlier == null ? task : earlier.plus(task);
             boolean fits = merged.demand.rows() <= limits.taskRows()
                     && merged.demand.pairs() <= limits.taskPairs()
+                    && merged.demand.bytes()
+                            <= Limits.TOLERATED_WIDTH * limits.taskLoad().bytes()
                     && merged.parcels() <= MAX_PACKED_PARCELS;
             if (earlier != null && !fits) {
                 packed.add(earlier);
@@ -69,12 +81,6 @@ public record Task(List<TilePlan> tiles, Demand demand) {
     private Task plus(Task other) {
         List<TilePlan> both = new ArrayList<>(tiles);
         both.addAll(other.tiles);
-        return new Task(
-                both,
-                new Demand(
-                        demand.rows() + other.demand.rows(),
-                        demand.pairs() + other.demand.pairs(),
-                        demand.bytes() + other.demand.bytes(),
-                        demand.holders()));
+        return new Task(both, demand.plus(other.demand));
     }
 }

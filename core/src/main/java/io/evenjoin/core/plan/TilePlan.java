@@ -2,8 +2,10 @@ package io.evenjoin.core.plan;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.Parcel;
 import java.io.Serializable;
 import java.util.List;
@@ -17,17 +19,39 @@ public sealed interface TilePlan extends Serializable {
     /**
      * A bucket of the hash shuffle. It holds all the rows of its keys, so it pads them itself.
      *
-     * @param maxKeyPairs a key with more pairs is passed on to the next round
      * @param passedOn keys that are passed on whatever their size, as when an earlier run is replayed
+     * @param joinedBelow likewise, it passes on all the keys from this {@link KeyOrder place} on
      */
-    record Bucket(Fetch fetch, double maxKeyPairs, List<Long> passedOn) implements TilePlan {}
+    record Bucket(Fetch fetch, Budget budget, List<Long> passedOn, long joinedBelow) implements TilePlan {
+        public Bucket(Fetch fetch, Budget budget) {
+            this(fetch, budget, List.of(), KeyOrder.END);
+        }
+    }
+
+    /**
+     * How much a bucket may do. It passes the rest on to the next round.
+     *
+     * @param keyPairs the pairs of one key that it may look at
+     */
+    record Budget(double keyPairs, Volume keyOutput, Volume output) implements Serializable {
+        public static final Budget UNLIMITED = new Budget(Double.POSITIVE_INFINITY, Volume.UNLIMITED, Volume.UNLIMITED);
+    }
 
     /**
      * A left chunk and a right chunk of a hot key.
      *
      * @param shared whether a side's rows are in other tiles too; then this one reports their matches and pads nothing
+     * @param budget if it finds that it would emit more, it emits nothing and reports how much
      */
-    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared) implements TilePlan {}
+    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, Share share, Volume budget) implements TilePlan {
+        public Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared) {
+            this(fetch, path, shared, Share.WHOLE, Volume.UNLIMITED);
+        }
+
+        public Chunks withBudget(Volume output) {
+            return new Chunks(fetch, path, shared, share, output);
+        }
+    }
 
     /**
      * Rows of one side whose fate is known: those with null keys or no partners, and those whose tiles have all reported.

@@ -40,14 +40,21 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
 
     /** The key has rows on both sides. */
     public Tiling tile(KeyCount key, Both<List<Parcel>> parcels) {
+        Limits ofKey = limits.forKey(ShuffleCounts.total(parcels.left())
+                .plus(ShuffleCounts.total(parcels.right()))
+                .volume());
         if (planner.spec().band().exists()) {
-            return new BandTiler(planner.spec(), limits, counts).tile(key, parcels);
+            return new BandTiler(planner.spec(), ofKey, counts).tile(key, parcels);
         }
         Grid grid = planner.grid(key, limits);
-        Both<Chunking> chunks = Both.of(side -> Chunking.even(parcels.on(side), grid.chunks(side)));
-        if (isTooHeavy(key, grid, chunks) && canBeCutFiner(key, grid, parcels)) {
+        if (isTooHeavy(key, grid, chunks(parcels, grid)) && canBeCutFiner(key, grid, parcels)) {
             return new Tiling.CutFiner();
         }
+        return tile(key, parcels, planner.grid(key, ofKey));
+    }
+
+    private Tiling tile(KeyCount key, Both<List<Parcel>> parcels, Grid grid) {
+        Both<Chunking> chunks = chunks(parcels, grid);
         Side hot = key.leftRows() >= key.rightRows() ? LEFT : RIGHT;
         KeyPath path = pathOf(key, grid);
         if (planner.spec().packing().storesChunks()
@@ -129,6 +136,10 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
             }
         }
         return false;
+    }
+
+    private static Both<Chunking> chunks(Both<List<Parcel>> parcels, Grid grid) {
+        return Both.of(side -> Chunking.even(parcels.on(side), grid.chunks(side)));
     }
 
     private static long idealRows(KeyCount key, Grid grid, Side side) {

@@ -2,6 +2,7 @@ package io.evenjoin.core.result;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.KeyGroups;
 
 /**
  * Every row of a left chunk beside every row of a right chunk, unexpanded. Either chunk may have from two to millions
@@ -10,6 +11,10 @@ import io.evenjoin.core.batch.Side;
 public record Tile(Chunk left, Chunk right) implements Piece {
     /** Some of one side's rows of a key: those at {@code positions[from .. to)} of the batch. */
     public record Chunk(Batch batch, int[] positions, int from, int to) {
+        public static Chunk of(Batch batch, KeyGroups.Members members, int group) {
+            return new Chunk(batch, members.positions(), members.starts()[group], members.starts()[group + 1]);
+        }
+
         public int rows() {
             return to - from;
         }

@@ -96,9 +96,8 @@ public final class Ledger {
             passedOn(side, rows.on(side).passedOn());
             aloneRows += rows.on(side).alone();
         }
-        if (tile instanceof TilePlan.Chunks) {
-            areaOwed = areaOwed.subtract(
-                    BigInteger.valueOf(rows.left().received() * rows.right().received()));
+        if (tile instanceof TilePlan.Chunks chunks && !outcome.rest().exists()) {
+            areaOwed = areaOwed.subtract(BigInteger.valueOf(chunks.share().area(rows.map(TileOutcome.Rows::received))));
         } else if (tile instanceof TilePlan.Bucket) {
             bucketRowsOwed -= rows.left().received() + rows.right().received();
         } else if (tile instanceof TilePlan.Packed) {

@@ -49,13 +49,6 @@ public final class Loads {
         ofTiles.merge(worker, load, Load::plus);
     }
 
-    /** By worker name. */
-    public Map<String, Long> soFar() {
-        Map<String, Long> loads = new HashMap<>();
-        all().forEach((worker, load) -> loads.put(worker, load.rowsIn() + load.rowsOut()));
-        return loads;
-    }
-
     /** By worker name, in rows and in bytes. */
     public Map<String, Volume> volumes() {
         Map<String, Volume> volumes = new HashMap<>();

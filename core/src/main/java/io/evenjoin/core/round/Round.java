@@ -2,13 +2,14 @@ package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Broadcasts;
 import io.evenjoin.core.plan.Buckets;
-import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Limits;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TileBudgets;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.plan.Tiler;
 import io.evenjoin.core.plan.Tiling;
@@ -16,13 +17,11 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.round.Stages.Finished;
-import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +38,12 @@ final class Round {
     private final Tiler tiler;
     private final PaddingPlan withoutPartners;
     private final PaddingPlan afterTiles;
-    private final Map<Long, KeyCount> passedOn = new LinkedHashMap<>();
-    private final Map<Long, Both<long[]>> cuts = new HashMap<>();
-    private final List<Source> sources = new ArrayList<>();
+    private final TileBudgets budgets;
+    private final Leftovers leftovers;
+    private final List<Declined> declined = new ArrayList<>();
+
+    /** A tile that emitted nothing, since it found that it would emit this much. */
+    private record Declined(TilePlan.Chunks tile, Volume output) {}
 
     Round(Planner planner, Workload workload, ShuffleCounts counts, Ledger ledger) {
         this.planner = planner;
@@ -53,16 +55,19 @@ final class Round {
             Both<Long> rows = parcels.map(each -> ShuffleCounts.total(each).rows());
             hotKeys.put(new KeyCount(route.hash(), rows.left(), rows.right()), parcels);
         });
-        hotKeys.forEach((key, parcels) -> workload.learn(key.hash(), Tiler.pairs(planner.spec(), key, parcels)));
-        limits = workload.limits();
+        limits = workload.limits(hotKeys.entrySet().stream()
+                .map(key -> learn(key.getKey(), key.getValue()))
+                .reduce(Volume.NONE, Volume::plus));
         Limits ofTiles =
                 counts.isOnOneWorker() ? limits : planner.sparingBytes(limits, hotKeys.keySet(), workload.inputBytes());
         tiler = new Tiler(planner, ofTiles, counts, new Broadcasts(counts));
+        budgets = new TileBudgets(planner.spec(), ofTiles);
+        leftovers = new Leftovers(planner, workload, counts, ledger);
         withoutPartners = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
         afterTiles = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
     }
 
-    void run(Stages stages) {
+    Leftovers run(Stages stages) {
         List<Task> tiles = new ArrayList<>();
         hotKeys.forEach((key, parcels) -> tiles.addAll(tilesOf(key, parcels)));
         for (Side side : Side.values()) {
@@ -72,29 +77,52 @@ final class Round {
         List<Task> tasks = new ArrayList<>(Task.pack(tiles, limits));
         // Hot tasks start first: how long they take is least known, and buckets fill the gaps.
         tasks.sort(Comparator.comparingDouble(task -> -task.demand().load()));
-        List<Task> buckets = new Buckets(planner.spec(), limits, counts).tasks();
-        buckets.forEach(bucket -> ledger.bucketed(bucket.demand().rows()));
+        List<Task> buckets = bucketTasks();
         // Only on one worker do buckets share the products' tasks, which are too heavy for a fast worker to take over.
+
         join(
                 stages,
                 "join",
                 counts.isOnOneWorker()
                         ? Task.blend(tasks, buckets)
                         : Stream.concat(tasks.stream(), buckets.stream()).toList());
+        join(stages, "spread", sharesOfDeclined());
         join(stages, "pad", Task.pack(afterTiles.tasks(), limits));
+        return leftovers;
     }
 
-    List<KeyCount> passedOn() {
-        return List.copyOf(passedOn.values());
+    /** Returns the key's expected output. */
+    private Volume learn(KeyCount key, Both<List<Parcel>> parcels) {
+        double pairs = Tiler.pairs(planner.spec(), key, parcels);
+        workload.learn(key.hash(), pairs);
+        return TileBudgets.expectedOutput(planner.spec(), parcels.map(ShuffleCounts::total), pairs);
     }
 
-    Map<Long, Both<long[]>> cuts() {
-        return cuts;
+    private List<Task> bucketTasks() {
+        Buckets buckets = new Buckets(planner.spec(), limits, counts);
+        buckets.tooHeavy().forEach(bucket -> leftovers.addBucket(bucket, limits));
+        List<Task> tasks = buckets.tasks();
+        tasks.forEach(bucket -> ledger.bucketed(bucket.demand().rows()));
+        return tasks;
     }
 
-    /** Where the rows of the keys passed on are. */
-    List<Source> sources() {
-        return sources;
+    private List<Task> sharesOfDeclined() {
+        Limits known = workload.limits(declined.stream().map(Declined::output).reduce(Volume.NONE, Volume::plus));
+        TileBudgets wider = new TileBudgets(planner.spec(), known);
+        List<Task> tasks = new ArrayList<>();
+        declined.forEach(
+                each -> tasks.addAll(inPlaceOf(each.tile(), wider.spread(each.tile(), each.output(), List.of()))));
+        return Task.pack(tasks, known);
+    }
+
+    /** No share has all of a row's partners, so the padding that the tile owned must wait for them all. */
+    private List<Task> inPlaceOf(TilePlan.Chunks tile, List<Task> shares) {
+        for (Side side : Side.values()) {
+            if (shares.size() > 1 && tile.owns(side)) {
+                afterTiles.add(side, counts.parcels(tile.fetch()).on(side));
+            }
+        }
+        return shares;
     }
 
     private List<Task> tilesOf(KeyCount key, Both<List<Parcel>> parcels) {
@@ -109,11 +137,9 @@ final class Round {
             ledger.packed(packed.key());
             return packed.tasks();
         }
-        if (decision instanceof Tiling.CutByRange byRange) {
-            cuts.put(key.hash(), byRange.cuts());
-        }
+
         if (!(decision instanceof Tiling.Tiles tiling)) {
-            cutAgain(key, parcels);
+            leftovers.addHotKey(key, parcels, decision, limits);
             return List.of();
         }
         ledger.tiled(tiling.key(), tiling.prunedPairs());
@@ -122,7 +148,12 @@ final class Round {
                 afterTiles.add(side, parcels.on(side));
             }
         }
-        return tiling.tasks();
+        List<Task> tasks = new ArrayList<>();
+        for (Task task : tiling.tasks()) {
+            TilePlan.Chunks tile = (TilePlan.Chunks) task.tiles().get(0);
+            tasks.addAll(inPlaceOf(tile, budgets.plan(tile, task.demand())));
+        }
+        return tasks;
     }
 
     private void reportWithoutPartners(KeyCount key) {
@@ -133,16 +164,6 @@ final class Round {
                     new HotKey(
                             label, key.hash(), key.leftRows(), key.rightRows(), KeyPath.HOT_IN_ONE, true, 0, 0, round),
                     BigInteger.ZERO);
-        }
-    }
-
-    private void cutAgain(KeyCount key, Both<List<Parcel>> parcels) {
-        passedOn.put(key.hash(), key);
-        for (Side side : Side.values()) {
-            int lanesByRange =
-                    cuts.containsKey(key.hash()) ? cuts.get(key.hash()).on(side).length + 1 : 0;
-            sources.addAll(new Recut(planner, limits, counts).sources(key, side, parcels.on(side), lanesByRange));
-            ledger.passedOn(side, key.rows(side));
         }
     }
 
@@ -165,13 +186,11 @@ final class Round {
     private void accept(String worker, TilePlan tile, TileOutcome outcome) {
         ledger.joined(worker, tile, outcome);
         afterTiles.addMatches(outcome.matched());
-        if (!outcome.passedOn().isEmpty()) {
-            for (KeyCount part : outcome.passedOn()) {
-                KeyCount key = passedOn.merge(part.hash(), part, KeyCount::plus);
-                workload.learn(key.hash(), planner.spec().pairs(key.leftRows(), key.rightRows()));
-            }
-            // The worker has kept a copy of the bucket, if it could.
-            sources.add(new Source(tile.fetch(), new Demand(tile.fetch(), List.of(worker))));
+        workload.addEmitted(outcome);
+        if (outcome.passesRowsOn()) {
+            leftovers.addRestOf(tile.fetch(), outcome, worker);
+        } else if (tile instanceof TilePlan.Chunks chunks && outcome.rest().exists()) {
+            declined.add(new Declined(chunks, outcome.rest().output()));
         }
     }
 }

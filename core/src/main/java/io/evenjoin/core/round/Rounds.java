@@ -11,9 +11,9 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
  * <pre>
  *   profile --> route 1 --> exact counts --+-- cold: buckets -------------+--> join 1 --> pad 1
  *                                          +-- hot in one: chunks in place +       |
- *                                          +-- hot in both: tiles --------+       | keys that proved heavy
+ *                                          +-- hot in both: tiles --------+       | what proved too heavy
  *                                          |                                      v
- *                                          +-- parcels too coarse -----------> route 2 --> ... --> join 2 --> pad 2
+ *                                          +-- too coarse, or too heavy -----> route 2 --> ... --> join 2 --> pad 2
  * </pre>
  *
  * Most joins end after the first round, and have nothing to pad after their tiles.
@@ -29,14 +29,12 @@ public final class Rounds {
             ledger.open(counts);
             Round round = new Round(planner, workload, counts, ledger);
             stages.expect(workload.pairs());
-            round.run(stages);
+            Leftovers leftovers = round.run(stages);
             ledger.close();
-            if (round.passedOn().isEmpty()) {
+            if (leftovers.sources().isEmpty()) {
                 return;
             }
-            counts = stages.routeAgain(
-                    planner.laterRound(counts.routes().round() + 1, round.passedOn(), round.cuts(), workload.limits()),
-                    round.sources());
+            counts = stages.routeAgain(leftovers.routes(), leftovers.sources());
         }
     }
 }

@@ -1,8 +1,11 @@
 package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Limits;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.shuffle.ShuffleCounts.Reading;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +15,7 @@ final class Workload {
     private final JoinSpec spec;
     private final ShuffleCounts input;
     private final Map<Long, Double> pairsByKey = new HashMap<>();
+    private Volume emitted = Volume.NONE;
 
     /** @param input the first round's */
     Workload(JoinSpec spec, ShuffleCounts input) {
@@ -32,11 +36,18 @@ final class Workload {
         return pairsByKey.values().stream().mapToDouble(Double::doubleValue).sum();
     }
 
-    Limits limits() {
-        return Limits.of(
-                spec.tuning(),
-                input.routes().buckets(),
-                input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT),
-                pairs());
+    void addEmitted(TileOutcome outcome) {
+        emitted = emitted.plus(new Volume((double) outcome.rowsEmitted(), outcome.bytesEmitted()));
+    }
+
+    /** @param expected the output that is known to be still to come */
+    Limits limits(Volume expected) {
+
+        long rows = input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT);
+        Volume read = new Volume(
+                (double) rows,
+                input.readings().stream().mapToDouble(Reading::bytes).sum());
+        return Limits.of(spec.tuning(), input.routes().buckets(), rows, pairs())
+                .measured(spec.tuning(), read, read.times(2).plus(emitted).plus(expected));
     }
 }

@@ -29,12 +29,6 @@ public record Fetch(int round, List<Span> spans, int parcels, Both<Tally> expect
         return expected.left().volume().plus(expected.right().volume());
     }
 
-    /** So many result rows, at the mean width of these rows on each side that has any. */
-    public Volume output(double rows) {
-        Both<Double> widths = expected.map(side -> (double) side.bytes() / (double) Math.max(1, side.rows()));
-        return new Volume(rows, rows * (widths.left() + widths.right()));
-    }
-
     /** Hands over every block, and then throws unless they add up to what the mappers first reported. */
     public void receive(Iterator<Block> blocks, Consumer<Block> taker) {
         Map<Side, Tally> received = new EnumMap<>(Map.of(Side.LEFT, Tally.NONE, Side.RIGHT, Tally.NONE));

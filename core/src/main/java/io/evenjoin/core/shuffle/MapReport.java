@@ -9,8 +9,10 @@ import java.util.Map;
  * What one mapper read and where it put it.
  *
  * @param sightings the hot keys that it saw, by hash
+ * @param dominantKeys the bytes that the heaviest keys of its buckets have at least, by hash
  */
-public record MapReport(int mapper, long bytesRead, Both<Sent> sent, Map<Long, Sighting> sightings)
+public record MapReport(
+        int mapper, long bytesRead, Both<Sent> sent, Map<Long, Sighting> sightings, Map<Long, Long> dominantKeys)
         implements Serializable {
     /** One side's rows. Arrays, not objects: a large job reports millions of these counts. */
     public record Sent(long rowsRead, long rowsDropped, int[] slots, long[] tallies, Map<Integer, Spread> spreads)
@@ -20,8 +22,7 @@ public record MapReport(int mapper, long bytesRead, Both<Sent> sent, Map<Long, S
 
         /** The tally of {@code slots[index]}. */
         public Tally tally(int index) {
-            int at = index * TALLY_WORDS;
-            return new Tally(tallies[at], tallies[at + 1], tallies[at + 2]);
+            return Tally.in(tallies, index);
         }
     }
 

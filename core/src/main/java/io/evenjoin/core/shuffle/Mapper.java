@@ -67,8 +67,11 @@ public final class Mapper implements Iterator<Block> {
                 .map(Mapper::sent)
                 .findAny()
                 .orElse(Sent.NOTHING));
+        Map<Long, Long> dominantKeys = new HashMap<>();
+        mappers.forEach(each ->
+                each.router.dominantKeys().forEach((hash, bytes) -> dominantKeys.merge(hash, bytes, Long::sum)));
         return new MapReport(
-                mapper, mappers.stream().mapToLong(each -> each.bytesRead).sum(), sent, sightings);
+                mapper, mappers.stream().mapToLong(each -> each.bytesRead).sum(), sent, sightings, dominantKeys);
     }
 
     @Override

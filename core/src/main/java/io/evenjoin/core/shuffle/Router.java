@@ -24,6 +24,7 @@ final class Router {
     private final long[] hotRowsSeen;
     private final Sighting[] sightings;
     private final Map<Integer, Spread.Builder> spreads = new HashMap<>();
+    private final DominantKeys dominantKeys;
     private long[][] bandValues;
     private long[] hashes = new long[0];
     private int[] slots = new int[0];
@@ -37,6 +38,7 @@ final class Router {
                 routes.hotRoutes().stream().mapToLong(Routes.HotRoute::hash).toArray());
         hotRowsSeen = new long[routes.hotRoutes().size()];
         sightings = new Sighting[routes.hotRoutes().size()];
+        dominantKeys = new DominantKeys(routes.round() == 1 ? 0 : routes.buckets());
     }
 
     int[] route(Batch batch) {
@@ -53,7 +55,13 @@ final class Router {
         if (side == Side.RIGHT && spec.asksOnlyExistence()) {
             dropRepeatsOfHotKeys(batch);
         }
+        dominantKeys.add(batch, hashes, slots);
         return slots;
+    }
+
+    /** None in the first round, where nearly every job ends and the vote would slow every row. */
+    Map<Long, Long> dominantKeys() {
+        return dominantKeys.heaviest();
     }
 
     /** By hash. */
@@ -73,7 +81,6 @@ final class Router {
 
     private void assignSlots(Batch batch, boolean[] unmatchable) {
         int nullKeySlot = spec.type().keepsUnmatched(side) ? routes.nullKeySlot(side) : SlotBuffer.DROP;
-        int buckets = routes.buckets();
         for (int row = 0; row < batch.rows(); row++) {
             int hot = hotKeys.indexOf(hashes[row]);
             if (unmatchable != null && unmatchable[row]) {
@@ -81,7 +88,7 @@ final class Router {
             } else if (hot != KeyIndex.ABSENT) {
                 slots[row] = nextLane(hot, batch, row);
             } else {
-                slots[row] = buckets == 0 ? SlotBuffer.DROP : Key.reduce(hashes[row], buckets);
+                slots[row] = routes.coldSlot(hashes[row]);
             }
         }
     }

@@ -15,9 +15,11 @@ import java.util.List;
  *   slots:  | bucket 0 | bucket 1 | ... | null keys | key A left lanes | key A right lanes | key B ...
  * </pre>
  *
- * @param buckets zero after the first round, where rows of other keys have been joined already and are dropped
+ * @param buckets zero after the first round, unless a bucket has handed on more than some keys
+ * @param joinedBelow for each bucket of the round before, the {@link KeyOrder place} up to which it has joined its keys
  */
-public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int slots) implements Serializable {
+public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int slots, long[] joinedBelow)
+        implements Serializable {
     public record HotRoute(long hash, Both<Lanes> lanes) implements Serializable {}
 
     /** The slots of one side of a hot key. */
@@ -62,6 +64,20 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int slots
     /** The first slot after the buckets and the null keys. */
     public static int firstHotSlot(int buckets) {
         return buckets + 2;
+    }
+
+    /** The bucket of a key that is not hot, or {@link SlotBuffer#DROP} if the round before has joined it. */
+    public int coldSlot(long hash) {
+        boolean waits = round == 1
+                || (buckets > 0
+                        && KeyOrder.of(round - 1).place(hash)
+                                >= joinedBelow[bucketOf(hash, round - 1, joinedBelow.length)]);
+        return waits ? bucketOf(hash, round, buckets) : SlotBuffer.DROP;
+    }
+
+    /** Keys that shared a bucket in one round are unlikely to in the next. */
+    static int bucketOf(long hash, int round, int buckets) {
+        return Key.reduce(round == 1 ? hash : Key.mix(hash + round), buckets);
     }
 
     public boolean cutsByRange(long hash) {

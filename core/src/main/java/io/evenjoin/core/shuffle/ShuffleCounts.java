@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class ShuffleCounts {
     private final Routes routes;
-    private final Both<Tally[]> buckets;
+    private final BucketCounts buckets;
     private final Map<Integer, NavigableMap<Integer, Parcel>> parcelsBySlot = new HashMap<>();
     private final Map<Long, Sighting> sightings = new HashMap<>();
     private final Reading[] readings;
@@ -33,9 +33,7 @@ public final class ShuffleCounts {
 
     public ShuffleCounts(Routes routes, int mappers) {
         this.routes = routes;
-        buckets = Both.of(side -> new Tally[routes.buckets()]);
-        Arrays.fill(buckets.left(), Tally.NONE);
-        Arrays.fill(buckets.right(), Tally.NONE);
+        buckets = new BucketCounts(routes, mappers);
         readings = new Reading[mappers];
     }
 
@@ -44,6 +42,7 @@ public final class ShuffleCounts {
         readings[report.mapper()] = new Reading(worker, report.rowsRead(), report.bytesRead());
         if (first) {
             report.sightings().forEach((hash, seen) -> sightings.merge(hash, seen, Sighting::and));
+            report.dominantKeys().forEach(buckets::addDominantKey);
             for (Side side : Side.values()) {
                 add(side, report.mapper(), report.sent().on(side));
             }
@@ -57,7 +56,7 @@ public final class ShuffleCounts {
             int slot = sent.slots()[i];
             bytesRouted[side.ordinal()] += sent.tally(i).bytes();
             if (slot < routes.buckets()) {
-                buckets.on(side)[slot] = buckets.on(side)[slot].plus(sent.tally(i));
+                buckets.add(side, mapper, slot, sent.tally(i));
             } else {
                 parcelsBySlot
                         .computeIfAbsent(slot, any -> new TreeMap<>())
@@ -83,8 +82,12 @@ public final class ShuffleCounts {
         return readings().stream().map(Reading::worker).distinct().count() == 1;
     }
 
-    public synchronized String holder(Parcel parcel) {
-        return readings[parcel.id().mapper()].worker();
+    public String holder(Parcel parcel) {
+        return holder(parcel.id().mapper());
+    }
+
+    public synchronized String holder(int mapper) {
+        return readings[mapper].worker();
     }
 
     public long rowsRead(Side side) {
@@ -112,12 +115,8 @@ public final class ShuffleCounts {
         return sightings.containsKey(hash) && sightings.get(hash).isOneKey();
     }
 
-    public Fetch bucket(int slot) {
-        return new Fetch(
-                routes.round(),
-                List.of(new Span(slot, 0, readings.length)),
-                readings.length,
-                buckets.map(tallies -> tallies[slot]));
+    public BucketCounts buckets() {
+        return buckets;
     }
 
     public List<Parcel> parcels(int slot) {
@@ -130,6 +129,17 @@ public final class ShuffleCounts {
                 .getOrDefault(span.slot(), Collections.emptyNavigableMap())
                 .subMap(span.fromMapper(), span.toMapper())
                 .values());
+    }
+
+    /** The parcels that were given to {@link #fetch}, which puts the left side's first. */
+    public Both<List<Parcel>> parcels(Fetch fetch) {
+        List<Parcel> all =
+                fetch.spans().stream().flatMap(span -> parcels(span).stream()).toList();
+        int left = 0;
+        for (long rows = 0; rows < fetch.expected().left().rows(); left++) {
+            rows += all.get(left).rows();
+        }
+        return new Both<>(all.subList(0, left), all.subList(left, all.size()));
     }
 
     /** The bytes that this worker must get from others. A bucket counts in full. */

@@ -1,5 +1,6 @@
 package io.evenjoin.core.shuffle;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Volume;
 import java.io.Serializable;
 
@@ -11,6 +12,25 @@ import java.io.Serializable;
  */
 public record Tally(long rows, long bytes, long fingerprint) implements Serializable {
     public static final Tally NONE = new Tally(0, 0, 0);
+
+    /** The one at this index of an array that has three words for each. */
+    static Tally in(long[] words, int index) {
+        int at = index * MapReport.Sent.TALLY_WORDS;
+        return new Tally(words[at], words[at + 1], words[at + 2]);
+    }
+
+    /** So many result rows, at the mean width of each side that has any. */
+    public static Volume output(Both<Tally> sides, double rows) {
+        Both<Double> widths = sides.map(side -> (double) side.bytes / (double) Math.max(1, side.rows));
+        return new Volume(rows, rows * (widths.left() + widths.right()));
+    }
+
+    void addTo(long[] words, int index) {
+        int at = index * MapReport.Sent.TALLY_WORDS;
+        words[at] += rows;
+        words[at + 1] += bytes;
+        words[at + 2] += fingerprint;
+    }
 
     public Volume volume() {
         return new Volume((double) rows, (double) bytes);

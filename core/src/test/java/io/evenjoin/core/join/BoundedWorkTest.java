@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
@@ -83,8 +84,8 @@ class BoundedWorkTest {
         try (Workspace workspace = workspace(memoryBytes)) {
             Both<Spool> spools = Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace);
             killed = true;
-            assertStops(spools, all -> new Splitter(spec, workspace).split(all, 1));
-            assertStops(spools, all -> new Clusterer(spec, workspace).cluster(all));
+            assertStops(spools, all -> new Splitter(spec, workspace).split(all, KeyOrder.of(1)));
+            assertStops(spools, all -> new Clusterer(spec, workspace, KeyOrder.of(1)).cluster(all));
             assertStops(
                     spools,
                     all -> new SpoolJoin(spec, null, all, workspace).pairs().next());

@@ -52,6 +52,7 @@ class PairBalanceTest {
                 candidates -> spec.filtered() ? candidates.count() / 2 : candidates.count(),
                 batches.map(batch -> new Loaded(batch, new BitSet(), 0)),
                 groups,
+                null,
                 balance,
                 workspace);
         List<Piece> pieces = new ArrayList<>();

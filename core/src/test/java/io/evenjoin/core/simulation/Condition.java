@@ -22,7 +22,11 @@ enum Condition {
     LEFT_IN_WINDOW,
     RIGHT_IN_WINDOW,
     OVERLAP,
-    WINDOW_AND_FILTER;
+    WINDOW_AND_FILTER,
+    /** A filter that passes few pairs, or all of them where rows share a place. */
+    NEAR,
+    /** Two windows, of which the join understands only the first. */
+    WINDOW_AND_NEAR;
 
     boolean holds(Row left, Row right) {
         return switch (this) {
@@ -33,15 +37,17 @@ enum Condition {
             case RIGHT_IN_WINDOW -> right.time() < left.end() && left.time() < right.time();
             case OVERLAP -> left.time() <= right.end() && right.time() < left.end();
             case WINDOW_AND_FILTER -> LEFT_IN_WINDOW.holds(left, right) && passes(left.id(), right.id());
+            case NEAR -> areNear(left.place(), right.place());
+            case WINDOW_AND_NEAR -> LEFT_IN_WINDOW.holds(left, right) && NEAR.holds(left, right);
         };
     }
 
     Band band() {
         return new Band(
                 switch (this) {
-                    case NONE, FILTER, FILTER_THAT_NONE_PASS -> List.of();
+                    case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR -> List.of();
                     case BEFORE -> List.of(bound(LEFT, TIME, TIME, true));
-                    case LEFT_IN_WINDOW, WINDOW_AND_FILTER ->
+                    case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR ->
                         List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
                     case RIGHT_IN_WINDOW -> List.of(bound(RIGHT, END, TIME, true), bound(LEFT, TIME, TIME, true));
                     case OVERLAP -> List.of(bound(LEFT, TIME, END, false), bound(RIGHT, END, TIME, true));
@@ -49,7 +55,7 @@ enum Condition {
     }
 
     boolean isFiltered() {
-        return this == FILTER || this == FILTER_THAT_NONE_PASS || this == WINDOW_AND_FILTER;
+        return this == FILTER || this == FILTER_THAT_NONE_PASS || this == WINDOW_AND_FILTER || readsPlaces();
     }
 
     int retain(Pairs pairs) {
@@ -57,12 +63,23 @@ enum Condition {
         for (int i = 0; i < pairs.count(); i++) {
             int left = pairs.leftRows()[i];
             int right = pairs.rightRows()[i];
-            if (passes(Row.valueAt(pairs.left(), Row.ID, left), Row.valueAt(pairs.right(), Row.ID, right))) {
+            int column = readsPlaces() ? Row.PLACE : Row.ID;
+            long leftValue = Row.valueAt(pairs.left(), column, left);
+            long rightValue = Row.valueAt(pairs.right(), column, right);
+            if (readsPlaces() ? areNear(leftValue, rightValue) : passes(leftValue, rightValue)) {
                 pairs.leftRows()[kept] = left;
                 pairs.rightRows()[kept++] = right;
             }
         }
         return kept;
+    }
+
+    private boolean readsPlaces() {
+        return this == NEAR || this == WINDOW_AND_NEAR;
+    }
+
+    private static boolean areNear(long leftPlace, long rightPlace) {
+        return Math.abs(leftPlace - rightPlace) <= 5;
     }
 
     private boolean passes(long leftId, long rightId) {

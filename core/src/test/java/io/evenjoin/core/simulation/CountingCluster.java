@@ -165,8 +165,9 @@ final class CountingCluster implements Stages {
     private TileOutcome outcome(TilePlan.Bucket bucket) {
         int slot = bucket.fetch().spans().get(0).slot();
         List<KeyCount> keys = keysByBucket.getOrDefault(slot, List.of());
-        List<KeyCount> heavy =
-                keys.stream().filter(key -> pairs(key) > bucket.maxKeyPairs()).toList();
+        List<KeyCount> heavy = keys.stream()
+                .filter(key -> pairs(key) > bucket.budget().keyOutput().rows())
+                .toList();
         passedOnByBucket.put(slot, heavy);
         Both<Long> received = bucket.fetch().expected().map(Tally::rows);
         double keptPairs = keys.stream()
@@ -201,7 +202,8 @@ final class CountingCluster implements Stages {
                 List.of(),
                 0,
                 new PackedRows(tile instanceof TilePlan.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO),
-                0);
+                0,
+                TileOutcome.Rest.NONE);
     }
 
     private List<KeyCount> keysIn(Fetch fetch) {

@@ -63,7 +63,7 @@ final class CountingMapper {
     /** Whatever was read and not put in a slot counts as dropped. */
     MapReport report(Both<Long> rowsRead) {
         Both<MapReport.Sent> sent = Both.of(side -> sent(side, rowsRead.on(side)));
-        return new MapReport(mapper, (rowsRead.left() + rowsRead.right()) * ROW_BYTES, sent, sightings);
+        return new MapReport(mapper, (rowsRead.left() + rowsRead.right()) * ROW_BYTES, sent, sightings, Map.of());
     }
 
     /** Each side's rows lie evenly between their extremes, and pair where those overlap. Only right rows have a width. */

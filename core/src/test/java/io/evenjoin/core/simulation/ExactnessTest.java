@@ -79,7 +79,8 @@ class ExactnessTest {
         double[] speeds = random.doubles(pick(random, 1, 2, 3, 8, 40), 0.1, 1).toArray();
         Job job = job(type, speeds.length * pick(random, 1, 1, 4), random);
         LongStream.Builder rows = LongStream.builder();
-        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, piece -> expand(piece, rows));
+        MemoryCluster cluster =
+                new MemoryCluster(job, speeds, random, spills, piece -> expand(piece, rows)).withReplays();
 
         cluster.run(pick(random, job.profile(), job.profile(), Profile.EMPTY, lieAbout(job.profile(), random)));
 
@@ -181,7 +182,7 @@ class ExactnessTest {
     private static Set<Mark> pathsItLacks(JoinType type) {
         return switch (type) {
             case INNER -> Set.of(Mark.PADDING_ACROSS_TILES);
-            case SEMI, ANTI -> Set.of(Mark.UNEXPANDED_TILE);
+            case SEMI, ANTI -> Set.of(Mark.UNEXPANDED_TILE, Mark.BUCKET_STOPPED, Mark.TILE_DECLINED, Mark.SHARES);
             default -> Set.of();
         };
     }

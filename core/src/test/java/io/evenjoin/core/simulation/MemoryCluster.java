@@ -29,6 +29,7 @@ import io.evenjoin.core.shuffle.Tally;
 import io.evenjoin.core.spec.JoinSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -56,6 +57,7 @@ final class MemoryCluster implements Stages {
     private final List<Map<Integer, List<Block>>> shuffles = new ArrayList<>();
 
     private final Set<Mark> marks = EnumSet.noneOf(Mark.class);
+    private boolean replays;
 
     /** @param speeds one for each worker */
     MemoryCluster(Job job, double[] speeds, Random random, Path spills, Consumer<Piece> result) {
@@ -66,6 +68,11 @@ final class MemoryCluster implements Stages {
         spec = job.spec();
         ledger = new Ledger(spec);
         scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, /* urgent= */ true, ledger.loads());
+    }
+
+    MemoryCluster withReplays() {
+        replays = true;
+        return this;
     }
 
     void run(Profile profile) {
@@ -95,13 +102,21 @@ final class MemoryCluster implements Stages {
         return scheduler.loadRatio();
     }
 
+    double byteLoadRatio() {
+        return scheduler.byteLoadRatio();
+    }
+
+    int rounds() {
+        return ledger.rounds();
+    }
+
     @Override
     public ShuffleCounts routeInput(Routes routes) {
         List<Demand> demands = new ArrayList<>();
         List<Supplier<List<Mapper.Input>>> inputs = new ArrayList<>();
         for (Side side : Side.values()) {
             for (List<Row> file : job.tables().on(side).files()) {
-                demands.add(new Demand(file.size(), 0, List.of()));
+                demands.add(new Demand(file.size(), 0, Table.bytes(file), List.of()));
                 inputs.add(() ->
                         List.of(input(side, Table.batches(file, job.tuning().batchRows()))));
             }
@@ -114,6 +129,7 @@ final class MemoryCluster implements Stages {
         mark(
                 Mark.CUT_BY_RANGE,
                 routes.hotRoutes().stream().anyMatch(key -> key.lanes().left() instanceof Routes.ByRange));
+        mark(Mark.HEAVY_BUCKET, Arrays.stream(routes.joinedBelow()).anyMatch(place -> place == 0));
         for (Source source : sources) {
             Both<Long> rows = source.fetch().expected().map(Tally::rows);
             boolean isChunk = rows.left() == 0 || rows.right() == 0;
@@ -134,7 +150,7 @@ final class MemoryCluster implements Stages {
         Finished[] finished = new Finished[tasks.size()];
         scheduler.run(tasks.stream().map(Task::demand).toList(), (task, worker) -> {
             List<TileOutcome> outcomes =
-                    tasks.get(task).tiles().stream().map(this::join).toList();
+                    tasks.get(task).tiles().stream().map(this::joinAndReplay).toList();
             finished[task] = new Finished(worker, outcomes);
             long emitted = outcomes.stream().mapToLong(TileOutcome::rowsEmitted).sum();
             return (double) tasks.get(task).demand().rows() + PAIR_TIME * (double) emitted;
@@ -142,19 +158,35 @@ final class MemoryCluster implements Stages {
         return List.of(finished);
     }
 
-    private TileOutcome join(TilePlan tile) {
+    /** Half the tiles emit their rows only when they are replayed, with other memory, as when Spark's operators read them. */
+    private TileOutcome joinAndReplay(TilePlan tile) {
+        if (!replays || random.nextBoolean()) {
+            return join(tile, result);
+        }
+        TileOutcome outcome = join(tile, piece -> {});
+        outcome.replayOf(tile).ifPresent(frozen -> join(frozen, result));
+        return outcome;
+    }
+
+    private TileOutcome join(TilePlan tile, Consumer<Piece> sink) {
         try (Workspace workspace = workspace()) {
             TileJoin join = new TileJoin(spec, job.condition()::retain, tile, workspace);
             Pieces pieces = join.join(read(tile.fetch()));
             for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
                 mark(Mark.UNEXPANDED_TILE, piece instanceof Tile);
-                result.accept(piece);
+                sink.accept(piece);
             }
             mark(
                     Mark.SPLIT,
                     tile instanceof TilePlan.Bucket
                             && tile.fetch().bytes() > job.tuning().taskMemoryBytes());
             mark(Mark.PASSED_ON_BY_BUCKET, !join.outcome().passedOn().isEmpty());
+            mark(
+                    tile instanceof TilePlan.Bucket ? Mark.BUCKET_STOPPED : Mark.TILE_DECLINED,
+                    join.outcome().rest().exists());
+            mark(
+                    Mark.SHARES,
+                    tile instanceof TilePlan.Chunks chunks && chunks.share().count() > 1);
             return join.outcome();
         }
     }

@@ -4,11 +4,13 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.BytesColumnBuilder;
+import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.LongColumnBuilder;
 import io.evenjoin.core.batch.Shape;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,17 +20,34 @@ import java.util.List;
  * @param key null for a row that matches nothing, unless nulls are equal
  * @param id unique on its side
  * @param end of the interval that begins at its time
+ * @param place a second coordinate, which only filters read
+ * @param width how many bytes of filler it has
  */
-record Row(Long key, long twin, int id, long time, long end) {
-    static final List<Shape> SHAPES =
-            List.of(Shape.LONG, Shape.LONG, Shape.BYTES, Shape.LONG, Shape.LONG, Shape.LONG, Shape.BYTES);
+record Row(Long key, long twin, int id, long time, long end, long place, int width) {
+    static final List<Shape> SHAPES = List.of(
+            Shape.LONG,
+            Shape.LONG,
+            Shape.BYTES,
+            Shape.LONG,
+            Shape.LONG,
+            Shape.LONG,
+            Shape.BYTES,
+            Shape.LONG,
+            Shape.BYTES);
     /** Only adds a key's parts before it mixes them, so that keys can be made to collide. */
     static final KeyHash HASH = new KeyHash(1, 1, 1L << 40);
 
     static final int ID = 3;
     static final int TIME = 4;
     static final int END = 5;
+    static final int KEYS_WITH_EMPTY_TEXT = 160;
+    static final int PLACE = 7;
     private static final int PAYLOAD = 6;
+    private static final int FILLER = 8;
+
+    Row(Long key, long twin, int id, long time, long end) {
+        this(key, twin, id, time, end, time, 0);
+    }
 
     static Key key(boolean nullsEqual) {
         return new Key(List.of(new Key.Part(0, nullsEqual), new Key.Part(1, false), new Key.Part(2, false)));
@@ -37,6 +56,16 @@ record Row(Long key, long twin, int id, long time, long end) {
     /** The second part that gives every key the same routing hash as the others of its group of {@code size}. */
     static long collidingTwin(long key, int size) {
         return size - 1L - Math.floorMod(key, size);
+    }
+
+    /** The routing hashes of keys that are multiples of {@link #KEYS_WITH_EMPTY_TEXT}, and have no twins. */
+    static long[] hashesOf(long[] keys) {
+        long[] hashes = new long[keys.length];
+        List<Column> columns =
+                new ArrayList<>(Batch.ofNulls(SHAPES, keys.length).columns());
+        columns.set(0, new LongColumn(keys, null));
+        HASH.hash(key(false), new Batch(keys.length, columns), hashes);
+        return hashes;
     }
 
     static Batch batch(List<Row> rows) {
@@ -74,6 +103,8 @@ record Row(Long key, long twin, int id, long time, long end) {
         ((LongColumnBuilder) builder.column(TIME)).appendValue(time);
         ((LongColumnBuilder) builder.column(END)).appendValue(end);
         append((BytesColumnBuilder) builder.column(PAYLOAD), payload(id));
+        ((LongColumnBuilder) builder.column(PLACE)).appendValue(place);
+        ((BytesColumnBuilder) builder.column(FILLER)).appendValue(width);
     }
 
     private static byte[] payload(int id) {

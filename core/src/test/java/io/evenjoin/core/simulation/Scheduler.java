@@ -4,17 +4,19 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.LoadCap;
 import io.evenjoin.core.plan.Worker;
 import io.evenjoin.core.round.Loads;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Spark's scheduler: a free core takes a waiting task that prefers its worker, or else one that the cap allows it. */
@@ -83,9 +85,16 @@ final class Scheduler {
 
     /** The busiest worker's load over the average. */
     double loadRatio() {
-        Map<String, Long> byWorker = loads.soFar();
-        double total =
-                (double) byWorker.values().stream().mapToLong(Long::longValue).sum();
-        return Collections.max(byWorker.values()) / (total / workers.size());
+        return ratio(Volume::rows);
+    }
+
+    double byteLoadRatio() {
+        return ratio(Volume::bytes);
+    }
+
+    private double ratio(ToDoubleFunction<Volume> measure) {
+        DoubleSummaryStatistics each =
+                loads.volumes().values().stream().mapToDouble(measure).summaryStatistics();
+        return each.getMax() / (each.getSum() / workers.size());
     }
 }

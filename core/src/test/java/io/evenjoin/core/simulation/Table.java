@@ -7,9 +7,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One side of a simulated join, in the files that its mappers read. */
 record Table(Recipe recipe, List<List<Row>> files) {
+    private static final double NARROW_ROW_BYTES = 70;
+
     enum Order {
         SCATTERED,
         BY_KEY,
@@ -44,6 +47,24 @@ record Table(Recipe recipe, List<List<Row>> files) {
         return files.stream().flatMap(List::stream).toList();
     }
 
+    /** Cut as the scan cuts a table: no file has more than its share of both the rows and the bytes. */
+    static Table evenlyCut(List<Row> rows, int count) {
+        List<List<Row>> files =
+                Stream.<List<Row>>generate(ArrayList::new).limit(count).toList();
+        double bytes = bytes(rows);
+        double before = 0;
+        for (Row row : rows) {
+            files.get((int) Math.min(count - 1, before * count)).add(row);
+            before += (1.0 / rows.size() + bytes(List.of(row)) / bytes) / 2;
+        }
+        return new Table(null, files);
+    }
+
+    /** Roughly, as a file's footer would have it. */
+    static double bytes(List<Row> rows) {
+        return rows.stream().mapToDouble(row -> NARROW_ROW_BYTES + row.width()).sum();
+    }
+
     static Iterator<Batch> batches(List<Row> file, int batchRows) {
         return IntStream.iterate(0, from -> from < file.size(), from -> from + batchRows)
                 .mapToObj(from -> Row.batch(file.subList(from, Math.min(from + batchRows, file.size()))))
@@ -52,7 +73,7 @@ record Table(Recipe recipe, List<List<Row>> files) {
 
     @Override
     public String toString() {
-        return recipe.toString();
+        return String.valueOf(recipe);
     }
 
     private static int start(Recipe recipe, int file) {

@@ -95,9 +95,7 @@ public final class JoinRun implements AutoCloseable {
             return sampler.profile();
         }));
         for (int task = 0; task < parts.size(); task++) {
-            parts.set(
-                    task,
-                    scans.knownRows().get(task).map(parts.get(task)::scaledTo).orElse(parts.get(task)));
+            parts.set(task, scans.knownRows(task).map(parts.get(task)::scaledTo).orElse(parts.get(task)));
         }
         rowsByScanTask = parts.stream()
                 .map(part -> part.rows().left() + part.rows().right())

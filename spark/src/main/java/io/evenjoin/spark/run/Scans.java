@@ -3,6 +3,7 @@ package io.evenjoin.spark.run;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Expressions;
@@ -23,24 +24,28 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 
 /** Both tables as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
-record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows) {
+record Scans(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
     static Scans of(
             SparkContext spark, Both<Table> tables, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
         Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), tuning, coverage));
-        List<Optional<Long>> knownRows = new ArrayList<>();
+        List<Optional<Volume>> knownSizes = new ArrayList<>();
         for (Side side : Side.values()) {
             // A table with no rows has no split, and yet Spark gives it a partition.
             tables.on(side)
-                    .rowsByPartition(tuning)
-                    .filter(rows -> !rows.isEmpty())
+                    .sizesByPartition(tuning)
+                    .filter(sizes -> !sizes.isEmpty())
                     .ifPresentOrElse(
-                            rows -> rows.forEach(each -> knownRows.add(Optional.of(each))),
-                            () -> knownRows.addAll(
+                            sizes -> sizes.forEach(each -> knownSizes.add(Optional.of(each))),
+                            () -> knownSizes.addAll(
                                     Collections.nCopies(sides.on(side).getNumPartitions(), Optional.empty())));
         }
         return new Scans(
                 new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()),
-                knownRows);
+                knownSizes);
+    }
+
+    Optional<Long> knownRows(int partition) {
+        return knownSizes.get(partition).map(size -> (long) size.rows());
     }
 
     /** @param rows how many each partition has, if they have been counted */
@@ -55,8 +60,9 @@ record Scans(RDD<Rows> partitions, List<Optional<Long>> knownRows) {
             demands.add(new Demand(
                     rows.size() == all.length
                             ? rows.get(index)
-                            : knownRows.get(index).orElse(1L),
+                            : knownRows(index).orElse(1L),
                     0,
+                    knownSizes.get(index).orElse(Volume.NONE).bytes(),
                     hosts));
         }
         return demands;

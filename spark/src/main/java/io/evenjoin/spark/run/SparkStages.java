@@ -4,7 +4,6 @@ import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Task;
 import io.evenjoin.core.plan.TilePlan;
-import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
@@ -18,6 +17,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
@@ -146,16 +146,10 @@ final class SparkStages<R extends Serializable> implements Stages {
         return counts;
     }
 
-    /** A bucket must pass on the very keys that it passed on the first time. */
     private static List<TilePlan> frozen(List<TilePlan> tiles, List<TileOutcome> outcomes) {
-        List<TilePlan> frozen = new ArrayList<>(tiles);
-        for (int i = 0; i < tiles.size(); i++) {
-            if (tiles.get(i) instanceof TilePlan.Bucket bucket) {
-                List<Long> passedOn =
-                        outcomes.get(i).passedOn().stream().map(KeyCount::hash).toList();
-                frozen.set(i, new TilePlan.Bucket(bucket.fetch(), Double.POSITIVE_INFINITY, passedOn));
-            }
-        }
-        return frozen;
+        return IntStream.range(0, tiles.size())
+                .boxed()
+                .flatMap(tile -> outcomes.get(tile).replayOf(tiles.get(tile)).stream())
+                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.run;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.spec.Tuning;
 import java.util.List;
 import java.util.Optional;
@@ -11,7 +12,7 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 public interface Table {
     enum Coverage {
         ALL,
-        /** A table that knows its {@link Table#rowsByPartition} may leave out rows, evenly over each partition. */
+        /** A table that knows its {@link Table#sizesByPartition} may leave out rows, evenly over each partition. */
         SAMPLE
     }
     /**
@@ -21,8 +22,8 @@ public interface Table {
      */
     RDD<Batch> scan(List<Attribute> columns, Tuning tuning, Coverage coverage);
 
-    /** How many rows each partition has, if that is known without reading them. */
-    Optional<List<Long>> rowsByPartition(Tuning tuning);
+    /** How many rows each partition has, and about how many bytes, if that is known without reading them. */
+    Optional<List<Volume>> sizesByPartition(Tuning tuning);
 
     /** Its size in files, or zero if that is unknown. */
     long storedBytes();

@@ -90,11 +90,14 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
             Iterator<Block> blocks = shuffles.read(tile.fetch(), context);
             // With all the memory that it wanted, the workspace has room for the blocks until the tile ends.
             List<Block> held = new ArrayList<>();
-            if (copies.wanted() && tile instanceof TilePlan.Bucket && kept + memory.getUsed() >= wanted) {
+            if (copies.wanted()
+                    && tile instanceof TilePlan.Bucket
+                    && tile.fetch().round() == 1
+                    && kept + memory.getUsed() >= wanted) {
                 blocks.forEachRemaining(held::add);
             }
             return join.join(held.isEmpty() ? blocks : held.iterator()).thenRun(() -> {
-                if (!held.isEmpty() && !join.outcome().passedOn().isEmpty()) {
+                if (!held.isEmpty() && join.outcome().passesRowsOn()) {
                     copies.keep(tile.fetch(), held);
                 }
                 outcomes.accept(join.outcome());

@@ -28,7 +28,7 @@ import org.apache.spark.sql.types.StructField;
 import scala.Function1;
 
 /** What must hold of a scan, and of a column in each of its files, for our reader to give exactly Spark's values. */
-record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String int96RebaseMode) {
+record Eligibility(List<String> fields, List<ScanColumn> columns, String datetimeRebaseMode, String int96RebaseMode) {
     private static final Map<DataType, Kind> KINDS = Map.ofEntries(
             Map.entry(DataTypes.BooleanType, Kind.BOOLEAN),
             Map.entry(DataTypes.ByteType, Kind.TINYINT),
@@ -70,8 +70,11 @@ record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String i
                         && !conf.parquetFieldIdReadEnabled()
                         && !conf.isParquetINT96TimestampConversion();
         return plain
-                ? Optional.of(
-                        new Eligibility(columns, options.datetimeRebaseModeInRead(), options.int96RebaseModeInRead()))
+                ? Optional.of(new Eligibility(
+                        List.of(scan.requiredSchema().fieldNames()),
+                        columns,
+                        options.datetimeRebaseModeInRead(),
+                        options.int96RebaseModeInRead()))
                 : Optional.empty();
     }
 
@@ -81,7 +84,7 @@ record Eligibility(List<ScanColumn> columns, String datetimeRebaseMode, String i
                 file,
                 hadoop,
                 footer -> Optional.of(new Checked(
-                        new FileRows(file, footer.rowGroupRows()),
+                        new FileRows(file, footer.rowGroupRows(), footer.rowGroupBytes(fields)),
                         columns.stream()
                                 .filter(column -> !footer.offers(column) || needsRebase(column, footer))
                                 .map(ScanColumn::name)

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.scan;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.spec.Tuning;
@@ -11,7 +12,6 @@ import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.scan.Eligibility.Checked;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.ScanColumn;
-import io.evenjoin.storage.scan.Slice;
 import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.scan.Thinning;
@@ -41,7 +41,7 @@ import scala.collection.immutable.Seq;
 import scala.reflect.ClassTag;
 
 /**
- * A Parquet table that we read ourselves, straight into batches and in tasks of equal numbers of rows. It stands in for
+ * A Parquet table that we read ourselves, straight into batches and in tasks of equal size. It stands in for
  * Spark's scan only where the two are sure to give the same rows, and leaves it any column that is in doubt.
  */
 public final class ParquetScan {
@@ -104,9 +104,15 @@ public final class ParquetScan {
                 .rdd();
     }
 
-    public List<Long> rowsByTask(Tuning tuning) {
+    /** The rows are exact, and the bytes are what the footers suggest. */
+    public List<Volume> sizesByTask(Tuning tuning) {
+        Map<InputFile, FileRows> byFile = new HashMap<>();
+        readableFiles.forEach(file -> byFile.put(file.file(), file));
         return Splits.even(readableFiles, tasks(tuning)).stream()
-                .map(split -> split.stream().mapToLong(Slice::rows).sum())
+                .map(split -> split.stream()
+                        .map(slice -> new Volume(
+                                (double) slice.rows(), byFile.get(slice.file()).bytes(slice)))
+                        .reduce(Volume.NONE, Volume::plus))
                 .toList();
     }
 

@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Random
 
-import io.evenjoin.core.batch.Batch
+import io.evenjoin.core.batch.{Batch, Volume}
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.rows.{Determinism, Expressions, RowBatcher, RowOrder}
 import io.evenjoin.spark.run.Table
@@ -30,8 +30,8 @@ final class PlanTable(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     parquet.map(_.batches(stored, tuning, coverage)).getOrElse(throughSpark(stored, tuning.batchRows, coverage))
   }
 
-  override def rowsByPartition(tuning: Tuning): java.util.Optional[java.util.List[java.lang.Long]] =
-    parquet.map(_.rowsByTask(tuning)).toJava
+  override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
+    parquet.map(_.sizesByTask(tuning)).toJava
 
   override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
 

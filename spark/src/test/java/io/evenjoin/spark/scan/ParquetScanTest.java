@@ -275,8 +275,10 @@ class ParquetScanTest {
 
         assertSameRows(table, Set.of("id"));
         assertSameRows(table.select("list"), Set.of());
-        assertThat(scanOf(table).orElseThrow().rowsByTask(tuning(16, 100)))
-                .hasSize(16)
+        assertThat(scanOf(table).orElseThrow().sizesByTask(tuning(16, 100)))
+                .map(size -> (long) size.rows())
+                // Sixteen by the rows, and five more for the partition that has all the fat ones.
+                .hasSize(21)
                 .allMatch(rows -> rows < 640);
     }
 

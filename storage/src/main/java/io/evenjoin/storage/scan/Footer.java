@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -58,6 +59,22 @@ public final class Footer {
 
     public long[] rowGroupRows() {
         return rowGroups().stream().mapToLong(RowGroup::getNum_rows).toArray();
+    }
+
+    /** About how large these top-level fields are in each row group, once they are decoded. */
+    public long[] rowGroupBytes(Collection<String> names) {
+        Set<String> folded = names.stream().map(Footer::fold).collect(toSet());
+        return rowGroups().stream()
+                .mapToLong(group -> group.getColumns().stream()
+                        .filter(ColumnChunk::isSetMeta_data)
+                        .map(ColumnChunk::getMeta_data)
+                        .filter(chunk -> chunk.getPath_in_schema().stream()
+                                .limit(1)
+                                .map(Footer::fold)
+                                .anyMatch(folded::contains))
+                        .mapToLong(chunk -> Math.max(0, ChunkSizes.decodedBytes(chunk)))
+                        .sum())
+                .toArray();
     }
 
     /** Whether its top-level fields have exactly these names. */

@@ -4,10 +4,13 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * Cuts a table into tasks of equal numbers of rows, however its files and row groups are sized. Starting inside a row
- * group costs a page of each column, so a cut moves to the edge of one if that is near.
+ * Cuts a table into tasks of equal numbers of rows, however its files and row groups are sized. Where rows are much wider
+ * than the others, each weighs as several, and there are more tasks. Starting inside a row group costs a page of each
+ * column, so a cut moves to the edge of one if that is near.
  *
  * <pre>
  *   files        [ a                              ][b][ c              ]
@@ -19,9 +22,28 @@ public final class Splits {
     /** A cut moves by at most a task's rows divided by this. */
     private static final int NEAR = 16;
 
+    /** Rows up to this many times the table's mean width weigh as one, since footers tell widths only roughly. */
+    private static final double ORDINARY_WIDTH = 1.25;
+
     private Splits() {}
 
-    public record FileRows(InputFile file, long[] rowGroupRows) implements Serializable {
+    /** @param rowGroupBytes the size of the wanted columns as batches */
+    public record FileRows(InputFile file, long[] rowGroupRows, long[] rowGroupBytes) implements Serializable {
+        /** Of a file whose rows are taken to be all alike. */
+        public FileRows(InputFile file, long[] rowGroupRows) {
+            this(file, rowGroupRows, new long[rowGroupRows.length]);
+        }
+
+        public double bytes(Slice slice) {
+            double bytes = 0;
+            long start = 0;
+            for (int group = 0; group < rowGroupRows.length; start += rowGroupRows[group++]) {
+                long rows = Math.min(start + rowGroupRows[group], slice.toRow()) - Math.max(start, slice.fromRow());
+                bytes += rows > 0 ? (double) rowGroupBytes[group] * (double) rows / (double) rowGroupRows[group] : 0;
+            }
+            return bytes;
+        }
+
         public long rows() {
             return Arrays.stream(rowGroupRows).sum();
         }
@@ -29,15 +51,11 @@ public final class Splits {
 
     /** Each task's slices. There are fewer tasks only if there are fewer rows. */
     public static List<List<Slice>> even(List<FileRows> files, int tasks) {
-        long[] edges = rowGroupEdges(files);
-        long rows = edges[edges.length - 1];
-        int count = (int) Math.min(tasks, rows);
         List<List<Slice>> splits = new ArrayList<>();
         int fileIndex = 0;
         long fileStart = 0;
         long position = 0;
-        for (int task = 1; task <= count; task++) {
-            long end = nearEdge(edges, rows / count * task + rows % count * task / count, rows / count / NEAR);
+        for (long end : cuts(files, tasks)) {
             List<Slice> slices = new ArrayList<>();
             while (position < end) {
                 FileRows file = files.get(fileIndex);
@@ -57,26 +75,60 @@ public final class Splits {
         return splits;
     }
 
-    /** The table's row number at which each row group starts, then its number of rows. */
-    private static long[] rowGroupEdges(List<FileRows> files) {
+    /** The table's row number at which each task ends. */
+    private static long[] cuts(List<FileRows> files, int tasks) {
         long[] rows = files.stream()
                 .flatMapToLong(file -> Arrays.stream(file.rowGroupRows()))
                 .toArray();
-        long[] edges = new long[rows.length + 1];
-        for (int group = 0; group < rows.length; group++) {
-            edges[group + 1] = edges[group] + rows[group];
+        long[] bytes = files.stream()
+                .flatMapToLong(file -> Arrays.stream(file.rowGroupBytes()))
+                .toArray();
+        long[] edges = edges(rows);
+        long allRows = edges[rows.length];
+        double rowsPerByte = allRows
+                / ORDINARY_WIDTH
+                / Math.max(1, Arrays.stream(bytes).asDoubleStream().sum());
+        long[] weights = edges(IntStream.range(0, rows.length)
+                .mapToLong(group -> rows[group] == 0 ? 0 : Math.max(rows[group], (long) (bytes[group] * rowsPerByte)))
+                .toArray());
+        long weight = weights[rows.length];
+        long count = Math.min(allRows, Math.round((double) tasks * (double) weight / (double) Math.max(1, allRows)));
+        return LongStream.rangeClosed(1, count)
+                .map(task ->
+                        nearEdge(weights, weight / count * task + weight % count * task / count, weight / count / NEAR))
+                .map(cut -> rowAt(cut, weights, edges))
+                .filter(row -> row > 0)
+                .distinct()
+                .toArray();
+    }
+
+    /** The sum of the sizes before each, then of them all. */
+    private static long[] edges(long[] sizes) {
+        long[] edges = new long[sizes.length + 1];
+        for (int group = 0; group < sizes.length; group++) {
+            edges[group + 1] = edges[group] + sizes[group];
         }
         return edges;
     }
 
-    private static long nearEdge(long[] edges, long row, long maxDistance) {
-        int found = Arrays.binarySearch(edges, row);
+    private static long rowAt(long weight, long[] weights, long[] edges) {
+        int found = Arrays.binarySearch(weights, weight);
         if (found >= 0) {
-            return row;
+            return edges[found];
+        }
+        int group = -found - 2;
+        double rowsEach = (double) (edges[group + 1] - edges[group]) / (double) (weights[group + 1] - weights[group]);
+        return edges[group] + (long) ((double) (weight - weights[group]) * rowsEach);
+    }
+
+    private static long nearEdge(long[] edges, long cut, long maxDistance) {
+        int found = Arrays.binarySearch(edges, cut);
+        if (found >= 0) {
+            return cut;
         }
         long before = edges[-found - 2];
         long after = edges[-found - 1];
-        long nearest = row - before <= after - row ? before : after;
-        return Math.abs(nearest - row) <= maxDistance ? nearest : row;
+        long nearest = cut - before <= after - cut ? before : after;
+        return Math.abs(nearest - cut) <= maxDistance ? nearest : cut;
     }
 }

@@ -48,6 +48,24 @@ class SplitsTest {
                 .containsExactly(103L, 200L, 300L);
     }
 
+    @Test
+    void givesNoTaskMuchMoreThanItsShareOfTheBytes() {
+        long[] rows = LongStream.generate(() -> 10_000).limit(50).toArray();
+        long[] bytes = LongStream.range(0, 50)
+                .map(group -> group == 0 ? 64_000_000 : 200_000)
+                .toArray();
+        FileRows file = new FileRows(new InputFile(URI.create("a"), 0), rows, bytes);
+
+        List<Slice> slices =
+                Splits.even(List.of(file), 16).stream().flatMap(List::stream).toList();
+
+        assertThat(slices.stream().mapToLong(Slice::rows).sum()).isEqualTo(file.rows());
+        assertThat(slices).allSatisfy(slice -> {
+            assertThat(slice.rows()).isLessThan(file.rows() / 16 * 9 / 8);
+            assertThat(file.bytes(slice)).isLessThan(1.4 * LongStream.of(bytes).sum() / 16);
+        });
+    }
+
     private static FileRows file(String name, long... rowGroupRows) {
         return new FileRows(new InputFile(URI.create(name), 0), rowGroupRows);
     }

@@ -1,0 +1,136 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.key.KeyGroups.Members;
+import io.evenjoin.core.result.PackedTile;
+import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.SplittableRandom;
+
+/**
+ * Tells how much the keys of two batches would emit, before any of it is emitted. Without a condition that is exact. With
+ * one, it tries the condition on a random sample of the candidate pairs, which is so thin that it costs next to nothing.
+ *
+ * <pre>
+ *   candidates   . . . . . . . . . . . . . . . . . . . . . . . .      one in 8 is tried, and two of those pass:
+ *   tried              x                 v           v                about 16 pairs
+ * </pre>
+ */
+final class OutputEstimator {
+    /** So many sampled pairs pass, of an output as large as the resolution. The error is then about a fifth. */
+    private static final int HITS = 32;
+
+    private final JoinSpec spec;
+    private final PairFilter filter;
+    private final Both<Batch> batches;
+    private final KeyGroups groups;
+    private final Windows windows;
+    private final Side outerSide;
+    private final double maxPairBytes;
+    private final SplittableRandom random;
+    private Both<int[]> sample;
+    private int sampled;
+
+    /** @param windows null if there is no band */
+    OutputEstimator(JoinSpec spec, PairFilter filter, Both<Batch> batches, KeyGroups groups, Windows windows) {
+        this.spec = spec;
+        this.filter = filter;
+        this.batches = batches;
+        this.groups = groups;
+        this.windows = windows;
+        outerSide = Windows.outerSide(spec);
+        maxPairBytes = (double) (batches.left().maxRowBytes() + batches.right().maxRowBytes());
+        random = new SplittableRandom(spec.hash().seed());
+    }
+
+    /** Whether so many pairs could be more than the limit, were they all to pass and be as wide as can be. */
+    boolean mayExceed(double pairs, Volume limit) {
+        return pairs > limit.rows() || pairs * maxPairBytes > limit.bytes();
+    }
+
+    /** Whether the key has more candidate pairs than this. */
+    boolean looksAtMore(int group, double pairs) {
+        return (double) groups.pairs(group) > pairs && (windows == null || (double) windows.pairs(group) > pairs);
+    }
+
+    /** @param resolution the least output that must be told well */
+    Volume ofAll(Volume resolution) {
+        Volume output = Volume.NONE;
+        for (int group = 0; group < groups.count(); group++) {
+            output = output.plus(of(group, resolution));
+        }
+        return output;
+    }
+
+    Volume of(int group, Volume resolution) {
+        if (groups.pairs(group) == 0 || !spec.type().emitsPairs()) {
+            return Volume.NONE;
+        }
+        if (spec.conditional()) {
+            double pairs = Math.min(resolution.rows(), resolution.bytes() / maxPairBytes);
+            return bySample(group, (long) Math.max(1, pairs / HITS));
+        }
+        Both<Tile.Chunk> chunks =
+                Both.of(side -> Tile.Chunk.of(batches.on(side), groups.members().on(side), group));
+        Tile tile = new Tile(chunks.left(), chunks.right());
+        Piece piece = spec.packs(tile.left().rows(), tile.right().rows()) ? new PackedTile(tile) : tile;
+        return new Volume((double) piece.rows(), piece.bytes());
+    }
+
+    /** @param gap the mean distance between two tries */
+    private Volume bySample(int group, long gap) {
+        Members outer = groups.members().on(outerSide);
+        Members inner = groups.members().on(outerSide.other());
+        // Finding the windows takes a sort, which pays only if it saves more tries than there are rows.
+        boolean narrows = windows != null && groups.pairs(group) / gap > outer.rows(group) + inner.rows(group);
+        if (narrows) {
+            windows.enter(group);
+        }
+        Volume passed = Volume.NONE;
+        // The lesser of two draws is distributed as the rest of a gap that began earlier.
+        long skip = Math.min(random.nextLong(2 * gap - 1), random.nextLong(2 * gap));
+        for (int i = outer.starts()[group]; i < outer.starts()[group + 1]; i++) {
+            int row = outer.positions()[i];
+            int from = narrows ? windows.from(row) : 0;
+            int count = Math.max(0, (narrows ? windows.to(row) : inner.rows(group)) - from);
+            for (; skip < count; skip += random.nextLong(1, 2 * gap)) {
+                if (take(row, inner.positions()[inner.starts()[group] + from + (int) skip])) {
+                    passed = passed.plus(trySample());
+                }
+            }
+            skip -= count;
+        }
+        return passed.plus(trySample()).times((double) gap);
+    }
+
+    /** Returns whether the sample is full. */
+    private boolean take(int outerRow, int innerRow) {
+        if (sample == null) {
+            sample = Both.of(side -> new int[spec.tuning().batchRows()]);
+        }
+        if (windows == null || windows.allows(outerRow, innerRow)) {
+            sample.on(outerSide)[sampled] = outerRow;
+            sample.on(outerSide.other())[sampled++] = innerRow;
+        }
+        return sampled == sample.left().length;
+    }
+
+    private Volume trySample() {
+        if (sampled == 0) {
+            return Volume.NONE;
+        }
+        Pairs passed = pairs(filter.retain(pairs(sampled)));
+        sampled = 0;
+        return new Volume(passed.count(), passed.bytes());
+    }
+
+    private Pairs pairs(int count) {
+        return new Pairs(batches.left(), sample.left(), batches.right(), sample.right(), count);
+    }
+}

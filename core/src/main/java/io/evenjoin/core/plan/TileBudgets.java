@@ -1,0 +1,76 @@
+package io.evenjoin.core.plan;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.plan.TilePlan.Chunks;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Tally;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a hot key's tile from emitting much more than a task's part of the load. A grid is sized by the pairs that it must
+ * look at, and neither a condition nor wide rows are spread evenly over those.
+ *
+ * <pre>
+ *   no condition    the counts give its output  -------------------------------+--&gt; too much: cut into shares
+ *   a condition     it gets a budget --&gt; it finds more, and emits nothing  ----+
+ * </pre>
+ */
+public record TileBudgets(JoinSpec spec, Limits limits) {
+    private static final int TOLERATED_OVERLOAD = 2;
+
+    /** An estimate from the parcels' samples may be this much too low without costing a stage. */
+    private static final double TOLERATED_ERROR = 1.5;
+
+    /** The output that so many candidate pairs of these rows are sure to make, or under a band are estimated to. */
+    public static Volume expectedOutput(JoinSpec spec, Both<Tally> rows, double pairs) {
+        if (spec.filtered() || !spec.type().emitsPairs()) {
+            return Volume.NONE;
+        }
+        return isPacked(spec, rows) ? rows.left().plus(rows.right()).volume() : Tally.output(rows, pairs);
+    }
+
+    /** The tasks that stand for one tile. */
+    public List<Task> plan(Chunks tile, Demand demand) {
+        Volume expected = expectedOutput(spec, tile.fetch().expected(), demand.pairs());
+        if (!spec.conditional() && !isPacked(spec, tile.fetch().expected())) {
+            return spread(tile, expected, demand.holders());
+        }
+        // A fold's tasks may run again long after this round, so they must decide nothing.
+        boolean decides = spec.conditional() && !spec.packing().folded();
+        Chunks planned = decides ? tile.withBudget(budget(demand, tile.fetch(), expected)) : tile;
+        return List.of(
+                spec.filtered()
+                        ? Task.ofGuessed(planned, new Volume(demand.pairs(), 0), demand.holders())
+                        : Task.of(planned, expected, demand.holders()));
+    }
+
+    /** The tile, or its shares, now that its output is known. Each share fetches all of the tile. */
+    public List<Task> spread(Chunks tile, Volume output, List<String> holders) {
+        double overload = output.over(limits.taskLoad().atLeast(tile.fetch().volume()));
+        if (overload <= TOLERATED_OVERLOAD) {
+            return List.of(Task.of(tile.withBudget(Volume.UNLIMITED), output, holders));
+        }
+        int count = (int) Math.ceil(overload);
+        return IntStream.range(0, count)
+                .mapToObj(index -> new Chunks(
+                        tile.fetch(), tile.path(), Both.of(side -> true), new Share(index, count), Volume.UNLIMITED))
+                .map(share -> Task.of(share, output.times(1.0 / count), List.of()))
+                .toList();
+    }
+
+    /** The room beyond the expected grows with the tile, so that a worker with many small tiles has no more of it. */
+    private Volume budget(Demand demand, Fetch fetch, Volume expected) {
+        double part =
+                Math.max((double) demand.rows() / (double) limits.taskRows(), demand.pairs() / limits.taskPairs());
+        return expected.times(TOLERATED_ERROR)
+                .plus(limits.taskLoad().times(Math.min(1, part) / 2))
+                .atLeast(fetch.volume());
+    }
+
+    private static boolean isPacked(JoinSpec spec, Both<Tally> rows) {
+        return spec.packs(rows.left().rows(), rows.right().rows());
+    }
+}

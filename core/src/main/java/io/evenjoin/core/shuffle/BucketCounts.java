@@ -1,0 +1,107 @@
+package io.evenjoin.core.shuffle;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.shuffle.Fetch.Span;
+import io.evenjoin.core.shuffle.MapReport.Sent;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the mappers put in each bucket. It is kept for ranges of mappers, so that a bucket that is too heavy for one task can
+ * be fetched in pieces. A range is a single mapper, unless that would take too much of the driver's memory.
+ */
+public final class BucketCounts {
+    /** Of 24 bytes each. */
+    private static final int MAX_TALLIES = 2 << 20;
+
+    /** A key is made hot if it has at least this part of a heavy bucket's bytes. */
+    private static final double DOMINANT_PART = 1.0 / 16;
+
+    private final Routes routes;
+    private final int mappers;
+    private final int rangeMappers;
+    private final Both<Tally[]> totals;
+    /** By range, then as {@link MapReport.Sent} has them, by bucket; null for a range that has not read that side. */
+    private final Both<long[][]> byRange;
+
+    private final Map<Integer, Map<Long, Long>> dominantKeys = new HashMap<>();
+
+    BucketCounts(Routes routes, int mappers) {
+        this.routes = routes;
+        this.mappers = mappers;
+        rangeMappers = (int) ((long) mappers * routes.buckets() / MAX_TALLIES + 1);
+        totals = Both.of(
+                side -> Collections.nCopies(routes.buckets(), Tally.NONE).toArray(Tally[]::new));
+        byRange = Both.of(side -> new long[mappers / rangeMappers + 1][]);
+    }
+
+    void add(Side side, int mapper, int bucket, Tally tally) {
+        totals.on(side)[bucket] = totals.on(side)[bucket].plus(tally);
+        int range = mapper / rangeMappers;
+        if (byRange.on(side)[range] == null) {
+            byRange.on(side)[range] = new long[routes.buckets() * Sent.TALLY_WORDS];
+        }
+        tally.addTo(byRange.on(side)[range], bucket);
+    }
+
+    void addDominantKey(long hash, long bytes) {
+        dominantKeys
+                .computeIfAbsent(Routes.bucketOf(hash, routes.round(), routes.buckets()), any -> new HashMap<>())
+                .merge(hash, bytes, Long::sum);
+    }
+
+    public Fetch whole(int bucket) {
+        return fetch(bucket, 0, mappers, totals.map(tallies -> tallies[bucket]));
+    }
+
+    /** The bucket in pieces of at most this size, or of one range. Each begins with a range that has rows in it. */
+    public List<Fetch> pieces(int bucket, Volume most) {
+        List<Fetch> pieces = new ArrayList<>();
+        for (int from = 0; from < mappers; from += rangeMappers) {
+            Fetch range = range(bucket, from);
+            if (range.rows() > 0) {
+                int last = pieces.size() - 1;
+                boolean fits = last >= 0
+                        && !pieces.get(last).volume().plus(range.volume()).exceeds(most);
+                pieces.add(fits ? joined(pieces.remove(last), range) : range);
+            }
+        }
+        return pieces;
+    }
+
+    /** The keys that are known to have a good part of the bucket, each with the rows that it may have. */
+    public List<KeyCount> dominantKeys(int bucket) {
+        Fetch all = whole(bucket);
+        return dominantKeys.getOrDefault(bucket, Map.of()).entrySet().stream()
+                .filter(key -> key.getValue() >= DOMINANT_PART * (double) all.bytes())
+                .map(key -> new KeyCount(
+                        key.getKey(),
+                        all.expected().left().rows(),
+                        all.expected().right().rows()))
+                .toList();
+    }
+
+    private Fetch range(int bucket, int fromMapper) {
+        Both<Tally> tallies = byRange.map(ranges -> ranges[fromMapper / rangeMappers])
+                .map(words -> words == null ? Tally.NONE : Tally.in(words, bucket));
+        return fetch(bucket, fromMapper, Math.min(mappers, fromMapper + rangeMappers), tallies);
+    }
+
+    private Fetch joined(Fetch first, Fetch second) {
+        Span from = first.spans().get(0);
+        Both<Tally> tallies =
+                Both.of(side -> first.expected().on(side).plus(second.expected().on(side)));
+        return fetch(from.slot(), from.fromMapper(), second.spans().get(0).toMapper(), tallies);
+    }
+
+    private Fetch fetch(int bucket, int fromMapper, int toMapper, Both<Tally> expected) {
+        return new Fetch(
+                routes.round(), List.of(new Span(bucket, fromMapper, toMapper)), toMapper - fromMapper, expected);
+    }
+}

@@ -1,0 +1,49 @@
+package io.evenjoin.core.shuffle;
+
+import io.evenjoin.core.batch.Batch;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the key that has most of a bucket's bytes, by the majority vote of Boyer and Moore. A bucket that is still too
+ * heavy after its keys have been hashed anew must have such a key, which the profile cannot see: it reads no payload.
+ */
+final class DominantKeys {
+    private static final int MAX_REPORTED = 64;
+
+    private final long[] leaders;
+    private final long[] leads;
+
+    DominantKeys(int buckets) {
+        leaders = new long[buckets];
+        leads = new long[buckets];
+    }
+
+    void add(Batch batch, long[] hashes, int[] slots) {
+        for (int row = 0; row < batch.rows() && leads.length > 0; row++) {
+            if (slots[row] != SlotBuffer.DROP && slots[row] < leads.length) {
+                vote(slots[row], hashes[row], batch.sizeBytes(row, row + 1));
+            }
+        }
+    }
+
+    /** By hash, the bytes that each key has at least. */
+    Map<Long, Long> heaviest() {
+        return IntStream.range(0, leads.length)
+                .filter(bucket -> leads[bucket] > 0)
+                .boxed()
+                .sorted(Comparator.comparingLong(bucket -> -leads[bucket]))
+                .limit(MAX_REPORTED)
+                .collect(Collectors.toMap(bucket -> leaders[bucket], bucket -> leads[bucket]));
+    }
+
+    private void vote(int bucket, long hash, long bytes) {
+        leads[bucket] += hash == leaders[bucket] ? bytes : -bytes;
+        if (leads[bucket] < 0) {
+            leaders[bucket] = hash;
+            leads[bucket] = -leads[bucket];
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.evenjoin.core.simulation;
+
+import static io.evenjoin.core.simulation.Seeds.pick;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Tuning;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * A join whose tables are made to overload a worker. It is a few dozen times smaller than the promise is for, and the
+ * least task is shrunk with it.
+ *
+ * @param firstSpeed that of the first worker, where the others have 1
+ * @param shuffled whether the clumps' rows are mixed, or lie one after another in the files
+ */
+record HostileJoin(
+        int workers,
+        int coresEach,
+        double firstSpeed,
+        JoinType type,
+        Condition condition,
+        boolean shuffled,
+        List<Clump> clumps) {
+    /** The promise is for 100,000 rows of load a worker, which is this many least tasks. */
+    private static final int LEAST_TASKS_PER_WORKER = 25;
+
+    private static final int MAX_CLUMPS = 5;
+
+    /** The busiest worker's load over the average. */
+    record Outcome(double inRows, double inBytes, int rounds) {
+        double worst() {
+            return Math.max(inRows, inBytes);
+        }
+    }
+
+    /** It starts from ordinary keys, so that there is enough load to share. */
+    static HostileJoin draw(Random random) {
+        return new HostileJoin(
+                pick(random, 3, 4, 8, 8, 16, 32),
+                pick(random, 1, 1, 1, 2),
+                pick(random, 1.0, 1.0, 1000.0, 0.001),
+                pick(random, JoinType.INNER, JoinType.FULL, pick(random, JoinType.values())),
+                pick(
+                        random,
+                        Condition.NONE,
+                        Condition.NEAR,
+                        Condition.LEFT_IN_WINDOW,
+                        pick(random, Condition.values())),
+                random.nextBoolean(),
+                List.of(pick(random, Clump.plain(8000, 1, 1), Clump.plain(100, 80, 80)), Clump.draw(random)));
+    }
+
+    /** With one clump more, or one replaced. */
+    HostileJoin mutated(Random random) {
+        List<Clump> changed = new ArrayList<>(clumps);
+        if (changed.size() == MAX_CLUMPS || random.nextBoolean()) {
+            changed.remove(random.nextInt(1, changed.size()));
+        }
+        changed.add(random.nextInt(1, changed.size() + 1), Clump.draw(random));
+        return new HostileJoin(workers, coresEach, firstSpeed, type, condition, shuffled, changed);
+    }
+
+    Outcome run(Path spills) {
+        Random random = new Random(1);
+        Both<Table> tables = Both.of(side -> Table.evenlyCut(rows(side, random), 2 * workers * coresEach));
+        int inputRows = tables.left().rows().size() + tables.right().rows().size();
+        int minTaskRows = Math.max(1, 2 * inputRows / workers / LEAST_TASKS_PER_WORKER);
+        Tuning tuning = new Tuning(workers * coresEach, 64 << 20, 256, minTaskRows, 64, 4);
+        Job job = new Job(type, condition, false, tuning, tables);
+        double[] speeds = new double[workers];
+        Arrays.fill(speeds, 1);
+        speeds[0] = firstSpeed;
+        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, piece -> {});
+        cluster.run(job.profile());
+        return new Outcome(cluster.loadRatio(), cluster.byteLoadRatio(), cluster.rounds());
+    }
+
+    private List<Row> rows(Side side, Random random) {
+        List<Row> rows = new ArrayList<>();
+        int keys = 0;
+        for (Clump clump : clumps) {
+            clump.addTo(rows, side, keys, random);
+            keys += clump.keys();
+        }
+        if (shuffled) {
+            Collections.shuffle(rows, random);
+        }
+        return rows;
+    }
+}

@@ -1,0 +1,131 @@
+package io.evenjoin.core.simulation;
+
+import static io.evenjoin.core.simulation.Condition.LEFT_IN_WINDOW;
+import static io.evenjoin.core.simulation.Condition.NEAR;
+import static io.evenjoin.core.simulation.Condition.NONE;
+import static io.evenjoin.core.simulation.Condition.WINDOW_AND_NEAR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.simulation.Clump.Rows;
+import io.evenjoin.core.simulation.HostileJoin.Outcome;
+import io.evenjoin.core.spec.JoinType;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The load bound, in rows and in bytes, on tables that are made to break it. For a long search, give {@code -Dcases=N}
+ * starting points and {@code -Dsteps=N} changes of each; {@code -Dseed=N} replays one.
+ */
+class WorstLoadTest {
+    private static final double BOUND = 2.0;
+    private static final Rows ONE_ROW = new Rows(1, 0, 0);
+
+    @TempDir
+    Path spills;
+
+    static Stream<Named<HostileJoin>> knownAttacks() {
+        Clump cold = Clump.plain(20_000, 1, 1);
+        return Stream.of(
+                attack("single rows in one bucket", NONE, aimed(cold)),
+                attack(
+                        "middling products in one bucket",
+                        NONE,
+                        cold,
+                        Clump.plain(64, 14, 15),
+                        aimed(Clump.plain(36, 14, 14))),
+                Named.of(
+                        "a fast worker and much unforeseen output",
+                        new HostileJoin(16, 1, 1000, JoinType.INNER, NONE, true, List.of(Clump.plain(4000, 20, 20)))),
+                attack("a key that only the filter makes heavy", NEAR, Clump.plain(200, 300, 300), crowded(300, 1)),
+                attack(
+                        "the second of two windows selects",
+                        WINDOW_AND_NEAR,
+                        new Clump(200, Clump.plain(1, 300, 300).sides(), false, 1, 0),
+                        crowded(300, 1)),
+                attack("a crowd inside a hot key", NEAR, cold, crowded(6000, 0.1)),
+                attack("a burst inside a hot key", LEFT_IN_WINDOW, crowded(60_000, 0.004)),
+                attack("a key of few, wide rows", NONE, cold, wide(new Rows(100, 1, 200_000), ONE_ROW)),
+                attack(
+                        "wide rows at the start of a hot key",
+                        NONE,
+                        cold,
+                        wide(new Rows(20_000, 0.02, 50_000), ONE_ROW)),
+                attack(
+                        "a wide row with many partners",
+                        NONE,
+                        cold,
+                        wide(new Rows(200, 0, 0), new Rows(1, 1, 100_000))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("knownAttacks")
+    void holdsAgainst(HostileJoin join) {
+        Outcome outcome = join.run(spills);
+
+        System.out.println(outcome);
+        assertThat(outcome.worst()).as("%s", outcome).isLessThanOrEqualTo(BOUND);
+    }
+
+    /** Every bucket emits far more than it reads, and so none is overloaded. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 16, 30})
+    void evenProductsTakeOneRound(int rowsOfKey) {
+        List<Clump> keys = List.of(Clump.plain(100_000 / rowsOfKey, rowsOfKey, rowsOfKey));
+
+        assertThat(new HostileJoin(4, 1, 1, JoinType.FULL, NONE, true, keys)
+                        .run(spills)
+                        .rounds())
+                .isOne();
+    }
+
+    @Test
+    void hillClimbingFindsNoWayPastIt() {
+        List<Double> worst = Seeds.check(24, this::climb).stream().sorted().toList();
+
+        System.out.printf(
+                "worst load of each search: median %.2f, highest %.2f%n",
+                worst.get(worst.size() / 2), Collections.max(worst));
+    }
+
+    private double climb(Random random) {
+        HostileJoin join = HostileJoin.draw(random);
+        Outcome outcome = join.run(spills);
+        for (int step = Integer.getInteger("steps", 5); step > 0; step--) {
+            HostileJoin changed = join.mutated(random);
+            Outcome ofChanged = changed.run(spills);
+            if (ofChanged.worst() > outcome.worst()) {
+                join = changed;
+                outcome = ofChanged;
+            }
+        }
+        assertThat(outcome.worst()).as("%s of %s", outcome, join).isLessThanOrEqualTo(BOUND);
+        return outcome.worst();
+    }
+
+    private static Named<HostileJoin> attack(String name, Condition condition, Clump... clumps) {
+        return Named.of(name, new HostileJoin(16, 1, 1, JoinType.FULL, condition, false, List.of(clumps)));
+    }
+
+    private static Clump aimed(Clump clump) {
+        return new Clump(clump.keys(), clump.sides(), true, 0, 0);
+    }
+
+    /** One key, of whose rows a part shares both its time and its place. */
+    private static Clump crowded(int rows, double part) {
+        return new Clump(1, Clump.plain(1, rows, rows).sides(), false, part, part);
+    }
+
+    private static Clump wide(Rows left, Rows right) {
+        return new Clump(1, new Both<>(left, right), false, 0, 0);
+    }
+}
