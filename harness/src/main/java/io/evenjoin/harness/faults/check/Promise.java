@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /** Each promise that a history is held against. docs/promises.md has their sources and the figures. */
 public enum Promise {
     EXACT("a committed job holds exactly the true result", Results::wrongAfterCommit, Statements::wrong),
-    ALL_OR_NOTHING("readers see nothing or a whole result", Results::partlyVisible, Statements::partlyVisible),
+    ALL_OR_NOTHING("readers see nothing or a whole result", Results::partlyVisible, ReaderClaims::broken),
     ONE_WINNER("a result never changes unless it is overwritten", Results::changed, Races::wonTwice),
     DURABLE("a committed result survives", Results::lost),
     SURVIVES_MINORITY(

@@ -3,17 +3,14 @@ package io.evenjoin.harness.faults.check;
 import io.evenjoin.harness.faults.history.Execution;
 import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.History;
-import io.evenjoin.harness.faults.history.Read;
 import io.evenjoin.harness.faults.history.Reply;
-import io.evenjoin.harness.faults.history.Sink;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Holds each execution of a statement against DuckDB's answer, against its control, and against what its plan claims. */
+/** Holds each execution of a statement against DuckDB's answer and against its control. */
 final class Statements {
     private static final Pattern OUR_JOIN = Pattern.compile("\\(\\d+\\) EvenJoin.*");
     private static final Pattern OUR_WRITE = Pattern.compile("\\(\\d+\\) EvenJoinWrite.*");
-    private static final String NO_CLAIM = "not atomic";
 
     private Statements() {}
 
@@ -27,7 +24,7 @@ final class Statements {
     static Stream<String> ofTwoVersions(History history) {
         return Trial.ours(history)
                 .filter(trial ->
-                        trial.inputChanged() && (trial.execution().finished() ? !trial.exact() : !blamesInput(trial)))
+                        trial.inputChanged() && (trial.execution().finished() ? !trial.exact() : !trial.blamesInput()))
                 .map(trial -> trial.execution().finished() ? difference(trial) : failure(trial));
     }
 
@@ -65,14 +62,6 @@ final class Statements {
                         .map(limit -> "%s was allowed %.0f s".formatted(trial, limit)));
     }
 
-    static Stream<String> partlyVisible(History history) {
-        return Trial.ours(history)
-                .filter(trial -> trial.execution().request().sink().ourWrite())
-                .flatMap(trial -> trial.reads().stream()
-                        .filter(read -> !allowed(trial, read))
-                        .map(read -> "%s showed %s %s".formatted(trial, read.rows(), read.error())));
-    }
-
     /** A statement that fell back to Spark's join or write would keep the other promises without testing them. */
     static Stream<String> notOurs(History history) {
         return Trial.ours(history)
@@ -83,39 +72,6 @@ final class Statements {
                         .noneMatch((trial.execution().request().sink().ourWrite() ? OUR_WRITE : OUR_JOIN)
                                 .asMatchPredicate()))
                 .map(trial -> trial + " has a plan without our operator or our write");
-    }
-
-    private static boolean allowed(Trial trial, Read read) {
-        Execution execution = trial.execution();
-        return switch (read.sight()) {
-            case NOTHING -> true;
-            case DAMAGED -> false;
-            // Files that could not be fetched may have gone with their version. Otherwise they must be all.
-            case UNREACHABLE ->
-                read.files().isEmpty()
-                        || execution.request().sink().overwrites()
-                        || trial.reads().stream()
-                                .anyMatch(whole -> whole.sight() == Read.Sight.ROWS
-                                        && whole.files().equals(read.files()));
-            case ROWS ->
-                execution.request().expected().contains(read.rows())
-                        ? execution.request().sink().overwrites() || mayHaveCommitted(trial)
-                        : read.purpose() == Read.Purpose.POLL && disclaimed(execution);
-        };
-    }
-
-    private static boolean mayHaveCommitted(Trial trial) {
-        return trial.execution().reply().mayHaveCommitted() && !blamesInput(trial);
-    }
-
-    /** The docs exempt no other write, whatever its plan says. */
-    private static boolean disclaimed(Execution execution) {
-        return execution.request().sink() == Sink.PARTITIONED_OVERWRITES
-                && execution.lines(Execution.PLAN).stream().anyMatch(line -> line.contains(NO_CLAIM));
-    }
-
-    private static boolean blamesInput(Trial trial) {
-        return trial.execution().reply().summary().path("error").asText().contains("INPUT_CHANGED");
     }
 
     private static Stream<Trial> failed(History history) {

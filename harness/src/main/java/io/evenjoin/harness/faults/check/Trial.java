@@ -41,6 +41,10 @@ record Trial(Execution execution, List<Fault> faults, List<Read> reads) {
                 .anyMatch(fault -> fault.kind() == FaultKind.REPLACE_INPUT || fault.kind() == FaultKind.SHORTEN_INPUT);
     }
 
+    boolean blamesInput() {
+        return execution.reply().summary().path("error").asText().contains("INPUT_CHANGED");
+    }
+
     /** What it printed, or what its folder held afterwards. */
     Optional<Fingerprint> result() {
         return execution.request().sink().stores()

@@ -114,7 +114,8 @@ class StatementsTest {
     @Test
     void catchesAPartialReadThatThePlanDidNotWarnOf() {
         execute(SPARK_WITH_JAR, PARTITIONED_OVERWRITES, 0, 10, WRITTEN, INNER)
-                .poll(5, OTHER, "a")
+                .poll(3, INNER, "a")
+                .poll(5, OTHER, "b")
                 .audit(11, FULL, "b");
         assertBroken(Promise.ALL_OR_NOTHING);
     }
@@ -129,9 +130,27 @@ class StatementsTest {
     }
 
     @Test
+    void catchesAPartialReadOfTheFirstVersionWhateverThePlanSays() {
+        execute(SPARK_WITH_JAR, PARTITIONED_OVERWRITES, 0, 10, WRITTEN_WITHOUT_CLAIM, INNER)
+                .poll(3, OTHER, "a")
+                .audit(11, FULL, "b");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
+    void catchesAMixOfTwoOverwritesWhateverThePlanSays() {
+        execute(SPARK_WITH_JAR, PARTITIONED_OVERWRITES, 0, 10, WRITTEN_WITHOUT_CLAIM, INNER)
+                .poll(3, INNER, "a")
+                .poll(5, OTHER, "a", "c")
+                .audit(11, FULL, "b", "c");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    @Test
     void catchesAPartialReadOfAFlatFolderWhateverThePlanSays() {
         execute(SPARK_WITH_JAR, OVERWRITES, 0, 10, WRITTEN_WITHOUT_CLAIM, INNER)
-                .poll(5, OTHER, "a")
+                .poll(3, INNER, "a")
+                .poll(5, OTHER, "b")
                 .audit(11, FULL, "b");
         assertBroken(Promise.ALL_OR_NOTHING);
     }

@@ -1,0 +1,72 @@
+package io.evenjoin.harness.faults.check;
+
+import io.evenjoin.harness.faults.history.Execution;
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Read;
+import io.evenjoin.harness.faults.history.Read.Sight;
+import io.evenjoin.harness.faults.history.Sink;
+import java.util.Collections;
+import java.util.stream.Stream;
+
+/**
+ * Holds the reads of a statement's folder against what docs/spark.md and the plan claim for the write.
+ *
+ * <pre>
+ *   a new folder                    nothing, or the whole result
+ *   a flat folder replaced          also an earlier version, or an error on a missing file
+ *   a partitioned folder replaced   also part of one version, but only if the plan says "not atomic"
+ * </pre>
+ */
+record ReaderClaims(Trial trial, Execution execution) {
+    static Stream<String> broken(History history) {
+        return Trial.ours(history)
+                .filter(trial -> trial.execution().request().sink().ourWrite())
+                .flatMap(trial -> trial.reads().stream()
+                        .filter(read -> !new ReaderClaims(trial, trial.execution()).allow(read))
+                        .map(read -> "%s showed %s %s".formatted(trial, read.rows(), read.error())));
+    }
+
+    private boolean allow(Read read) {
+        boolean overwrites = execution.request().sink().overwrites();
+        return switch (read.sight()) {
+            case NOTHING -> true;
+            case DAMAGED -> false;
+            case UNREACHABLE ->
+                read.files().isEmpty()
+                        || overwrites
+                        || wholeReads().anyMatch(whole -> whole.files().equals(read.files()));
+            case ROWS -> isWhole(read) ? overwrites || mayHaveCommitted() : mayBePartial(read) && !isMix(read);
+        };
+    }
+
+    private boolean mayHaveCommitted() {
+        return execution.reply().mayHaveCommitted() && !trial.blamesInput();
+    }
+
+    /** The first version makes a new folder, so there must have been files before. */
+    private boolean mayBePartial(Read read) {
+        return execution.request().sink() == Sink.PARTITIONED_OVERWRITES
+                && execution.lines(Execution.PLAN).stream().anyMatch(line -> line.contains("not atomic"))
+                && read.purpose() == Read.Purpose.POLL
+                && trial.reads().stream()
+                        .anyMatch(earlier ->
+                                !earlier.files().isEmpty() && earlier.span().endsBefore(read.span()));
+    }
+
+    private boolean isMix(Read read) {
+        return wholeReads()
+                        .filter(whole -> !Collections.disjoint(whole.files(), read.files()))
+                        .map(Read::rows)
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
+    private Stream<Read> wholeReads() {
+        return trial.reads().stream().filter(read -> read.sight() == Sight.ROWS && isWhole(read));
+    }
+
+    private boolean isWhole(Read read) {
+        return execution.request().expected().contains(read.rows());
+    }
+}
