@@ -100,8 +100,8 @@ class LocalClusterIT {
         late.environment().put("EVENJOIN_APPLICATION", "earlier");
         Started stray = cluster.launch(late);
 
-        assertThat(join.finish().succeeded().get("workers")).hasSize(3);
         stray.finish();
+        assertThat(join.finish().succeeded().get("workers")).hasSize(3);
         assertThat(stray.errSoFar()).contains("This executor's application has ended");
     }
 
@@ -133,8 +133,7 @@ class LocalClusterIT {
     }
 
     private static Started startJoin(String out, String... options) throws IOException {
-        return cluster.startOnCluster(
-                "join", "/tables/left", "/tables/right", "--on=k", "--out", out, List.of(options));
+        return cluster.startHeld("join", "/tables/left", "/tables/right", "--on=k", "--out", out, List.of(options));
     }
 
     /** Its folder in /proc. */

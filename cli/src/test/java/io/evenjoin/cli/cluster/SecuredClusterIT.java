@@ -57,8 +57,9 @@ class SecuredClusterIT {
         cluster.run("generate", "nightly", "--scale=0.01", "--out=/").succeeded();
         Started stranger = cluster.start(JOIN, "--out=/strangers", "--cluster", scratch.resolve("4"));
         try (Wiretap tap = new Wiretap(LocalCluster.subnetFor(scratch))) {
-            Started join = cluster.startOnCluster(JOIN, "--out=/joined", tap.options());
+            Started join = cluster.startHeld(JOIN, "--out=/joined", tap.options());
             eventually("an executor", () -> cluster.node(host(2)).get("pids").size() > 3);
+            eventually("its command line", () -> shownToOthers().contains("CoarseGrainedExecutorBackend"));
             assertThat(shownToOthers()).contains("CoarseGrainedExecutorBackend").doesNotContain(secret);
             assertNoJobIsSubmittedOrKilledThroughTheWeb();
 

@@ -10,12 +10,15 @@ import io.evenjoin.cli.cluster.TestCluster.Started;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SharedClusterIT {
+    private static final List<String> JOIN = List.of("join", "/left", "/right", "--on=device_id", "--how=full");
+
     @AutoClose
     private static TestCluster cluster;
 
@@ -28,9 +31,11 @@ class SharedClusterIT {
 
     @Test
     void jobsTakeTurnsAndAFrozenClientLosesItsOwn() throws Exception {
-        Started frozen = startJoin("/frozen");
+        Started frozen = cluster.startHeld(JOIN, "--out", "/frozen");
         eventually("an executor", () -> cluster.node("worker-0").get("pids").size() > 3);
-        signal("STOP", frozen.process().pid());
+        for (ProcessHandle client : frozen.process().descendants().toList()) {
+            signal("STOP", client.pid());
+        }
         Started first = startJoin("/first");
         Started second = startJoin("/second");
 
@@ -66,6 +71,6 @@ class SharedClusterIT {
     }
 
     private Started startJoin(String out) throws IOException {
-        return cluster.startOnCluster("join", "/left", "/right", "--on=device_id", "--how=full", "--out", out);
+        return cluster.startOnCluster(JOIN, "--out", out);
     }
 }

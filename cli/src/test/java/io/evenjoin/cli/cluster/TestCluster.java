@@ -27,12 +27,22 @@ final class TestCluster implements AutoCloseable {
     /** No process here lives long enough to earn back what the optimising compiler would spend on it. */
     private static final String SHORT_LIVED = "-XX:TieredStopAtLevel=1 ";
 
+    /**
+     * Runs a command whose stdout is a full pipe until its stdin is closed. A job prints its summary before it leaves the
+     * cluster, so until then it keeps its executors, and no time limit runs.
+     */
+    private static final List<String> HELD = List.of("bash", "-c", """
+        set -o pipefail
+        exec 3<&0
+        { head -c 4M /dev/zero & "$@"; } | { read -r <&3; tr -d '\\0'; }""", "held");
+
     record Started(Process process, Path out, Path err) {
         String errSoFar() throws IOException {
             return Files.readString(err);
         }
 
         Run finish() throws IOException, InterruptedException {
+            process.getOutputStream().close();
             assertThat(process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS))
                     .as(errSoFar())
                     .isTrue();
@@ -73,8 +83,20 @@ final class TestCluster implements AutoCloseable {
 
     /** Starts any command, without {@code --cluster}. A list stands for its elements. */
     Started start(Object... arguments) throws IOException {
+        return startUnder(List.of(), arguments);
+    }
+
+    /** Starts a job on the cluster that stays there, however short it is, until {@link Started#finish} is called. */
+    Started startHeld(Object... arguments) throws IOException {
+        return startUnder(
+                HELD,
+                Stream.concat(Stream.of(arguments), Stream.of("--cluster", folder))
+                        .toArray());
+    }
+
+    private Started startUnder(List<String> wrapper, Object... arguments) throws IOException {
         ProcessBuilder command = new ProcessBuilder(Stream.concat(
-                        Stream.of(Installation.current().launcher()), Stream.of(arguments))
+                        Stream.of(wrapper, Installation.current().launcher()), Stream.of(arguments))
                 .flatMap(argument -> argument instanceof List<?> several ? several.stream() : Stream.of(argument))
                 .map(String::valueOf)
                 .toList());
