@@ -29,6 +29,9 @@ public final class SpillFile implements AutoCloseable {
         default byte[] decrypt(byte[] stored) throws IOException {
             return stored;
         }
+
+        /** Told the size of each record, in memory and in the file. */
+        default void spilled(long plainBytes, long storedBytes) {}
     }
 
     public SpillFile(Disk disk) {
@@ -53,6 +56,7 @@ public final class SpillFile implements AutoCloseable {
                     ByteBuffer.allocate(Integer.BYTES).putInt(stored.length).array());
             records.write(stored);
             sizeBytes += Integer.BYTES + stored.length;
+            disk.spilled(record.length, sizeBytes - position);
             return position;
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot spill to " + file, e);

@@ -8,13 +8,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.executor.TaskMetrics;
 import org.apache.spark.serializer.SerializerManager;
 
-/** Spark's local folders, written with Spark's own key and cipher if {@code spark.io.encryption.enabled} is set. */
+/**
+ * Spark's local folders, written with Spark's own key and cipher if {@code spark.io.encryption.enabled} is set. For use
+ * in one task.
+ */
 public final class ExecutorDisk implements SpillFile.Disk {
     private static final int IV_BYTES = 16;
 
     private final SerializerManager serializers = SparkEnv.get().serializerManager();
+    private final TaskMetrics metrics = TaskContext.get().taskMetrics();
 
     @Override
     public File newFile() {
@@ -23,6 +29,12 @@ public final class ExecutorDisk implements SpillFile.Disk {
                 .diskBlockManager()
                 .createTempLocalBlock()
                 ._2();
+    }
+
+    @Override
+    public void spilled(long plainBytes, long storedBytes) {
+        metrics.incMemoryBytesSpilled(plainBytes);
+        metrics.incDiskBytesSpilled(storedBytes);
     }
 
     @Override

@@ -81,8 +81,10 @@ final class Folds implements Outlet<Boolean> {
             UnsafeProjection projection = Expressions.projection(output.stream()
                     .map(column -> Expressions.bind(column, output))
                     .toList());
+            TaskMemory memory = TaskMemory.reserve(context, 0);
             return Iterators.flatMap(values, value -> {
                 Batch batch = groupsIn(value, output);
+                memory.growTo(2 * batch.sizeBytes(0, batch.rows())); // Packed and unpacked.
                 return Iterators.map(
                         IntStream.range(0, batch.rows()).iterator(), row -> projection.apply(view.at(batch, row)));
             });

@@ -116,9 +116,6 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
     private static Workspace workspace(long memoryBytes, TaskContext context) {
         Workspace workspace = new Workspace(memoryBytes, new ExecutorDisk(), context::killTaskIfInterrupted);
         context.addTaskCompletionListener(ended -> {
-            // Blocks are spilled as they were held, so the two sizes are the same.
-            context.taskMetrics().incMemoryBytesSpilled(workspace.spilledBytes());
-            context.taskMetrics().incDiskBytesSpilled(workspace.spilledBytes());
             workspace.close();
         });
         return workspace;
