@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "explain",
-        description = "Reads little but the keys, and shows a join's plan, its hot keys and its predicted size.",
+        description = "Joins a sample of the rows, and shows a join's plan, its hot keys and its predicted size.",
         footer = "%nExample:%n  evenjoin explain clicks impressions --on device_id --how full")
 public final class ExplainCommand implements Callable<Integer> {
     @Spec
@@ -77,7 +77,7 @@ public final class ExplainCommand implements Callable<Integer> {
             return new Explanation(
                     inputs,
                     planned.schema(),
-                    Watchdog.watchReading(session.spark(), stored::predict),
+                    Watchdog.watchReading(session.spark(), () -> stored.predict(progress)),
                     size.isPacked() ? Optional.empty() : Optional.of(ceiling(session)));
         }
     }

@@ -28,7 +28,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
                 Right    %s
                 Plan     %s keys hot in both and %s hot in one; the cold ones go to %s buckets on %s
                 Result   %s
-                Size     about %s%s
+                Size     about %s, estimated by writing a sample%s
                 Columns  %s
                 %s""".formatted(
                 definition.how(),
@@ -43,7 +43,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
                 forecast().workers() == 1 ? "one worker" : count(forecast().workers()) + " workers",
                 size(),
                 Units.bytes(prediction.estimatedBytes()),
-                breach().map(breach -> "\nRefused  " + breach).orElse(""),
+                verdict(),
                 String.join(", ", schema.names()),
                 HotKeyTable.of(forecast().hotKeys()));
     }
@@ -53,11 +53,13 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
                 .with("left_rows", forecast().leftRows())
                 .with("right_rows", forecast().rightRows())
                 .with("least_rows", forecast().leastRows())
-                .with("estimated_rows", forecast().estimatedRows())
+                .with("estimated_rows", prediction.estimatedRows())
                 .with(
                         "estimated_bytes",
                         BigDecimal.valueOf(prediction.estimatedBytes()).toBigInteger())
+                .with("least_bytes", BigDecimal.valueOf(prediction.leastBytes()).toBigInteger())
                 .with("would_be_refused", breach().isPresent())
+                .with("likely_too_large", isLikelyTooLarge())
                 .with(
                         "keys",
                         new Summary()
@@ -80,11 +82,26 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
     }
 
     private String size() {
-        return "about %s rows%s; at least %s"
+        return "about %s rows%s; at least %s for certain"
                 .formatted(
-                        count(forecast().estimatedRows()),
-                        inputs.definition().where().isPresent() ? " if the condition held for every pair" : "",
+                        count(prediction.estimatedRows()),
+                        inputs.definition().where().isPresent()
+                                ? ", estimated by testing the condition on a sample"
+                                : "",
                         count(forecast().leastRows()));
+    }
+
+    private String verdict() {
+        return breach().map(breach -> "\nRefused  " + breach)
+                .orElse(
+                        isLikelyTooLarge()
+                                ? "\nWarning  That is too large. As it is only an estimate, join would start, and stop at the limit."
+                                : "");
+    }
+
+    private boolean isLikelyTooLarge() {
+        return breach().isPresent()
+                || ceiling.filter(limit -> limit.isLikelyBreachedBy(prediction)).isPresent();
     }
 
     private long keysOn(KeyPath path) {

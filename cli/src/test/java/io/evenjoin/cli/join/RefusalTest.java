@@ -50,8 +50,28 @@ class RefusalTest {
     @Test
     void stopsAConditionalJoinThatReallyExceedsTheLimit() throws Exception {
         tables(200_000);
-        work.join("--on=k", "--where=left.t <> right.t", "--max-output-rows=1e6")
+        // Too few pairs pass for a sample to prove anything.
+        work.join("--on=k", "--where=(left.t + right.t) % 1000 = 0", "--max-output-rows=1e6")
                 .failed(3, "RESULT_TOO_LARGE", "passed the limit of 1,000,000 rows", "'no device'", "Narrow");
+        assertThat(work.folder().toFile().list()).containsExactlyInAnyOrder("left", "right");
+    }
+
+    @Test
+    void explainsAndRefusesAConditionThatMostPairsPass() throws Exception {
+        tables(200_000);
+        JsonNode explained = Run.of(
+                        "explain",
+                        work.path("left"),
+                        work.path("right"),
+                        "--on=k",
+                        "--where=right.t <= left.t",
+                        "--max-output-rows=1e9",
+                        "--master=local[2]")
+                .succeeded();
+        assertThat(explained.get("estimated_rows").asDouble()).isBetween(4e9, 6e9);
+        assertThat(explained.get("would_be_refused").asBoolean()).isTrue();
+        work.join("--on=k", "--where=right.t <= left.t", "--max-output-rows=1e9")
+                .failed(3, "RESULT_TOO_LARGE", "would have at least", "'no device'", "Narrow");
         assertThat(work.folder().toFile().list()).containsExactlyInAnyOrder("left", "right");
     }
 

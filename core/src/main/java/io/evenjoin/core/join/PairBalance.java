@@ -24,8 +24,12 @@ final class PairBalance {
     private long unaccounted;
 
     PairBalance(JoinSpec spec, Both<Spool> spools) {
+        this(spec, spools.left().rows() * spools.right().rows());
+    }
+
+    PairBalance(JoinSpec spec, long allPairs) {
         this.spec = spec;
-        unaccounted = spools.left().rows() * spools.right().rows();
+        unaccounted = allPairs;
     }
 
     void grouped(Both<Batch> slices, KeyGroups groups) {

@@ -70,6 +70,21 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         return routes(round, allJoined ? 0 : buckets, keys, cuts, joinedBelow, limits);
     }
 
+    /**
+     * About how many rows a tile of this key has on each side. A narrow band has few tiles, all along the diagonal.
+     *
+     * @param passingPairs those that the join's condition lets through
+     */
+    public Both<Double> tileRows(KeyCount key, double passingPairs, Limits limits) {
+        Both<Grid.Size> sizes = sizes(key);
+        Grid grid = Grid.of(sizes.left(), sizes.right(), (double) key.leftRows() * (double) key.rightRows(), limits);
+        double alongBand = Math.max(
+                passingPairs / limits.taskPairs(),
+                (double) (key.leftRows() + key.rightRows()) / (double) limits.taskRows());
+        double most = spec.band().exists() ? Math.max(1, alongBand) : Double.POSITIVE_INFINITY;
+        return Both.of(side -> (double) key.rows(side) / Math.min(most, grid.chunks(side)));
+    }
+
     /** The most rows that a parcel of this side of the key should have. */
     public long parcelRows(KeyCount key, Side side, Limits limits) {
         return Math.max(1, key.rows(side) / grid(key, limits).chunks(side) / PARCELS_PER_CHUNK);
@@ -104,8 +119,12 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
             Both<Integer> chunks = Both.of(side -> (int) ((key.rows(side) - 1) / limits.taskRows() + 1));
             return new Grid(chunks.left(), chunks.right());
         }
-        Both<Grid.Size> sizes = Both.of(side -> new Grid.Size(key.rows(side), key.rows(side) * rowBytes.on(side)));
+        Both<Grid.Size> sizes = sizes(key);
         return Grid.of(sizes.left(), sizes.right(), pairs(key), limits);
+    }
+
+    private Both<Grid.Size> sizes(KeyCount key) {
+        return Both.of(side -> new Grid.Size(key.rows(side), key.rows(side) * rowBytes.on(side)));
     }
 
     private Routes routes(

@@ -12,7 +12,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 
-/** The most that a result may store. A refusal in advance rests on exact counts, never on the profile's estimates. */
+/** The most that a result may store. A refusal in advance rests on a prediction's least size, never on its likely one. */
 public record Ceiling(long maxRows, long maxBytes) {
     /** How far the profile's estimates may fall short. */
     private static final double MARGIN = 4;
@@ -30,8 +30,8 @@ public record Ceiling(long maxRows, long maxBytes) {
     }
 
     /**
-     * Whether a prediction might show that the result is over it. None tells what a condition lets through, or how many
-     * rows packing stores.
+     * Whether a prediction might show that the result is over it. None tells how many rows packing stores, and the profile
+     * does not tell what a condition lets through.
      */
     public boolean isThreatenedBy(Planner planner, Profile profile, int blockRows) {
         JoinSpec spec = planner.spec();
@@ -51,9 +51,30 @@ public record Ceiling(long maxRows, long maxBytes) {
         return rows > (double) maxRows || bytes > (double) maxBytes;
     }
 
+    /**
+     * The same for a join under a condition, once its rows are routed. Then a narrow window is known to have few pairs.
+     *
+     * @param pairs those that the heavy keys' tiles will test
+     */
+    public boolean isThreatenedBy(Planner planner, double pairs) {
+        // Only the rows of one side are repeated. They shrink to under half, and the least size is half of that.
+        double bytes =
+                pairs * Math.max(planner.rowBytes().left(), planner.rowBytes().right()) / 4;
+        JoinSpec spec = planner.spec();
+        return spec.conditional()
+                && spec.type().emitsPairs()
+                && (pairs > (double) maxRows || bytes > (double) maxBytes);
+    }
+
+    /** Whether the result is expected to be over it. That is no ground for a refusal. */
+    public boolean isLikelyBreachedBy(Prediction prediction) {
+        return prediction.estimatedBytes() > (double) maxBytes
+                || prediction.estimatedRows().compareTo(BigInteger.valueOf(maxRows)) > 0;
+    }
+
     /** In what way the result is certain to be over it, if it is. */
     public Optional<String> breachIn(Prediction prediction) {
-        BigInteger rows = prediction.forecast().leastRows();
+        BigInteger rows = prediction.leastRows();
         if (prediction.leastBytes() > (double) maxBytes) {
             return Optional.of("The result would have at least %s rows and take about %s, but only %s are free."
                     .formatted(count(rows), bytes(prediction.estimatedBytes()), bytes((double) maxBytes)));

@@ -1,11 +1,14 @@
 package io.evenjoin.core.size;
 
 import io.evenjoin.core.report.Forecast;
+import java.math.BigInteger;
 
 /**
- * A forecast, and the size of its files.
+ * A forecast from the keys, and what a sample of whole rows adds to it.
  *
- * @param leastBytes the exactly counted products alone, at half the cheapest rate at which a block of them was written
- * @param estimatedBytes the likely size if the extra condition, if any, held for every pair
+ * @param leastRows those that are certain and, under a condition, those that the sample proves but for a chance of one
+ *     in a billion
+ * @param leastBytes the large products among those rows, at half the cheapest rate at which a block of them was written
  */
-public record Prediction(Forecast forecast, double leastBytes, double estimatedBytes) {}
+public record Prediction(
+        Forecast forecast, BigInteger leastRows, BigInteger estimatedRows, double leastBytes, double estimatedBytes) {}

@@ -1,12 +1,17 @@
 package io.evenjoin.core.size;
 
-import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.result.Pieces;
+import java.io.Serializable;
 
-/** Weighs a product by writing a piece of it. What a tile's row costs is up to its values, and no formula knows. */
-public interface Scale {
+/** Weighs rows by writing them. What a result's row costs is up to its values and their order, and no formula knows. */
+public interface Scale extends Serializable {
     /** The rows on each side of the largest block that is ever written. No larger tile is cheaper by the row. */
     int blockRows();
 
-    /** The bytes of a row of this tile, in the largest of results. */
-    double bytesPerRow(Tile tile);
+    /**
+     * Writes the pieces until they end or a whole row group is full.
+     *
+     * @param taskRows how many rows their task would write in all, since larger tasks have larger row groups
+     */
+    Size weigh(Pieces pieces, double taskRows);
 }

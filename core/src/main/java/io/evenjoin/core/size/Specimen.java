@@ -3,51 +3,74 @@ package io.evenjoin.core.size;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Packer;
-import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.key.Key;
 import java.io.Serializable;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
-/** The first rows of one key in one scan task, packed. */
-public record Specimen(int rows, byte[] packed) implements Serializable {
-    /** More than the writer puts in one side of a block. */
-    static final long MAX_BYTES = 8 << 20;
-
-    /**
-     * Reads no further than it has to.
-     *
-     * @param quotas how many rows to take, by the key's hash
-     */
-    public static Map<Long, Specimen> take(
-            Map<Long, Integer> quotas, JoinSpec spec, Side side, Iterator<Batch> batches) {
-        Map<Long, BatchBuilder> taken = new HashMap<>();
-        quotas.keySet()
-                .forEach(hash -> taken.put(hash, new BatchBuilder(spec.shapes().on(side), 0)));
-        Map<Long, Integer> owed = new HashMap<>(quotas);
-        while (!owed.isEmpty() && batches.hasNext()) {
-            Batch batch = batches.next();
-            long[] hashes = new long[batch.rows()];
-            spec.hashKeys(side, batch, hashes);
-            owed.replaceAll((hash, rows) -> rows - gather(batch, hashes, hash, rows, taken.get(hash)));
-            owed.entrySet()
-                    .removeIf(key ->
-                            key.getValue() == 0 || taken.get(key.getKey()).sizeBytes() > MAX_BYTES);
-        }
-        Map<Long, Specimen> specimens = new HashMap<>();
-        taken.forEach((hash, rows) ->
-                specimens.put(hash, new Specimen(rows.rows(), new Packer().pack(rows.build(), 0, rows.rows()))));
-        return specimens;
+/**
+ * A random sample of rows, packed. A row is in it if the hash of its id, as a fraction, is below the rate. So a sample
+ * that grows too large can lower its rate and stay random, and samples of different tasks can be merged.
+ *
+ * @param ids each row's position in its table; or its key's hash, where a key's rows are taken all or none
+ */
+public record Specimen(List<Shape> shapes, double rate, long[] ids, byte[] packed) implements Serializable {
+    static Specimen of(List<Shape> shapes, double rate, long[] ids, Batch rows) {
+        return new Specimen(shapes, rate, ids, new Packer().pack(rows, 0, ids.length));
     }
 
-    private static int gather(Batch batch, long[] hashes, long hash, int most, BatchBuilder target) {
-        int[] positions = IntStream.range(0, batch.rows())
-                .filter(row -> hashes[row] == hash)
-                .limit(most)
+    static boolean takes(double rate, long id) {
+        return (double) (Key.mix(id + 1) >>> 11) * 0x1p-53 < rate;
+    }
+
+    /** The rows of all parts in order, at this rate or at the lowest of theirs. */
+    static Specimen merge(List<Shape> shapes, double most, List<Specimen> parts) {
+        double rate = parts.stream().mapToDouble(Specimen::rate).reduce(most, Math::min);
+        BatchBuilder rows = new BatchBuilder(shapes, 0);
+        for (Specimen part : parts) {
+            int[] kept = IntStream.range(0, part.rows())
+                    .filter(row -> takes(rate, part.ids[row]))
+                    .toArray();
+            rows.gather(part.batch(), kept, 0, kept.length);
+        }
+        long[] ids = parts.stream()
+                .flatMapToLong(part -> Arrays.stream(part.ids))
+                .filter(id -> takes(rate, id))
                 .toArray();
-        target.gather(batch, positions, 0, positions.length);
-        return positions.length;
+        return of(shapes, rate, ids, rows.build());
+    }
+
+    int rows() {
+        return ids.length;
+    }
+
+    /** How many rows it was drawn from, about. */
+    double allRows() {
+        return ids.length == 0 ? 0 : ids.length / rate;
+    }
+
+    long bytes() {
+        return packed.length + (long) Long.BYTES * ids.length;
+    }
+
+    Batch batch() {
+        return first(rows());
+    }
+
+    Batch first(int most) {
+        BatchBuilder rows = new BatchBuilder(shapes, rows());
+        rows.unpack(packed, rows());
+        return new Batch(Math.min(most, rows()), rows.build().columns());
+    }
+
+    Specimen atRate(double most) {
+        return most >= rate ? this : merge(shapes, most, List.of(this));
+    }
+
+    /** With about so many rows at most. */
+    Specimen within(int most) {
+        return rows() <= most ? this : atRate(rate * most / rows());
     }
 }

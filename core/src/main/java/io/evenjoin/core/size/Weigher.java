@@ -1,154 +1,182 @@
 package io.evenjoin.core.size;
 
-import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.KeyIndex;
+import io.evenjoin.core.plan.Limits;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeyCensus;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.Forecast;
-import io.evenjoin.core.result.Tile;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
-import java.util.HashMap;
+import io.evenjoin.core.size.Cluster.Trial;
+import io.evenjoin.core.size.HeavyKey.Measured;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Measures the bytes of a result without making it. The large products are counted exactly, and a few blocks of their
- * real rows, spread evenly over all their pairs, are put on the {@link Scale}.
+ * Measures a result without making it, by joining and writing samples of the real rows.
  *
  * <pre>
- *   the products' pairs   |        key A        |  key B  | C |
- *   blocks                  ^    ^    ^    ^      ^    ^     ^      each: a stretch of the key's rows on either side
+ *   light keys   all rows of a few keys -----------------> joined and written --------------------------+
+ *   null keys    a few rows -----------------------------> written -------------------------------------+--> scaled up
+ *   heavy keys   random rows of some --> Selectivity --+-> pairs that pass, rows left alone ------------+
+ *                                                      +-> Blocks around such pairs --> bytes of a pair +
  * </pre>
  */
 public final class Weigher {
-    private static final int BLOCKS = 8;
+    private static final int LIGHT_ROWS = 1 << 16;
+    private static final int HEAVY_ROWS = 1 << 15;
 
-    /** A key with fewer rows on a side shares its row groups, so a block of it alone would weigh too much. */
-    private static final int MIN_PRODUCT_ROWS = 128;
-
-    /** The cheapest of the blocks is hardly ever above the median, and half of all blocks cost at least the median. */
-    private static final double CERTAIN_SHARE = 0.5;
+    /** The driver gets no more from one scan, however much wider the rows are than was thought. */
+    private static final long SCAN_BYTES = 256 << 20;
 
     private final Planner planner;
-    private final Scale scale;
-    private final List<KeyCensus> byTask;
-    private final List<KeyCount> products;
-    private final double pairs;
-    private final Map<Integer, Map<Long, Integer>> quotas = new HashMap<>();
+    private final JoinSpec spec;
+    private final Trials trials;
+    private final Cluster cluster;
+    private final Forecast forecast;
+    private final List<KeyCount> heavy;
+    private final Samples samples;
 
-    /** The rows of a key that these scan tasks begin with. */
-    private record Stretch(long hash, Side side, int rows, List<Integer> tasks) {}
-
-    /** @param byTask the census of each scan task */
-    public Weigher(Planner planner, Scale scale, List<KeyCensus> byTask) {
+    public Weigher(Planner planner, Scale scale, Cluster cluster, Forecast forecast, KeyCensus census) {
         this.planner = planner;
-        this.scale = scale;
-        this.byTask = byTask;
-        products = KeyCensus.merge(byTask).chosen().values().stream()
-                .filter(key -> planner.spec().type().emitsPairs() && isProduct(key))
-                .filter(key -> !planner.spec().packs(key.leftRows(), key.rightRows()))
-                .sorted(Comparator.comparingLong(KeyCount::hash))
-                .toList();
-        pairs = products.stream().mapToDouble(Weigher::pairs).sum();
+        this.cluster = cluster;
+        this.forecast = forecast;
+        spec = planner.spec();
+        trials = new Trials(spec, scale);
+        heavy = census.chosen().values().stream().filter(HeavyKey::isHeavy).toList();
+        samples = new Samples(
+                spec, new KeyIndex(heavy.stream().mapToLong(KeyCount::hash).toArray()), cluster);
     }
 
     /** A generous guess at a product's bytes, which tells whether weighing is worth its time. */
     public static double roughBytes(KeyCount key, Both<Double> rowBytes, int blockRows) {
         long shorterSide = Math.min(blockRows, Math.min(key.leftRows(), key.rightRows()));
-        return isProduct(key) ? pairs(key) * (rowBytes.left() + rowBytes.right()) / (double) shorterSide : 0;
+        return HeavyKey.isProduct(key)
+                ? HeavyKey.pairs(key) * (rowBytes.left() + rowBytes.right()) / (double) shorterSide
+                : 0;
     }
 
-    /**
-     * @param storedBytes the size of each table's files
-     * @param collector takes each scan task's specimens, given the quotas of those tasks that have any
-     */
-    public Prediction weigh(
-            Forecast forecast,
-            Both<Long> storedBytes,
-            Function<Map<Integer, Map<Long, Integer>>, List<Map<Long, Specimen>>> collector) {
-        double otherBytes = otherBytes(forecast, storedBytes);
-        if (products.isEmpty()) {
-            return new Prediction(forecast, 0, otherBytes);
+    public Prediction weigh(int scanTasks) {
+        List<HeavyKey> keys = HeavyKey.pick(heavy);
+        Both<Draw> light = ofRest(Draw.Rows.OF_LIGHT_KEYS);
+        Both<Draw> unmatchable = ofRest(Draw.Rows.UNMATCHABLE);
+        Stream<Both<Draw>> draws =
+                Stream.concat(Stream.of(light, unmatchable), keys.stream().map(this::ofKey));
+        samples.take("sample", draws, Math.max(Samples.SIDE_BYTES / 64, SCAN_BYTES / Math.max(1, scanTasks)));
+        Size rest = cluster.run("sample", List.of(lightTrial(light), unmatchableTrial(unmatchable))).stream()
+                .reduce(Size.NONE, Size::plus);
+        List<Measured> measured =
+                cluster.run("sample", keys.stream().map(this::keyTrial).toList());
+        Estimate estimate = new Estimate(spec, forecast, heavy, rest);
+        Map<Measured, List<Block>> blocks = blocksOf(measured);
+        Iterator<Block.Rates> rates =
+                weighAll(blocks.values().stream().flatMap(List::stream).toList());
+        blocks.forEach((key, own) ->
+                estimate.add(key, Stream.generate(rates::next).limit(own.size()).toList()));
+        return estimate.prediction();
+    }
+
+    /** Each key gets blocks in proportion to its pairs, and at least one if it has any. */
+    private Map<Measured, List<Block>> blocksOf(List<Measured> keys) {
+        double pairs = keys.stream()
+                .mapToDouble(key -> key.storedPairs(spec) / key.key().chance())
+                .sum();
+        double visited = spec.band().exists()
+                ? pairs
+                : heavy.stream()
+                        .mapToDouble(key -> spec.pairs(key.leftRows(), key.rightRows()))
+                        .sum();
+        Limits limits =
+                Limits.of(spec.tuning(), forecast.buckets(), forecast.leftRows() + forecast.rightRows(), visited);
+        Map<Measured, List<Block>> blocks = new LinkedHashMap<>();
+        for (Measured key : keys) {
+            Block.Shape shape = new Block.Shape(
+                    planner,
+                    limits,
+                    trials.scale().blockRows(),
+                    key.key().count(),
+                    key.selectivity().pairs());
+            blocks.put(
+                    key,
+                    key.selectivity().examples().stream()
+                            .limit((long) Math.ceil(Selectivity.EXAMPLES * key.storedPairs(spec) / Math.max(1, pairs)))
+                            .map(example -> shape.around(example, samples.of(ofKey(key.key()))))
+                            .toList());
         }
-        List<Both<Stretch>> blocks = IntStream.range(0, BLOCKS)
-                .mapToObj(block -> blockAt((block + 0.5) / BLOCKS))
-                .toList();
-        List<Map<Long, Specimen>> specimens = collector.apply(quotas);
-        DoubleSummaryStatistics rates = blocks.parallelStream()
-                .map(block -> block.map(stretch -> chunk(stretch, specimens)))
-                .mapToDouble(chunks -> scale.bytesPerRow(new Tile(chunks.left(), chunks.right())))
-                .summaryStatistics();
-        return new Prediction(
-                forecast,
-                planner.spec().conditional() ? 0 : CERTAIN_SHARE * rates.getMin() * pairs,
-                otherBytes + rates.getAverage() * pairs);
+        return blocks;
     }
 
-    /** Outside the products, a row takes about the room that it took in its table, and its repeats take little. */
-    private double otherBytes(Forecast forecast, Both<Long> storedBytes) {
-        double rows = Math.max(0, forecast.estimatedRows().doubleValue() - pairs);
-        double left = storedBytes.left() * Math.min(1, rows / (double) Math.max(1, forecast.leftRows()));
-        double right = storedBytes.right() * Math.min(1, rows / (double) Math.max(1, forecast.rightRows()));
-        return planner.spec().type().emitsPairs() ? left + right : left;
-    }
-
-    private Both<Stretch> blockAt(double fraction) {
-        double ahead = fraction * pairs;
-        int index = 0;
-        while (index < products.size() - 1 && ahead >= pairs(products.get(index))) {
-            ahead -= pairs(products.get(index++));
+    private Iterator<Block.Rates> weighAll(List<Block> blocks) {
+        if (blocks.isEmpty()) {
+            return Collections.emptyIterator();
         }
-        KeyCount key = products.get(index);
-        double withinKey = ahead / pairs(key);
-        return Both.of(side -> stretch(key, side, (long) (withinKey * (double) key.rows(side))));
+        samples.take("weigh", blocks.stream().map(Block::draws), SCAN_BYTES / 4);
+        return cluster.run("weigh", blocks.stream().map(this::blockTrial).toList())
+                .iterator();
     }
 
-    /** Begins with the task that holds that row of the key, and goes on around the tasks until it has a block's rows. */
-    private Stretch stretch(KeyCount key, Side side, long firstRow) {
-        double fitting = Math.ceil(Specimen.MAX_BYTES / planner.rowBytes().on(side));
-        int rows = (int) Math.min(fitting, (double) Math.min(scale.blockRows(), key.rows(side)));
-        int task = 0;
-        for (long ahead = firstRow; task < byTask.size() - 1 && ahead >= rowsIn(task, key, side); task++) {
-            ahead -= rowsIn(task, key, side);
-        }
-        List<Integer> tasks = new ArrayList<>();
-        for (int owed = rows; owed > 0; task = (task + 1) % byTask.size()) {
-            int quota = (int) Math.min(owed, rowsIn(task, key, side));
-            if (quota > 0) {
-                quotas.computeIfAbsent(task, any -> new HashMap<>()).merge(key.hash(), quota, Math::max);
-                tasks.add(task);
-                owed -= quota;
-            }
-        }
-        return new Stretch(key.hash(), side, rows, tasks);
+    /** Light keys must be the same on both sides, so both have one rate. */
+    private Both<Draw> ofRest(Draw.Rows rows) {
+        Both<Double> rates = Both.of(side -> fitting(side, LIGHT_ROWS)
+                / Math.max(
+                        1,
+                        side.of(forecast.leftRows(), forecast.rightRows())
+                                - heavy.stream()
+                                        .mapToLong(key -> key.rows(side))
+                                        .sum()));
+        return Both.of(side -> Draw.anywhere(rows, 0, side, Math.min(rates.left(), rates.right())));
     }
 
-    private Tile.Chunk chunk(Stretch stretch, List<Map<Long, Specimen>> specimens) {
-        BatchBuilder builder = new BatchBuilder(planner.spec().shapes().on(stretch.side()), stretch.rows());
-        for (int task : stretch.tasks()) {
-            Specimen specimen = specimens.get(task).get(stretch.hash());
-            builder.unpack(specimen.packed(), specimen.rows());
-        }
-        int rows = Math.min(stretch.rows(), builder.rows());
-        return new Tile.Chunk(builder.build(), IntStream.range(0, rows).toArray(), 0, rows);
+    private Both<Draw> ofKey(HeavyKey key) {
+        return Both.of(side -> Draw.anywhere(
+                Draw.Rows.OF_KEY,
+                key.count().hash(),
+                side,
+                fitting(side, HEAVY_ROWS)
+                        * Math.min(1, 2 * key.budget())
+                        / (double) Math.max(1, key.count().rows(side))));
     }
 
-    private long rowsIn(int task, KeyCount key, Side side) {
-        KeyCount counted = byTask.get(task).chosen().get(key.hash());
-        return counted == null ? 0 : counted.rows(side);
+    private double fitting(Side side, int rows) {
+        return Math.min(rows, Samples.SIDE_BYTES / planner.rowBytes().on(side));
     }
 
-    private static boolean isProduct(KeyCount key) {
-        return Math.min(key.leftRows(), key.rightRows()) >= MIN_PRODUCT_ROWS;
+    // A trial is shipped to a worker, so it must hold nothing but its own rows.
+
+    private Trial<Size> lightTrial(Both<Draw> draws) {
+        Trials shipped = trials;
+        Both<Specimen> taken = samples.of(draws);
+        double rate = Math.min(taken.left().rate(), taken.right().rate());
+        Both<Specimen> sample = taken.map(side -> side.atRate(rate));
+        return filter -> shipped.whole(filter, sample.map(Specimen::batch)).times(1 / rate);
     }
 
-    private static double pairs(KeyCount key) {
-        return (double) key.leftRows() * (double) key.rightRows();
+    private Trial<Size> unmatchableTrial(Both<Draw> draws) {
+        Trials shipped = trials;
+        Both<Specimen> sample = samples.of(draws);
+        return filter -> Stream.of(Side.values())
+                .filter(shipped.spec().type()::keepsUnmatched)
+                .map(side -> new Size(
+                                1, shipped.bytesAlone(side, sample.on(side).batch()))
+                        .times(sample.on(side).allRows()))
+                .reduce(Size.NONE, Size::plus);
+    }
+
+    private Trial<Measured> keyTrial(HeavyKey key) {
+        Trials shipped = trials;
+        Both<Specimen> sample = samples.of(ofKey(key));
+        return filter -> key.measure(shipped, filter, sample);
+    }
+
+    private Trial<Block.Rates> blockTrial(Block block) {
+        Trials shipped = trials;
+        Both<Specimen> rows = samples.of(block.draws());
+        return filter -> block.weigh(shipped, filter, rows);
     }
 }

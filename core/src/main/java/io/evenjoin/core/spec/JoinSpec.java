@@ -30,6 +30,10 @@ public record JoinSpec(
         hash.hash(keys.on(side), batch, hashes);
     }
 
+    public JoinSpec as(JoinType other) {
+        return new JoinSpec(other, shapes, keys, band, filtered, tuning, packing, hash);
+    }
+
     /** Whether rows with equal keys may still fail to match. */
     public boolean conditional() {
         return filtered || band.exists();

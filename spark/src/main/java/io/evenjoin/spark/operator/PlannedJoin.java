@@ -75,9 +75,9 @@ public final class PlannedJoin {
         return join.mergedKeys();
     }
 
-    /** Reads the keys twice, and a few thousand whole rows of the largest products, to weigh them. */
-    public Prediction predict() {
-        try (JoinRun run = newRun(JoinProgress.NONE)) {
+    /** Counts the frequent keys, and joins and weighs a sample of the rows. */
+    public Prediction predict(JoinProgress progress) {
+        try (JoinRun run = newRun(progress)) {
             return run.predict(run.profile(), scale());
         }
     }

@@ -3,7 +3,9 @@ package io.evenjoin.spark.run;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.fold.Fold;
+import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
+import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Forecaster;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeyCensus;
@@ -17,7 +19,10 @@ import io.evenjoin.core.result.Piece;
 import io.evenjoin.core.result.PieceSink;
 import io.evenjoin.core.round.Ledger;
 import io.evenjoin.core.round.Rounds;
+import io.evenjoin.core.size.Cluster;
+import io.evenjoin.core.size.Draw;
 import io.evenjoin.core.size.Prediction;
+import io.evenjoin.core.size.Sampler;
 import io.evenjoin.core.size.Scale;
 import io.evenjoin.core.size.Specimen;
 import io.evenjoin.core.size.Weigher;
@@ -31,9 +36,11 @@ import io.evenjoin.spark.run.TaskWork.Rows;
 import io.evenjoin.spark.settings.Setting;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
@@ -57,6 +64,7 @@ public final class JoinRun implements AutoCloseable {
     private final StageRunner runner;
     private final Runnable check;
     private List<Long> rowsByScanTask = List.of();
+    private DoubleConsumer pairsWatcher = pairs -> {};
 
     private interface Pass<T> extends Serializable {
         T over(Rows rows, SideLayout layout);
@@ -105,10 +113,15 @@ public final class JoinRun implements AutoCloseable {
 
     public Prediction predict(Profile profile, Scale scale) {
         List<KeyCensus> byTask = census(profile);
+        KeyCensus census = KeyCensus.merge(byTask);
         Forecast forecast = new Forecaster(planner(profile), profile)
-                .forecast(KeyCensus.merge(byTask), workers.now().size());
-        return new Weigher(planner(profile), scale, byTask)
-                .weigh(forecast, tables.map(Table::storedBytes), this::specimens);
+                .forecast(census, workers.now().size());
+        return new Weigher(planner(profile), scale, new SampleStages(), forecast, census).weigh(byTask.size());
+    }
+
+    /** The watcher is told after each routing how many pairs the heavy keys' tiles will visit in all. It may predict, and throw. */
+    public void watchPlannedPairs(DoubleConsumer watcher) {
+        pairsWatcher = watcher;
     }
 
     /** Runs the join into sinks, one for each attempt of a task. */
@@ -179,18 +192,6 @@ public final class JoinRun implements AutoCloseable {
                 (rows, layout) -> KeyCensus.take(request, rows.side(), layout.key(), layout.labels(), rows.batches()));
     }
 
-    private List<Map<Long, Specimen>> specimens(Map<Integer, Map<Long, Integer>> quotas) {
-        JoinSpec shipped = spec;
-        return passOver(
-                "weigh",
-                operands.layouts(),
-                (rows, layout) -> Specimen.take(
-                        quotas.getOrDefault(TaskContext.getPartitionId(), Map.of()),
-                        shipped,
-                        rows.side(),
-                        rows.batches()));
-    }
-
     private <T> List<T> passOver(String stage, Both<SideLayout> layouts, Pass<T> pass) {
         return passOver(stage, Scans.of(spark, tables, layouts, spec.tuning(), Coverage.ALL), layouts, pass);
     }
@@ -209,7 +210,12 @@ public final class JoinRun implements AutoCloseable {
                 spark,
                 runner,
                 new SparkStages.Setup<>(
-                        spec, operands, scans, scans.demands(rowsByScanTask), outlet, timeline::expect));
+                        spec,
+                        operands,
+                        scans,
+                        scans.demands(rowsByScanTask),
+                        outlet,
+                        pairsWatcher.andThen(timeline::expect)));
     }
 
     public Planner planner(Profile profile) {
@@ -236,6 +242,35 @@ public final class JoinRun implements AutoCloseable {
                 spec.hash().seed());
         report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
         return report;
+    }
+
+    private final class SampleStages implements Cluster {
+        @Override
+        public List<Map<Draw, Specimen>> scan(String stage, Sampler sampler) {
+            return passOver(
+                    stage,
+                    operands.layouts(),
+                    (rows, layout) -> sampler.take(TaskContext.getPartitionId(), rows.side(), rows.batches()));
+        }
+
+        @Override
+        public <T> List<T> run(String stage, List<? extends Trial<T>> trials) {
+            Operands shipped = operands;
+            MappedRdd<Trial<T>, T> tasks = new MappedRdd<>(
+                    new WorkRdd<>(
+                            spark,
+                            List.of(),
+                            trials.stream().map(List::<Trial<T>>of).toList()),
+                    (trial, context) -> {
+                        PairFilter condition = shipped.filter();
+                        return List.of(trial.next().run(pairs -> {
+                                    context.killTaskIfInterrupted();
+                                    return condition.retain(pairs);
+                                }))
+                                .iterator();
+                    });
+            return runner.collect(stage, tasks, Collections.nCopies(trials.size(), new Demand(1, 0, List.of())));
+        }
     }
 
     private static final class Discard implements PieceSink<Boolean> {

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.size;
 
+import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
@@ -14,6 +15,7 @@ import io.evenjoin.spark.run.SinkFactory;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.SparkContext;
 
 /**
@@ -25,7 +27,8 @@ import org.apache.spark.SparkContext;
  *                     +--&gt; count the keys, weigh blocks --&gt; over? -+ no
  * </pre>
  */
-public record BoundedJoin(SparkContext spark, PlannedJoin join, Ceiling ceiling, Room room, Refusal refusal) {
+public record BoundedJoin(
+        SparkContext spark, PlannedJoin join, Scale scale, Ceiling ceiling, Room room, Refusal refusal) {
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
         try (RowWatch watch = new RowWatch(spark, ceiling.maxRows());
                 JoinRun run = join.newRun(room.measuring(watch.checking(progress)))) {
@@ -42,15 +45,27 @@ public record BoundedJoin(SparkContext spark, PlannedJoin join, Ceiling ceiling,
         }
     }
 
+    /** Predicts once at most: now, or under a condition as soon as a routing shows how many pairs there are to test. */
     private void refuseInAdvance(JoinRun run, Profile profile) {
-        Scale scale = join.scale();
-        if (ceiling.isThreatenedBy(run.planner(profile), profile, scale.blockRows())) {
-            Prediction prediction = run.predict(profile, scale);
-            refuseFor(
-                    room.confirm(ceiling, prediction).breachIn(prediction),
-                    run,
-                    prediction.forecast().hotKeys());
+        Planner planner = run.planner(profile);
+        if (ceiling.isThreatenedBy(planner, profile, scale.blockRows())) {
+            refuseIfPredicted(run, profile);
+            return;
         }
+        AtomicBoolean predicted = new AtomicBoolean();
+        run.watchPlannedPairs(pairs -> {
+            if (ceiling.isThreatenedBy(planner, pairs) && !predicted.getAndSet(true)) {
+                refuseIfPredicted(run, profile);
+            }
+        });
+    }
+
+    private void refuseIfPredicted(JoinRun run, Profile profile) {
+        Prediction prediction = run.predict(profile, scale);
+        refuseFor(
+                room.confirm(ceiling, prediction).breachIn(prediction),
+                run,
+                prediction.forecast().hotKeys());
     }
 
     private void refuseFor(Optional<String> breach, JoinRun run, List<HotKey> hotKeys) {

@@ -47,10 +47,11 @@ final class RowWatch extends SparkListener implements AutoCloseable {
         requireWithin(maxRows, rows);
     }
 
-    /** In what way the result was too large, if this watch is why the join failed. */
+    /** In what way the result was too large, if this watch is why the join failed. Only its errors lack a remedy. */
     Optional<String> breachBehind(Exception failure) {
         return EvenJoinException.within(failure)
-                .filter(error -> error.code() == ErrorCode.RESULT_TOO_LARGE)
+                .filter(error -> error.code() == ErrorCode.RESULT_TOO_LARGE
+                        && error.remedy().isEmpty())
                 .map(EvenJoinException::problem);
     }
 

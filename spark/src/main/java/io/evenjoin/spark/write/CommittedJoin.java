@@ -143,7 +143,8 @@ public final class CommittedJoin {
             watchdog.awaitWorkers();
             SizeLimit limit = request.limit();
             Room room = new Room(output::freeBytes, commit.staging()::writtenBytes);
-            BoundedJoin bounded = new BoundedJoin(spark.sparkContext(), join, limit.at(output), room, limit.refusal());
+            BoundedJoin bounded = new BoundedJoin(
+                    spark.sparkContext(), join, sinks.format().scale(join), limit.at(output), room, limit.refusal());
             JoinOutcome<? extends List<DataFile>> outcome =
                     ofOneVersion(scans, () -> bounded.run(MergedKeys.before(sinks, join), progress));
             progress.update("commit", DONE_BEFORE_COMMIT);

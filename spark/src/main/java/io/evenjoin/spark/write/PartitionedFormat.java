@@ -1,6 +1,7 @@
 package io.evenjoin.spark.write;
 
 import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.size.Scale;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.rows.SideLayout;
@@ -10,6 +11,7 @@ import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
+import io.evenjoin.storage.parquet.TrialScale;
 import io.evenjoin.storage.partitioned.FolderSpool;
 import io.evenjoin.storage.partitioned.PartitionedWriter;
 import java.util.ArrayList;
@@ -54,6 +56,12 @@ record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implem
                 spool,
                 () -> new ResultWriter(layout, files, memoryBytes - spool.replayBytes()),
                 TaskContext.get()::killTaskIfInterrupted);
+    }
+
+    /** As if all rows went into one folder. Cutting them into several makes them larger, by a factor that is not known. */
+    @Override
+    public Scale scale(PlannedJoin join) {
+        return new TrialScale(layout);
     }
 
     /** As in Spark, an empty result has no file: there is no folder that it could lie in. */

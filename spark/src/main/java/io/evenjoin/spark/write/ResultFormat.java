@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Shape;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.PieceSink;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.core.size.Scale;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.storage.commit.FileKind;
@@ -41,6 +42,11 @@ interface ResultFormat extends Serializable {
 
     long writerMemoryBytes();
 
+    /** Weighs the columns that its files store. */
+    default Scale scale(PlannedJoin join) {
+        return join.scale();
+    }
+
     /** For one attempt of a task. */
     PieceSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes);
 
@@ -48,6 +54,7 @@ interface ResultFormat extends Serializable {
     List<DataFile> complete(List<DataFile> written, Function<FileKind, FileSource> sources);
 
     record Plain(ResultLayout layout) implements ResultFormat {
+
         @Override
         public long writerMemoryBytes() {
             return layout.writerMemoryBytes();

@@ -48,6 +48,8 @@ class BoundedJoinTest {
         spark = SparkSession.builder()
                 .master("local[2]")
                 .config("spark.ui.enabled", "false")
+                // Results are compared to the byte, and their size depends on which keys share a bucket.
+                .config("spark.evenjoin.seed", "1")
                 .getOrCreate();
     }
 
@@ -68,7 +70,7 @@ class BoundedJoinTest {
     void refusesBeforeAnyRowMoves() {
         assertThatThrownBy(() -> write(JOIN.formatted("xxhash64(id)", 2_000_000), Ceiling.ofFreeSpace(100_000_000)))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "only 100.0 MB are free", "1,000,000,000,000 pairs");
-        assertThat(stages).containsOnly("profile", "count", "weigh");
+        assertThat(stages).containsOnly("profile", "count", "sample", "weigh");
     }
 
     @Test
@@ -80,15 +82,32 @@ class BoundedJoinTest {
     @Test
     void refusesMoreRowsThanCanBeCounted() {
         BigInteger rows = BigInteger.TWO.pow(64);
-        Prediction prediction = new Prediction(new Forecast(0, 0, 0, 0, List.of(), 1, 1, rows, rows), 0, 0);
+        Prediction prediction = new Prediction(new Forecast(0, 0, 0, 0, List.of(), 1, 1, rows, rows), rows, rows, 0, 0);
         assertThat(Ceiling.ofFreeSpace(1).breachIn(prediction).orElseThrow()).contains("18,446,744,073,709,551,616");
     }
 
-    /** Under a condition nothing is certain in advance, and a result that just fits is written. */
+    @ParameterizedTest
+    @ValueSource(strings = {"r.v <= l.v", "(l.v ^ r.v) % 3 = 0"})
+    void refusesWhatASampleProvesOfAConditionBeforeAnyRowIsWritten(String condition) {
+        assertThatThrownBy(() -> write(
+                        JOIN.formatted("xxhash64(id)", 400_000) + " AND " + condition,
+                        Ceiling.ofFreeSpace(20_000_000),
+                        20_000_000,
+                        0))
+                .hasMessageContainingAll("RESULT_TOO_LARGE", "only 20.0 MB are free", "40,000,000,000 pairs");
+    }
+
+    @Test
+    void costsANarrowWindowNothing() {
+        write(JOIN.formatted("id", 400_000) + " AND l.v BETWEEN r.v AND r.v + 10", Ceiling.ofFreeSpace(1_000_000_000));
+        assertThat(stages).doesNotContain("count", "sample", "weigh");
+    }
+
+    /** A result that just fits is written. One that is twice too large may be so only by the estimate. */
     @Test
     void aResultThatFillsTheDiskIsRefusedWithItsKeys() {
         String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
-        long bytes = write(sql, Ceiling.ofFreeSpace(1));
+        long bytes = write(sql, Ceiling.ofFreeSpace(Long.MAX_VALUE));
         write(sql, Ceiling.ofFreeSpace(bytes), bytes, bytes);
         assertThatThrownBy(() -> write(sql, Ceiling.ofFreeSpace(bytes / 2), bytes / 2, bytes / 2))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");
@@ -128,7 +147,7 @@ class BoundedJoinTest {
         String disk = UUID.randomUUID().toString();
         WRITTEN.put(disk, written);
         Room room = new Room(wanted -> Math.max(0, freeBytes.applyAsLong(wanted) - written.get()), written::get);
-        new BoundedJoin(spark.sparkContext(), join, ceiling, room, Refusal.UNQUOTED)
+        new BoundedJoin(spark.sparkContext(), join, join.scale(), ceiling, room, Refusal.UNQUOTED)
                 .run(
                         (attempt, memoryBytes) ->
                                 new ResultWriter(layout, () -> new NewFile(attempt, fileOn(disk, fullAfterBytes))),

@@ -109,6 +109,8 @@ class MetricsTest {
         assertThat(oursByDay.shown("EvenJoinWrite", "number of written files"))
                 .containsExactly(String.valueOf(files("ours_by_day").size()));
         assertThat(oursByDay.shown("EvenJoinWrite", "written output").get(0)).endsWith(" MiB");
+        // Rows wait on disk until their folder's turn.
+        assertThat(oursByDay.sum(TaskMetrics::diskBytesSpilled)).isPositive();
     }
 
     @Test

@@ -19,7 +19,7 @@ final class ResultFiles implements AutoCloseable {
     private Optional<ParquetFile> open = Optional.empty();
     private long expectedRows;
     private long announcedBytes;
-    private boolean largestGroups;
+    private long assumedRows;
 
     ResultFiles(ResultLayout layout, FileSource source, Limits limits) {
         this.layout = layout;
@@ -34,11 +34,11 @@ final class ResultFiles implements AutoCloseable {
 
     /** The most rows that a row group may have now. */
     int groupRows() {
-        return largestGroups ? limits.maxGroupRows() : limits.groupRows(expectedRows);
+        return limits.groupRows(assumedRows + expectedRows);
     }
 
-    void useLargestGroups() {
-        largestGroups = true;
+    void assumeEarlierRows(long rows) {
+        assumedRows = rows;
     }
 
     /** Writes a row group, given the chunks of its two sides in either order. */

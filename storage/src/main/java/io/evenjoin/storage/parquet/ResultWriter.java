@@ -100,9 +100,9 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         files.close();
     }
 
-    /** Writes from the first row on as an attempt with very many rows does in the end. */
-    void useLargestGroups() {
-        files.useLargestGroups();
+    /** Writes from the first row on as an attempt does that has written so many rows already. */
+    void assumeEarlierRows(long rows) {
+        files.assumeEarlierRows(rows);
     }
 
     /** Halves the rows until each side fits a stage or is a single row. */

@@ -1,28 +1,47 @@
 package io.evenjoin.storage.parquet;
 
-import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.Pieces;
 import io.evenjoin.core.size.Scale;
+import io.evenjoin.core.size.Size;
 import java.io.OutputStream;
 
-/** Weighs a tile by writing it to nowhere, in row groups as large as those of the largest results. */
+/** Weighs pieces by writing them to nowhere. */
 public record TrialScale(ResultLayout layout) implements Scale {
-    private static final FileSource NOWHERE = () -> new NewFile("trial", OutputStream.nullOutputStream());
-
     @Override
     public int blockRows() {
         return TileWriter.stripRows(layout.limits().maxGroupRows());
     }
 
     @Override
-    public double bytesPerRow(Tile tile) {
-        long overheadBytes = ResultWriter.writeEmpty(layout, NOWHERE).bytes();
-        try (ResultWriter writer = new ResultWriter(layout, NOWHERE)) {
-            writer.useLargestGroups();
-            writer.accept(tile);
+    public Size weigh(Pieces pieces, double taskRows) {
+        long overheadBytes = ResultWriter.writeEmpty(layout, new Nowhere()).bytes();
+        Nowhere files = new Nowhere();
+        try (ResultWriter writer = new ResultWriter(layout, files)) {
+            // Row groups grow as a task goes on.
+            writer.assumeEarlierRows((long) Math.min(taskRows / 2, Long.MAX_VALUE / 2.0));
+            long rows = 0;
+            for (Piece piece; !files.hasGroup && (piece = pieces.next()) != null; rows += piece.rows()) {
+                writer.accept(piece);
+            }
             long bytes = writer.finish().stream()
                     .mapToLong(file -> file.bytes() - overheadBytes)
                     .sum();
-            return (double) bytes / (double) tile.rows();
+            return new Size((double) rows, (double) bytes);
+        }
+    }
+
+    private static final class Nowhere implements FileSource {
+        private boolean hasGroup;
+
+        @Override
+        public NewFile create() {
+            return new NewFile("trial", OutputStream.nullOutputStream());
+        }
+
+        @Override
+        public void written(long rows, long bytes) {
+            hasGroup = true;
         }
     }
 }

@@ -1,0 +1,30 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.BitSet;
+
+/** The kernel by itself, for a few rows that are in memory already. Only its filter can stop it early. */
+public final class BatchJoin {
+    private BatchJoin() {}
+
+    /** @param matched gets the rows that find a match, on the sides that the join's type tracks */
+    public static Pieces pairs(JoinSpec spec, PairFilter filter, Both<Batch> batches, Both<BitSet> matched) {
+        Both<Loaded> sides = Both.of(side -> new Loaded(batches.on(side), matched.on(side), 0));
+        KeyGroups groups = KeyGroups.of(batches, spec.keys(), spec.hash());
+        PairBalance balance = new PairBalance(
+                spec, (long) batches.left().rows() * batches.right().rows());
+        balance.grouped(batches, groups);
+        Workspace none = new Workspace(
+                0,
+                () -> {
+                    throw new IllegalStateException("The kernel spills nothing");
+                },
+                () -> {});
+        Windows windows = spec.band().exists() ? new Windows(spec, batches, groups) : null;
+        return balance.checking(new Pairing(spec, filter, sides, groups, windows, balance, none));
+    }
+}

@@ -1,0 +1,70 @@
+package io.evenjoin.core.size;
+
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.Forecast;
+import io.evenjoin.core.size.HeavyKey.Measured;
+import io.evenjoin.core.spec.JoinSpec;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+
+/**
+ * Adds up what the samples show. In the likely size a sampled key stands for others like it. Under a condition, the least
+ * size counts only the keys that were tested.
+ */
+final class Estimate {
+    /** The cheapest of the blocks is hardly ever above the median, and half of all blocks cost at least the median. */
+    private static final double CERTAIN_SHARE = 0.5;
+
+    private final JoinSpec spec;
+    private final Forecast forecast;
+    private Size likely;
+    private double leastPairs;
+    private double productPairs;
+    private double leastRate = Double.POSITIVE_INFINITY;
+
+    /** @param rest the result of the light keys and the null keys */
+    Estimate(JoinSpec spec, Forecast forecast, List<KeyCount> heavyKeys, Size rest) {
+        this.spec = spec;
+        this.forecast = forecast;
+        likely = rest;
+        productPairs = heavyKeys.stream()
+                .filter(key -> !spec.conditional() && HeavyKey.isProduct(key))
+                .filter(key -> !spec.packs(key.leftRows(), key.rightRows()))
+                .mapToDouble(HeavyKey::pairs)
+                .sum();
+    }
+
+    void add(Measured key, List<Block.Rates> blocks) {
+        // If a pair is too rare to show in a block, its rows have hardly any other partner.
+        double rate = blocks.stream()
+                .mapToDouble(Block.Rates::likely)
+                .filter(each -> each > 0)
+                .average()
+                .orElse(key.bytesAlone().left() + key.bytesAlone().right());
+        Size pairs = new Size(1, rate).times(key.storedPairs(spec));
+        likely = likely.plus(pairs.plus(key.alone(spec)).times(1 / key.key().chance()));
+        double proven = spec.conditional() && spec.type().emitsPairs()
+                ? key.selectivity().leastPairs()
+                : 0;
+        leastPairs += proven;
+        if (HeavyKey.isProduct(key.key().count())) {
+            productPairs += proven;
+            leastRate = blocks.stream().mapToDouble(Block.Rates::least).reduce(leastRate, Math::min);
+        }
+    }
+
+    Prediction prediction() {
+        BigInteger leastRows = forecast.leastRows().max(whole(leastPairs));
+        return new Prediction(
+                forecast,
+                leastRows,
+                spec.conditional() ? whole(likely.rows()).max(leastRows) : forecast.estimatedRows(),
+                Double.isInfinite(leastRate) ? 0 : CERTAIN_SHARE * leastRate * productPairs,
+                likely.bytes());
+    }
+
+    private static BigInteger whole(double rows) {
+        return BigDecimal.valueOf(rows).toBigInteger();
+    }
+}

@@ -1,0 +1,141 @@
+package io.evenjoin.core.size;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.KeyIndex;
+import io.evenjoin.core.spec.JoinSpec;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Takes the rows of some draws from a scan task.
+ *
+ * @param heavyKeys those that are not light
+ * @param maxBytes what one task may take. Beyond it, the largest sample halves its rate.
+ */
+public record Sampler(JoinSpec spec, KeyIndex heavyKeys, List<Draw> draws, long maxBytes) implements Serializable {
+    /** A row's position in its table is its task's number, followed by so many bits for the rows before it there. */
+    private static final int ROW_BITS = 40;
+
+    /** Reads no further than it has to. */
+    public Map<Draw, Specimen> take(int task, Side side, Iterator<Batch> batches) {
+        long position = (long) task << ROW_BITS;
+        long end = position + (1L << ROW_BITS);
+        List<Sample> samples = draws.stream()
+                .filter(draw -> draw.side() == side && (draw.rows() != Draw.Rows.OF_KEY || draw.from() < end))
+                .map(draw -> new Sample(spec, draw))
+                .toList();
+        long last = samples.stream().mapToLong(Sample::lastPosition).max().orElse(-1);
+        while (position <= last && batches.hasNext()) {
+            Batch batch = batches.next();
+            offer(side, batch, position, samples);
+            while (samples.stream().mapToLong(Sample::bytes).sum() > maxBytes) {
+                Collections.max(samples, Comparator.comparingLong(Sample::bytes))
+                        .halve();
+            }
+            position += batch.rows();
+        }
+        Map<Draw, Specimen> taken = new HashMap<>();
+        samples.stream().filter(Sample::tellsAnything).forEach(sample -> taken.put(sample.draw, sample.specimen()));
+        return taken;
+    }
+
+    private void offer(Side side, Batch batch, long position, List<Sample> samples) {
+        long[] hashes = new long[batch.rows()];
+        spec.hashKeys(side, batch, hashes);
+        boolean[] unmatchable = spec.keys().on(side).unmatchable(batch);
+        IntPredicate matchable = row -> unmatchable == null || !unmatchable[row];
+        long[] positions = new long[batch.rows()];
+        Arrays.setAll(positions, row -> position + row);
+        int[] heavyRows = IntStream.range(0, batch.rows())
+                .filter(row -> matchable.test(row) && heavyKeys.indexOf(hashes[row]) != KeyIndex.ABSENT)
+                .toArray();
+        for (Sample sample : samples) {
+            Draw draw = sample.draw;
+            IntStream all = IntStream.range(0, batch.rows());
+            switch (draw.rows()) {
+                case UNMATCHABLE -> sample.add(batch, positions, all.filter(matchable.negate()));
+                case OF_LIGHT_KEYS ->
+                    sample.add(
+                            batch,
+                            hashes,
+                            all.filter(matchable.and(row -> heavyKeys.indexOf(hashes[row]) == KeyIndex.ABSENT)));
+                case OF_KEY, OF_KEY_ALONG_BAND -> {
+                    long[] places = draw.rows() == Draw.Rows.OF_KEY ? positions : bandValues(spec, side, batch);
+                    IntPredicate wanted =
+                            row -> hashes[row] == draw.hash() && places[row] >= draw.from() && places[row] <= draw.to();
+                    sample.add(batch, positions, Arrays.stream(heavyRows).filter(wanted));
+                }
+            }
+        }
+    }
+
+    static long[] bandValues(JoinSpec spec, Side side, Batch batch) {
+        return spec.band().bounds().get(0).values(side, batch);
+    }
+
+    /** One draw's rows so far. */
+    private static final class Sample {
+        private final JoinSpec spec;
+        private final Draw draw;
+        private final List<Specimen> parts = new ArrayList<>();
+        private double rate;
+        private long bytes;
+
+        Sample(JoinSpec spec, Draw draw) {
+            this.spec = spec;
+            this.draw = draw;
+            rate = draw.rate();
+        }
+
+        void add(Batch batch, long[] ids, IntStream candidates) {
+            int[] rows =
+                    candidates.filter(row -> Specimen.takes(rate, ids[row])).toArray();
+            if (rows.length > 0) {
+                BatchBuilder taken = new BatchBuilder(spec.shapes().on(draw.side()), rows.length);
+                taken.gather(batch, rows, 0, rows.length);
+                long[] takenIds = Arrays.stream(rows).mapToLong(row -> ids[row]).toArray();
+                keep(Specimen.of(spec.shapes().on(draw.side()), rate, takenIds, taken.build()));
+            }
+        }
+
+        void halve() {
+            rate /= 2;
+            Specimen half = specimen();
+            parts.clear();
+            bytes = 0;
+            keep(half);
+        }
+
+        long bytes() {
+            return bytes;
+        }
+
+        long lastPosition() {
+            return draw.rows() == Draw.Rows.OF_KEY ? draw.to() : Long.MAX_VALUE;
+        }
+
+        boolean tellsAnything() {
+            return !parts.isEmpty();
+        }
+
+        Specimen specimen() {
+            return Specimen.merge(spec.shapes().on(draw.side()), rate, parts);
+        }
+
+        private void keep(Specimen part) {
+            parts.add(part);
+            bytes += part.rows() == 0 ? 0 : part.bytes();
+        }
+    }
+}
