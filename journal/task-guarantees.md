@@ -21,9 +21,12 @@ in front of the writer. Counting cannot see a wrong decision of a condition. A s
 ## Stopping
 
 Spark kills a task by setting a flag, and we looked at it between pieces. But splitting a bucket, or a semi join of slice after slice,
-yields no piece; and one tile is one piece, of any number of row groups. Interrupting the thread was no option: Spark does
-so only if the user asks. Now the flag is read for each block, each list of pairs, each window, each call of a condition, each row handed to
+yields no piece; and one tile is one piece, of any number of row groups. A thread is interrupted only on request, and a loop that
+does no I/O does not notice. Now the flag is read for each block, each list of pairs, each window, each call of a condition, each row handed to
 Spark and each row group. What cannot be stopped is grouping one slice, or sorting one key in it, and a task's memory bounds both.
+
+Two cases that we suspected were already quick. In one run each on a busy machine, a cancelled write of a giant tile stopped after 0.7 s in 0.1 and
+0.8 s now, and a semi join whose condition rejects every pair after 0.3 s and 0.4 s.
 
 ## Spill files
 

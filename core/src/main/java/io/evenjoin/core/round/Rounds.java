@@ -19,13 +19,16 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
  * Most joins end after the first round, and have nothing to pad after their tiles.
  */
 public final class Rounds {
+    /** Twice what halving the largest key down to one row would take. A planner that made no progress would else hang. */
+    private static final int MAX_ROUNDS = 128;
+
     private Rounds() {}
 
     public static void run(Planner fromEstimates, Profile profile, Stages stages, Ledger ledger) {
         ShuffleCounts counts = stages.routeInput(fromEstimates.firstRound(profile));
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
         Workload workload = new Workload(planner.spec(), counts);
-        while (true) {
+        while (counts.routes().round() <= MAX_ROUNDS) {
             ledger.open(counts);
             Round round = new Round(planner, workload, counts, ledger);
             stages.expect(workload.pairs());
@@ -36,5 +39,6 @@ public final class Rounds {
             }
             counts = stages.routeAgain(leftovers.routes(), leftovers.sources());
         }
+        throw new IllegalStateException("Rows were still being passed on after " + MAX_ROUNDS + " rounds");
     }
 }
