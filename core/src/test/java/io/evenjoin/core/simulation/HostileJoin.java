@@ -4,6 +4,7 @@ import static io.evenjoin.core.simulation.Seeds.pick;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.Random;
  * least task is shrunk with it.
  *
  * @param firstSpeed that of the first worker, where the others have 1
+ * @param blind whether the profile misses every key, as it misses small ones in a table of billions
  * @param shuffled whether the clumps' rows are mixed, or lie one after another in the files
  */
 record HostileJoin(
@@ -26,6 +28,7 @@ record HostileJoin(
         double firstSpeed,
         JoinType type,
         Condition condition,
+        boolean blind,
         boolean shuffled,
         List<Clump> clumps) {
     /** The promise is for 100,000 rows of load a worker, which is this many least tasks. */
@@ -54,6 +57,7 @@ record HostileJoin(
                         Condition.LEFT_IN_WINDOW,
                         pick(random, Condition.values())),
                 random.nextBoolean(),
+                random.nextBoolean(),
                 List.of(pick(random, Clump.plain(8000, 1, 1), Clump.plain(100, 80, 80)), Clump.draw(random)));
     }
 
@@ -64,7 +68,7 @@ record HostileJoin(
             changed.remove(random.nextInt(1, changed.size()));
         }
         changed.add(random.nextInt(1, changed.size() + 1), Clump.draw(random));
-        return new HostileJoin(workers, coresEach, firstSpeed, type, condition, shuffled, changed);
+        return new HostileJoin(workers, coresEach, firstSpeed, type, condition, blind, shuffled, changed);
     }
 
     Outcome run(Path spills) {
@@ -78,7 +82,8 @@ record HostileJoin(
         Arrays.fill(speeds, 1);
         speeds[0] = firstSpeed;
         MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, piece -> {});
-        cluster.run(job.profile());
+        Profile profile = job.profile();
+        cluster.run(blind ? new Profile(profile.rows(), profile.unseenRows(), List.of()) : profile);
         return new Outcome(cluster.loadRatio(), cluster.byteLoadRatio(), cluster.rounds());
     }
 

@@ -37,15 +37,21 @@ class WorstLoadTest {
         Clump cold = Clump.plain(20_000, 1, 1);
         return Stream.of(
                 attack("single rows in one bucket", NONE, aimed(cold)),
-                attack(
+                Named.of(
                         "middling products in one bucket",
-                        NONE,
-                        cold,
-                        Clump.plain(64, 14, 15),
-                        aimed(Clump.plain(36, 14, 14))),
+                        new HostileJoin(
+                                16,
+                                1,
+                                1,
+                                JoinType.FULL,
+                                NONE,
+                                true,
+                                false,
+                                List.of(cold, aimed(Clump.plain(40, 16, 16))))),
                 Named.of(
                         "a fast worker and much unforeseen output",
-                        new HostileJoin(16, 1, 1000, JoinType.INNER, NONE, true, List.of(Clump.plain(4000, 20, 20)))),
+                        new HostileJoin(
+                                16, 1, 1000, JoinType.INNER, NONE, false, true, List.of(Clump.plain(4000, 20, 20)))),
                 attack("a key that only the filter makes heavy", NEAR, Clump.plain(200, 300, 300), crowded(300, 1)),
                 attack(
                         "the second of two windows selects",
@@ -82,7 +88,7 @@ class WorstLoadTest {
     void evenProductsTakeOneRound(int rowsOfKey) {
         List<Clump> keys = List.of(Clump.plain(100_000 / rowsOfKey, rowsOfKey, rowsOfKey));
 
-        assertThat(new HostileJoin(4, 1, 1, JoinType.FULL, NONE, true, keys)
+        assertThat(new HostileJoin(4, 1, 1, JoinType.FULL, NONE, false, true, keys)
                         .run(spills)
                         .rounds())
                 .isOne();
@@ -108,12 +114,13 @@ class WorstLoadTest {
                 outcome = ofChanged;
             }
         }
+
         assertThat(outcome.worst()).as("%s of %s", outcome, join).isLessThanOrEqualTo(BOUND);
         return outcome.worst();
     }
 
     private static Named<HostileJoin> attack(String name, Condition condition, Clump... clumps) {
-        return Named.of(name, new HostileJoin(16, 1, 1, JoinType.FULL, condition, false, List.of(clumps)));
+        return Named.of(name, new HostileJoin(16, 1, 1, JoinType.FULL, condition, false, false, List.of(clumps)));
     }
 
     private static Clump aimed(Clump clump) {
