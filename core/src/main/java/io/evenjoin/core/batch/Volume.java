@@ -24,6 +24,10 @@ public record Volume(double rows, double bytes) implements Serializable {
         return new Volume(Math.max(rows, other.rows), Math.max(bytes, other.bytes));
     }
 
+    public Volume atMost(Volume other) {
+        return new Volume(Math.min(rows, other.rows), Math.min(bytes, other.bytes));
+    }
+
     /** Each measure over the other's, or zero where that has none. */
     public Volume inUnitsOf(Volume other) {
         return new Volume(other.rows == 0 ? 0 : rows / other.rows, other.bytes == 0 ? 0 : bytes / other.bytes);

@@ -61,12 +61,16 @@ public record TileBudgets(JoinSpec spec, Limits limits) {
                 .toList();
     }
 
-    /** The room beyond the expected grows with the tile, so that a worker with many small tiles has no more of it. */
+    /**
+     * The room beyond the expected grows with the tile, so that a worker with many small tiles has no more of it. A tile
+     * that is expected to be too heavy finds out by how much.
+     */
     private Volume budget(Demand demand, Fetch fetch, Volume expected) {
         double part =
                 Math.max((double) demand.rows() / (double) limits.taskRows(), demand.pairs() / limits.taskPairs());
         return expected.times(TOLERATED_ERROR)
                 .plus(limits.taskLoad().times(Math.min(1, part) / 2))
+                .atMost(limits.taskLoad().times(TOLERATED_OVERLOAD))
                 .atLeast(fetch.volume());
     }
 

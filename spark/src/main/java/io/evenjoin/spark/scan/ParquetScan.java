@@ -11,6 +11,7 @@ import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.run.Table.Coverage;
 import io.evenjoin.spark.scan.Eligibility.Checked;
 import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
@@ -54,12 +56,17 @@ public final class ParquetScan {
     /** Bounds what a failure repeats, and how long the last task keeps the others waiting. */
     private static final long MAX_TASK_ROWS = 16_000_000;
 
+    /** A smaller column chunk has too few pages to tell anything. */
+    private static final long MIN_WEIGHED_BYTES = 4 << 20;
+
     private final FileSourceScanExec scan;
     private final JavaSparkContext context;
     private final Listing listing;
     private final Map<String, ScanColumn> flatByName = new HashMap<>();
     private final Broadcast<SerializableConfiguration> hadoop;
     private final List<FileRows> readableFiles;
+    /** The same, with their largest row groups divided at their pages. */
+    private final List<FileRows> weighedFiles;
 
     private ParquetScan(FileSourceScanExec scan, Eligibility eligibility) {
         this.scan = scan;
@@ -72,8 +79,15 @@ public final class ParquetScan {
                 .newHadoopConfWithOptions(scan.relation().options());
         listing = new Listing(scan, settings);
         hadoop = context.broadcast(new SerializableConfiguration(settings));
-        List<Checked> checked = check(listing.files(), eligibility, settings);
+        List<Checked> checked = inParallel(listing.files(), file -> eligibility.check(file, settings)).stream()
+                .flatMap(Optional::stream)
+                .toList();
         readableFiles = checked.stream().map(Checked::rows).toList();
+        long bytes = readableFiles.stream()
+                .flatMapToLong(file -> Arrays.stream(file.rowGroupBytes()))
+                .sum();
+        long large = Math.max(MIN_WEIGHED_BYTES, bytes / context.defaultParallelism());
+        weighedFiles = inParallel(readableFiles, file -> PageSizes.refine(file, eligibility.fields(), large, settings));
         eligibility.columns().forEach(column -> flatByName.put(column.name(), column));
         checked.forEach(file -> file.declined().forEach(flatByName::remove));
     }
@@ -91,7 +105,7 @@ public final class ParquetScan {
         TaskReader reader = reader(columns, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
-        List<Tuple2<Frozen<List<Listing.Part>>, Seq<String>>> tasks = Splits.even(readableFiles, tasks(tuning)).stream()
+        List<Tuple2<Frozen<List<Listing.Part>>, Seq<String>>> tasks = Splits.even(weighedFiles, tasks(tuning)).stream()
                 .map(split -> coverage == Coverage.SAMPLE ? Thinning.of(split, rowGroups::get) : split)
                 .map(split -> new Tuple2<>(
                         new Frozen<>(split.stream().map(listing::part).toList()),
@@ -107,8 +121,8 @@ public final class ParquetScan {
     /** The rows are exact, and the bytes are what the footers suggest. */
     public List<Volume> sizesByTask(Tuning tuning) {
         Map<InputFile, FileRows> byFile = new HashMap<>();
-        readableFiles.forEach(file -> byFile.put(file.file(), file));
-        return Splits.even(readableFiles, tasks(tuning)).stream()
+        weighedFiles.forEach(file -> byFile.put(file.file(), file));
+        return Splits.even(weighedFiles, tasks(tuning)).stream()
                 .map(split -> split.stream()
                         .map(slice -> new Volume(
                                 (double) slice.rows(), byFile.get(slice.file()).bytes(slice)))
@@ -160,17 +174,17 @@ public final class ParquetScan {
     }
 
     /** On the driver: a job would run without our placement, and so also on workers that are cut off. */
-    private static List<Checked> check(List<InputFile> files, Eligibility eligibility, Configuration hadoop) {
+    private static <F, T> List<T> inParallel(List<F> files, Function<F, T> question) {
         ExecutorService threads = Executors.newFixedThreadPool(FOOTER_THREADS, Daemons.named("evenjoin-footers"));
         try {
-            List<Future<Optional<Checked>>> footers = files.stream()
-                    .map(file -> threads.submit(() -> eligibility.check(file, hadoop)))
+            List<Future<T>> asked = files.stream()
+                    .map(file -> threads.submit(() -> question.apply(file)))
                     .toList();
-            List<Checked> checked = new ArrayList<>();
-            for (Future<Optional<Checked>> footer : footers) {
-                footer.get().ifPresent(checked::add);
+            List<T> answers = new ArrayList<>();
+            for (Future<T> answer : asked) {
+                answers.add(answer.get());
             }
-            return checked;
+            return answers;
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e.getCause());
         } catch (InterruptedException e) {

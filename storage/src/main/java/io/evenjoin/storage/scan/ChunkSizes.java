@@ -13,10 +13,9 @@ final class ChunkSizes {
         }
         boolean isStated =
                 chunk.isSetSize_statistics() && chunk.getSize_statistics().isSetUnencoded_byte_array_data_bytes();
-        return chunk.getNum_values() * Integer.BYTES
-                + (isStated
-                        ? chunk.getSize_statistics().getUnencoded_byte_array_data_bytes()
-                        : Math.max(chunk.getTotal_uncompressed_size(), byDictionary(chunk)));
+        long valueBytes =
+                isStated ? chunk.getSize_statistics().getUnencoded_byte_array_data_bytes() : byDictionary(chunk);
+        return Math.max(chunk.getTotal_uncompressed_size(), chunk.getNum_values() * Integer.BYTES + valueBytes);
     }
 
     /** A dictionary holds each value once. If the footer says how many it has, every row is taken to have their mean length. */

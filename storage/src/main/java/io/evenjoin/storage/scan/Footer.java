@@ -12,6 +12,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -63,18 +64,22 @@ public final class Footer {
 
     /** About how large these top-level fields are in each row group, once they are decoded. */
     public long[] rowGroupBytes(Collection<String> names) {
-        Set<String> folded = names.stream().map(Footer::fold).collect(toSet());
         return rowGroups().stream()
-                .mapToLong(group -> group.getColumns().stream()
-                        .filter(ColumnChunk::isSetMeta_data)
+                .mapToLong(group -> chunks(group, names)
                         .map(ColumnChunk::getMeta_data)
-                        .filter(chunk -> chunk.getPath_in_schema().stream()
-                                .limit(1)
-                                .map(Footer::fold)
-                                .anyMatch(folded::contains))
-                        .mapToLong(chunk -> Math.max(0, ChunkSizes.decodedBytes(chunk)))
+                        .mapToLong(ChunkSizes::decodedBytes)
                         .sum())
                 .toArray();
+    }
+
+    static Stream<ColumnChunk> chunks(RowGroup group, Collection<String> names) {
+        Set<String> folded = names.stream().map(Footer::fold).collect(toSet());
+        return group.getColumns().stream()
+                .filter(ColumnChunk::isSetMeta_data)
+                .filter(chunk -> chunk.getMeta_data().getPath_in_schema().stream()
+                        .limit(1)
+                        .map(Footer::fold)
+                        .anyMatch(folded::contains));
     }
 
     /** Whether its top-level fields have exactly these names. */

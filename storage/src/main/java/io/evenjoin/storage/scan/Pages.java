@@ -2,6 +2,9 @@ package io.evenjoin.storage.scan;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
+import io.evenjoin.core.batch.Volume;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -59,10 +62,7 @@ final class Pages {
         long rowsPassed = 0;
         while (true) {
             PageHeader header = nextHeader();
-            int rows = rows(header);
-            // No checksum covers a header, and a count that is too large would shift all later values to other rows.
-            Malformed.unless(rows >= 0 && rows <= rowsLeft, "its pages and its footer count different rows");
-            rowsLeft -= rows;
+            int rows = takeRows(header);
             if (header.getType() == PageType.DICTIONARY_PAGE) {
                 readDictionary(header);
             } else if (rowsPassed + rows <= rowsAhead) {
@@ -74,6 +74,20 @@ final class Pages {
                         : version2(header, rowsPassed);
             }
         }
+    }
+
+    /** Passes over the rest of the chunk, and tells the rows and the uncompressed size of each data page. */
+    List<Volume> sizes() {
+        List<Volume> sizes = new ArrayList<>();
+        while (rowsLeft > 0) {
+            PageHeader header = nextHeader();
+            int rows = takeRows(header);
+            if (rows > 0) {
+                sizes.add(new Volume(rows, header.getUncompressed_page_size()));
+            }
+            input.pass(header.getCompressed_page_size());
+        }
+        return sizes;
     }
 
     /** The memory of its buffers, its dictionary and the latest page. */
@@ -93,6 +107,14 @@ final class Pages {
                 Decompressor.mostBytes(chunk.getCodec(), header.getCompressed_page_size()));
         Malformed.unless(length >= 0 && length <= Math.max(GIANT_BYTES, mostBytes), "a page is larger than it can be");
         return header;
+    }
+
+    private int takeRows(PageHeader header) {
+        int rows = rows(header);
+        // No checksum covers a header, and a count that is too large would shift all later values to other rows.
+        Malformed.unless(rows >= 0 && rows <= rowsLeft, "its pages and its footer count different rows");
+        rowsLeft -= rows;
+        return rows;
     }
 
     private static int rows(PageHeader header) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
@@ -48,9 +49,14 @@ public final class ParquetFile implements AutoCloseable {
     /** Asks something of a file's footer. There is no answer if the footer is encrypted. */
     public static <T> Optional<T> inspect(
             InputFile file, Configuration hadoop, Function<Footer, Optional<T>> question) {
+        return inspect(file, hadoop, (open, footer) -> question.apply(footer));
+    }
+
+    static <T> Optional<T> inspect(
+            InputFile file, Configuration hadoop, BiFunction<ParquetFile, Footer, Optional<T>> question) {
         try (ParquetFile open = new ParquetFile(file, hadoop)) {
             try {
-                return open.footer().flatMap(question);
+                return open.footer().flatMap(footer -> question.apply(open, footer));
             } catch (RuntimeException failure) {
                 throw open.explain(failure);
             }

@@ -35,6 +35,7 @@ import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Bounds and damage. The spark module compares types and encodings with Spark's reader. */
@@ -122,6 +123,32 @@ class SplitReaderTest {
         assertThatThrownBy(() -> read(planned)).hasMessageContaining("INPUT_CHANGED");
         Files.delete(file());
         assertThatThrownBy(() -> read(planned)).hasMessageContaining("INPUT_CHANGED");
+    }
+
+    /** Each value once, and all from a dictionary; told by the pages' index, and by their headers. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void spreadsWideRowsAtOneEndOfARowGroup(boolean distinct, boolean indexed) throws IOException {
+        write(
+                50_000,
+                id -> id < 1000 ? "%06d".formatted(distinct ? id : 0).repeat(1000) : "x",
+                builder -> builder.withSizeStatisticsEnabled(indexed)
+                        .withDictionaryEncoding(!distinct)
+                        .withPageRowCountLimit(100));
+        InputFile input = input();
+        List<String> fields = List.of("id", "text");
+        FileRows file = ParquetFile.inspect(
+                        input,
+                        hadoop,
+                        footer -> Optional.of(new FileRows(input, footer.rowGroupRows(), footer.rowGroupBytes(fields))))
+                .orElseThrow();
+
+        List<List<Slice>> splits = Splits.even(List.of(PageSizes.refine(file, fields, 1 << 20, hadoop)), 8);
+
+        assertThat(file.rowGroupRows()).hasSize(1);
+        assertThat(splits.stream().flatMap(List::stream))
+                .allMatch(slice -> Math.min(1000, slice.toRow()) - slice.fromRow() <= 200);
+        assertThat(splits.stream().mapToInt(split -> read(split).size()).sum()).isEqualTo(50_000);
     }
 
     private List<String> read(int tasks) throws IOException {

@@ -1,0 +1,125 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.storage.scan.Splits.FileRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Type;
+
+/**
+ * Finds where the bytes lie inside a row group that is too large for one task. A footer has only their sum, and the wide
+ * rows may all be at one end. Few row groups can be that large, so few pages are looked at.
+ *
+ * <pre>
+ *   row group    [                                              ]
+ *   pages        [][][][][][][][][           ][                 ]     of one size in bytes, but not in rows
+ * </pre>
+ */
+public final class PageSizes {
+    private final ParquetFile file;
+    private final Collection<String> fields;
+    private final long minBytes;
+    /** By the file's row number, how the width of the rows changes there. */
+    private final NavigableMap<Long, Double> steps = new TreeMap<>();
+
+    private PageSizes(ParquetFile file, Collection<String> fields, long minBytes) {
+        this.file = file;
+        this.fields = fields;
+        this.minBytes = minBytes;
+    }
+
+    /** The same file, with its row groups divided at the pages of each column that has at least so many bytes in one. */
+    public static FileRows refine(FileRows rows, Collection<String> fields, long minBytes, Configuration hadoop) {
+        if (Arrays.stream(rows.rowGroupBytes()).allMatch(bytes -> bytes < minBytes)) {
+            return rows;
+        }
+        return ParquetFile.inspect(
+                        rows.file(),
+                        hadoop,
+                        (open, footer) -> Optional.of(new PageSizes(open, fields, minBytes).refine(rows, footer)))
+                .filter(refined -> refined.rows() == rows.rows())
+                .orElse(rows);
+    }
+
+    private FileRows refine(FileRows rows, Footer footer) {
+        long start = 0;
+        for (RowGroup group : footer.rowGroups()) {
+            add(start, group);
+            start += group.getNum_rows();
+        }
+        long[] edges = steps.keySet().stream().mapToLong(Long::longValue).toArray();
+        FileRows refined = new FileRows(rows.file(), new long[Math.max(0, edges.length - 1)]);
+        double width = 0;
+        for (int i = 0; i + 1 < edges.length; i++) {
+            width += steps.get(edges[i]);
+            refined.rowGroupRows()[i] = edges[i + 1] - edges[i];
+            refined.rowGroupBytes()[i] = (long) (width * (double) refined.rowGroupRows()[i]);
+        }
+        return refined;
+    }
+
+    /** What the pages do not explain, as a dictionary's values, is taken to be spread evenly. */
+    private void add(long start, RowGroup group) {
+        double unexplained = 0;
+        for (ColumnChunk chunk : Footer.chunks(group, fields).toList()) {
+            long bytes = ChunkSizes.decodedBytes(chunk.getMeta_data());
+            boolean matters = bytes >= minBytes
+                    && chunk.getMeta_data().getType() == Type.BYTE_ARRAY
+                    && !chunk.isSetCrypto_metadata();
+            long row = start;
+            unexplained += (double) bytes;
+            for (Volume page : matters ? pages(chunk, group.getNum_rows()) : List.<Volume>of()) {
+                add(row, page);
+                row += (long) page.rows();
+                unexplained -= page.bytes();
+            }
+        }
+        add(start, new Volume((double) group.getNum_rows(), Math.max(0, unexplained)));
+    }
+
+    private void add(long start, Volume rows) {
+        if (rows.rows() > 0) {
+            steps.merge(start, rows.bytes() / rows.rows(), Double::sum);
+            steps.merge(start + (long) rows.rows(), -rows.bytes() / rows.rows(), Double::sum);
+        }
+    }
+
+    /** An index is one read, and knows the size of values from a dictionary too. Headers count rows only in a flat column. */
+    private List<Volume> pages(ColumnChunk chunk, long rows) {
+        List<Volume> indexed = indexedPages(chunk, rows);
+        if (!indexed.isEmpty() || chunk.getMeta_data().getNum_values() != rows) {
+            return indexed;
+        }
+        Pages pages = new Pages(null);
+        pages.open(file, null, chunk.getMeta_data());
+        return pages.sizes();
+    }
+
+    private List<Volume> indexedPages(ColumnChunk chunk, long rows) {
+        if (!chunk.isSetOffset_index_offset() || !chunk.getMeta_data().isSetSize_statistics()) {
+            return List.of();
+        }
+        ChunkInput input = new ChunkInput();
+        input.open(file, chunk.getOffset_index_offset(), chunk.getOffset_index_length());
+        OffsetIndex index = Thrift.read(new OffsetIndex(), input, input.remainingBytes(), "an index of pages");
+        List<Volume> pages = new ArrayList<>();
+        for (int page = 0; page < index.getUnencoded_byte_array_data_bytesSize(); page++) {
+            long end = page + 1 < index.getPage_locationsSize()
+                    ? index.getPage_locations().get(page + 1).getFirst_row_index()
+                    : rows;
+            pages.add(new Volume(
+                    (double) (end - index.getPage_locations().get(page).getFirst_row_index()),
+                    index.getUnencoded_byte_array_data_bytes().get(page).doubleValue()));
+        }
+        return pages;
+    }
+}
