@@ -1,31 +1,50 @@
-# Time windows: a band inside each key
+# Band joins: time windows and other inequalities inside a hot key
 
-**The problem.** `attribution` 5 has a key with 3 million clicks and 900,000 impressions: 2.7e12 pairs to test, for 60
-million that pass. At 15 ns a test that is 20 minutes on 32 cores, and it grows with the square of the scale.
+**Decision.** Up to two inequalities between the sides form a *band*. Inside a task, one side of each key is sorted, so only pairs
+in range are tested. Across tasks, a hot key is range-partitioned, with boundaries taken from what the first map stage saw.
 
-**What counts as a band.** The first idea was one column between two expressions of the other side. It misses
-`a.t + 1 > b.t AND a.t < b.t + 5`, and overlapping intervals. So a band is one or two *bounds*, each "this side's
-expression is at most that side's", with the expressions computed as columns by Spark's own code. Months, time zones and
-windows of varying length then need nothing from us. Strictness is kept, not left to a filter, or `<` over a burst of equal
-timestamps would list a whole product only to reject it. Floats are ranked as longs; strings stay an ordinary condition.
+## The problem
 
-**In a task.** One side of the key is sorted by the first bound; a running maximum of the second gives the window's other
-end. That is exact for windows of equal length and a superset otherwise, so the side that is a point is the one sorted.
+The [`attribution`](../workloads/README.md) workload at scale 5 joins under a time window, and has a key with 3 million clicks and
+900,000 impressions. That is 2.7e12 pairs to test, of which 60 million pass. At 15 ns a test, it takes 20 minutes on 32 cores, and
+it grows with the square of the scale.
 
-**Across tasks: where do the cuts come from?**
+## What counts as a band
 
-1. *From the profile.* It would have to read the band's columns too, in every job, and a key that it missed would need a
-   second mechanism anyway.
-2. *Fixed bins of the window's width.* It needs constant offsets, and does nothing for bursts.
-3. *From the first routing.* Chosen. Each parcel of a hot key reports its extremes and a small sample. If the parcels
-   already separate, as with time-sorted files, they are tiled at once. Otherwise the key is cut by range in round 2, on
-   its holders' own disks. On `attribution` 3 with 8 threads that round took 0.1-0.2 s of a 12-23 s job.
+The first idea was one column between two expressions of the other side. That misses `a.t + 1 > b.t AND a.t < b.t + 5`, and
+overlapping intervals. So a band is one or two *bounds*, each of the form "this side's expression is at most that side's". Spark's
+own code computes the expressions as columns, so months, time zones and windows of varying length need nothing from us.
 
-Tiles come from halving, dropping the parcels that cannot match. Only the extremes, which are facts, drop anything; samples
-only size tiles. Cuts are quantiles of estimated *load*, not of rows: by rows, a burst of 20,000 equal timestamps in a key of
-3 million would be one lane, and 400 million pairs in one task. A value that is cut several times gets several lanes.
+A bound keeps its strictness. If that were left to a filter, `<` over a burst of equal timestamps would enumerate a whole product
+only to reject it. Floats are mapped to longs of the same order. An inequality of strings stays an ordinary condition.
 
-Padding needed no change, since matches were already reported by parcel.
+## Inside a task
 
-**Left undone.** A burst is listed pair by pair, though it is a tile. `abs(a.t - b.t) < 5` and `a.t - b.t BETWEEN ...` have both
-sides in one operand, and are not recognised. Very long intervals on both sides defeat the cuts, and get a full grid.
+One side of the key is sorted by the first bound, and a running maximum of the second bound gives the window's other end. That is
+exact for windows of equal length, and a superset otherwise. So the side that is sorted is the one whose rows are points, not
+intervals.
+
+## Across tasks: where the range boundaries come from
+
+1. *From the key sample.* The sampling stage would have to read the band's columns too, in every job. A key that it missed would
+   need a second mechanism anyway.
+2. *Fixed bins as wide as the window.* That needs constant offsets, and does nothing for bursts.
+3. **From the first map stage.** Chosen. Each shuffle block of a hot key reports its minimum, its maximum and a small sample. If
+   the blocks' ranges are already apart, as with files sorted by time, they are tiled at once. Otherwise the key is
+   range-partitioned in round 2, on the disks of the workers that have its blocks. On `attribution` at scale 3 with 8 threads,
+   that round took 0.1-0.2 s of a 12-23 s job.
+
+Tiles are made by halving the key again and again, and dropping the blocks that cannot match. Only the exact minimum and maximum
+can drop a block; the samples only size the tiles.
+
+The boundaries are quantiles of the estimated *load*, not of the rows. By rows, a burst of 20,000 equal timestamps in a key of 3
+million would be one sub-partition, and 400 million pairs in one task. A value on which several boundaries fall gets several
+sub-partitions.
+
+[Outer padding](outer-padding.md) needed no change, since matches were already reported for each block.
+
+## Not done in 0.1
+
+- A burst of equal timestamps is enumerated pair by pair, though it could be written as a tile.
+- `abs(a.t - b.t) < 5` and `a.t - b.t BETWEEN ...` have both sides in one operand, and are not recognised.
+- Very long intervals on both sides defeat the range partitioning, and get a full grid.

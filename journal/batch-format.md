@@ -1,43 +1,52 @@
-# The batch format: two shapes, packed for the shuffle, joined in parts of cache size
+# The column batch format, in memory and in the shuffle
 
-**The problem.** Spark joins and writes under a million rows a second on a core, a row at a time. We need columns from the
-scan to the page, through a shuffle, in a JVM that lives for ten seconds and so cannot afford much code to compile.
+**Decision.** In memory, a column is a `long[]`, or offsets and bytes; the join knows no other types. The shuffle carries lightly
+encoded columns with a CRC and no compressor. Each shuffle partition is radix-partitioned into parts that fit the CPU cache before
+it is joined.
+
+## The problem
+
+Spark joins and writes a row at a time, at under a million rows a second on a core. We need columns all the way from the scan,
+through a shuffle, to the Parquet page. And the JVM may live for only ten seconds, so there must be little code to compile.
 
 ## In memory
 
 | option | why not |
 | --- | --- |
-| Spark's `ColumnarBatch` | `core` would depend on Spark; a virtual call for each value; no gather or scatter. |
-| Arrow | Off-heap accounting, and one vector class for each type, so every hot loop exists, and warms up, a dozen times. |
-| Packed rows | One cache miss a row instead of one a column, but the reader and writer are columnar: two transposes. |
-| **`long[]` or offsets and bytes** | Chosen, on paper. |
+| Spark's `ColumnarBatch` | The `core` module would depend on Spark; a virtual call for each value; no gather or scatter. |
+| Arrow | Off-heap accounting. And it has one vector class for each type, so every hot loop would exist, and warm up, a dozen times. |
+| Serialised rows | One cache miss a row instead of one a column. But the reader and the writer are columnar, so it costs two transposes. |
+| **`long[]`, or offsets and bytes** | Chosen, without measuring the others. |
 
-The join only moves and compares values, so it needs no types. Integers are widened to 64 bits, and anything nested is the
-opaque bytes of an `UnsafeRow`. The result is positions in batches (`Pairs`, `Tile`), so no value is copied between the
-kernel and the writer.
+The join only moves and compares values, so it needs no types. Integers are widened to 64 bits, and a nested value is the opaque
+bytes of an `UnsafeRow`. The join's output is row positions in the input batches, so no value is copied between the kernel and the
+writer.
 
 ## In the shuffle
 
-A block stores integers as their distance from its least, in whole bytes, and strings as they are: 37 bytes a row on
-`uniform` (2.88 GB for 78 million rows), with no compressor. Each has a CRC, since lz4's check goes when lz4 does.
+Rows travel in *frames*: some serialised rows inside a shuffle block. A frame stores each integer as its distance from the frame's
+minimum, in whole bytes, and strings as they are. That is 37 bytes a row on the [`uniform`](../workloads/README.md) workload
+(2.88 GB for 78 million rows), with no compressor. Turning lz4 off also loses its checksum, so each frame has a CRC.
 
-## What the profile showed
+## Joining in parts of cache size
 
-`uniform` 10 on 32 cores, CPU seconds, three runs each, before and after commit 24666b5 (which also thinned the profile).
+CPU seconds for `uniform` at scale 10 on 32 cores, three runs each, before and after commit `24666b5`. That commit also made the
+key sampling read fewer row groups. A *bucket* is a shuffle partition of cold keys.
 
 | | whole buckets of 24 MB | parts of 640 kB |
 | --- | --- | --- |
 | the writer | 216, 217, 232 | 167, 175, 178 |
-| unpacking, grouping and pairing | 56, 61, 67 | 57, 57, 57 |
-| whole process, seconds | 22.2, 22.2, 28.3 | 20.1, 20.7, 20.9 |
+| deserialising, grouping and matching | 56, 61, 67 | 57, 57, 57 |
+| the whole process, wall seconds | 22.2, 22.2, 28.3 | 20.1, 20.7, 20.9 |
 
-**Wrong guess.** We expected the cache misses of a column-at-a-time gather to overlap, so that bucket size would hardly
-matter. On 32 cores that share one 32 MB cache they did not: the writer reads a dozen arrays in key order, and fetched every
-line from memory up to eight times. More buckets would have multiplied the shuffle's blocks, so a bucket is instead unpacked
-straight into small parts. That pass pays for itself in the hash table alone, and the writer's gain is free.
+## Wrong guesses
 
-**Another wrong guess.** Reading words through a `VarHandle` is as fast as `Unsafe` once compiled. Before that it more than
-doubled the cost of a JVM's first scan (240-287 ns a row against 106-121), and our jobs are mostly "before that".
-
-**A bug that the property tests caught within minutes.** We let the size of a re-read batch follow the memory granted. A
-mapper of a later round then cut its blocks differently on a rerun, and the fingerprints called that `INPUT_CHANGED`.
+- **That the size of a bucket would hardly matter,** because the cache misses of a column-at-a-time gather overlap. On 32 cores
+  that share one 32 MB cache they did not. The writer reads a dozen arrays in key order, and fetched every cache line from memory
+  up to eight times. More buckets would have multiplied the shuffle blocks, so a bucket is instead deserialised straight into
+  small parts. The faster hash table alone pays for that pass, so the writer's gain is free.
+- **That a `VarHandle` reads words as fast as `Unsafe`.** It does once it is compiled. Before that, it more than doubled the cost
+  of a JVM's first scan (240-287 ns a row against 106-121), and our jobs spend most of their time before that point.
+- **That the size of a batch which is read again could follow the memory granted.** A rerun of a later round's map task then cut
+  its frames at other rows. Their checksums differed, and the job failed as if its input had changed. The property tests caught
+  this within minutes.

@@ -1,68 +1,79 @@
-# Iceberg tables
+# Iceberg tables as input and output
 
-**Problem.** A folder is committed by a rename, which S3 lacks; and `--overwrite` takes the old files from under whoever
-is reading them. A table has neither trouble, since its commit swaps one pointer and deletes nothing.
+**Decision.** We use Iceberg's plain Java API, not its Spark runtime, so our own writer makes the data files. The job makes the
+catalog's compare-and-set itself, with no retry over another writer's commit, so that only one of two racing jobs wins.
+
+**Since 0.1.** A job [deletes nothing once it has sent its commit](unknown-outcomes.md), because the request may arrive late.
+
+## The problem
+
+A folder is committed by a rename, which S3 lacks. And `--overwrite` takes the old files away from whoever is reading them. An
+Iceberg table has neither problem, since its commit swaps one pointer and deletes nothing.
 
 ## The plain Java API, not Iceberg's Spark runtime
 
-That runtime exists only up to Spark 4.1, takes 48 MB without an S3 client, and would write the rows itself: every tile
-expanded. We did not try it on 4.3. Instead `CommittedJoin` got a seam, `Output`, with a folder and a table behind it. The
-join, the writer, the watchdog and the retries are the same code for both.
+That runtime exists only up to Spark 4.1, and takes 48 MB without an S3 client. It would also write the rows itself, with every
+tile expanded. We did not try it on 4.3. Instead, the job writes to an output interface, with one implementation for a folder and
+one for a table. The join, the writer, the job monitor and the retries are the same code for both.
 
-Iceberg, SQLite and the three AWS modules that its S3 client needs take 34 MB, beside the installation's 415. They lie in
-their own folder, which the launcher adds only if it sees `--catalog`; the job then ships them to its executors. So an
-ordinary join has the same class path as before, and the drop-in jar has no new library.
+Iceberg, SQLite and the three AWS modules that Iceberg's S3 client needs take 34 MB, beside the installation's 415. They lie in a
+folder of their own, which the launcher adds only if it sees `--catalog`. The job then ships them to its executors. So an ordinary
+join has the same class path as before, and the jar for Spark SQL has no new library.
 
 ## Why the job swaps the pointer itself
 
-The obvious call is `newReplaceTableTransaction().commitTransaction()`. Its source shows that it refreshes and retries over
-whatever it finds, so two racing jobs are both told that they won. An overwrite with conflict checks cannot drop the
-partitioning and change the columns in the same step without a good deal of code. So the transaction only builds the
-metadata, and `TableCommit` makes the one compare-and-set.
+The obvious call is `newReplaceTableTransaction().commitTransaction()`. But its source shows that it refreshes and retries over
+whatever it finds, so two racing jobs are both told that they won. An overwrite with conflict checks cannot drop the partitioning
+and change the columns in the same step, without a good deal of code. So we use the transaction only to build the metadata, and
+make the one compare-and-set ourselves.
 
-That left the three outcomes to us. Two traps, both found by reading and both now tests:
+It is then up to us to tell the three outcomes apart: committed, failed and unknown. Reading the code showed two traps, which are
+now tests.
 
-- A *refusal* can answer a client library's own repeat of a swap that succeeded. So the job looks for its snapshot after
+- A *refusal* may be the answer to a client library's own retry of a swap that succeeded. So the job looks for its snapshot after
   every exception.
-- Not finding it proves nothing if the client was paused while others appended and expired it. The job says that it lost only
-  if its sequence number is still free, or a rival's. (Tables of format version 1 have no sequence numbers, so there a failed
-  swap is always of unknown outcome.)
+- Not finding the snapshot proves nothing, since the client may have been paused while others appended and expired it. So the job
+  says that it lost only if its sequence number is still free, or belongs to another writer. Tables of format version 1 have no
+  sequence numbers, so there the outcome of a failed swap is always unknown.
 
-We missed a third, [requests that arrive late](unknown-outcomes.md). A job now deletes nothing once it has sent its swap.
+We missed a third trap: [requests that arrive late](unknown-outcomes.md).
 
 ## Durability
 
-Iceberg forces nothing to disk, while SQLite does: after a power loss the catalog could point at a metadata file that is
-gone. `DurableFileIO` sends local and HDFS files through the folder commit's streams. `strace -e fsync,fdatasync` shows
-each data file, the manifest, the manifest list and the metadata file, each followed by its folder, and only then the
-catalog's journal. No test cuts the power under a table.
+Iceberg forces nothing to disk, while SQLite does. So after a power loss, the catalog could point at a metadata file that is gone.
+Our `FileIO` therefore writes local and HDFS files through the same forcing streams as [the commit of a folder](commit.md).
+`strace -e fsync,fdatasync` shows each data file, the manifest, the manifest list and the metadata file, each followed by its
+folder, and only then the catalog's journal. No test cuts the power under a table.
 
 ## Smaller choices
 
-- **Field ids, not a name mapping.** A table has one mapping for all its snapshots, and an overwrite may give an old name
-  to a new column.
-- **Bounds come from the footers, read back by the client.** It costs a read for each file, and proves that each is whole.
-  A chunk with a NaN has no bounds, and Iceberg must not take the other chunks' for the file's; so that column gets none.
-- **The report is in the snapshot's summary**, compressed: 972 characters for one worker. A file beside the metadata would
-  be an orphan to Iceberg's own clean-up.
-- **No second S3 client.** `hadoop-aws` wants the SDK's whole bundle, so a bare `s3://` folder is no input; a table is.
+- **Files have field ids, and the table no name mapping.** A table has one mapping for all its snapshots, and an overwrite may
+  give an old name to a new column.
+- **Column bounds come from the footers, which the client reads back.** That costs a read for each file, and proves that each is
+  whole. A column chunk with a NaN has no bounds, and Iceberg must not take the other chunks' bounds for the file's, so such a
+  column gets none.
+- **The job's report is in the snapshot's summary,** compressed: 972 characters for one worker. Iceberg's own clean-up would take
+  a file beside the metadata for an orphan.
+- **There is no second S3 client.** `hadoop-aws` wants the SDK's whole bundle. So a bare `s3://` folder cannot be an input, but a
+  table on S3 can.
 
 ## Two readers
 
-Iceberg's generic reader handles deletes and renamed columns, but makes an object of every value. Where the footers prove
-that names and field ids agree, the snapshot's files go to the engine's own reader instead. An anti join of 6.7 million
-rows with 1.5 million, on 4 cores; one run each on an overloaded machine, so processor time only, start-up included:
+Iceberg's generic reader handles deletes and renamed columns, but makes an object of every value. So where the footers prove that
+names and field ids agree, the snapshot's files go to [our own reader](scan.md) instead. We timed an anti join of 6.7 million rows
+with 1.5 million, on 4 cores. There was one run of each on an overloaded machine, so the table has only CPU time, start-up
+included.
 
-| left input | processor seconds |
+| left input | CPU seconds |
 | --- | --- |
 | a Parquet folder | 42 |
-| **a table, by the engine's reader** | 43 |
+| **a table, by our reader** | 43 |
 | the same table by Iceberg's reader, forced by adding a column | 73 |
 
-Writing those 6.7 million rows took 36 to a folder and 38 to a table. The choice is made for a whole snapshot, so one
-delete file makes all of it slow, and so does S3. Choosing file by file is the next step.
+Writing those 6.7 million rows took 36 CPU seconds to a folder, and 38 to a table. The reader is chosen for a whole snapshot, so
+one delete file makes all of it slow, and so does S3. Choosing file by file is the next step.
 
 ## Checked by hand
 
-PyIceberg 0.12 read a result with the right row count, and changed its schema. Two processes raced for one table on
-S3Proxy: one committed, the other got exit code 2 and left only its unused metadata file, and `verify` passed.
+PyIceberg 0.12 read a result with the right row count, and changed its schema. Two processes raced for one table on S3Proxy. One
+committed, the other got exit code 2 and left only its unused metadata file, and `verify` passed.

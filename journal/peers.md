@@ -1,9 +1,15 @@
-# Running the peers fairly
+# Benchmarking fairly: how Spark, Comet and DuckDB were tuned, and how results are checked
 
-A win over a badly set up peer is worth nothing, so each setting in `harness/.../bench/SparkSettings.java` was tried. These are single runs
-on 8 cores of a busy machine, so only large differences count. CPU seconds include generating and checking the data.
+**Decision.** Each engine that we compare with runs under the fastest settings that we could find, experimental ones included.
+Every run's answer is checked against a fingerprint that DuckDB computes from the inputs, without making the pairs.
 
-| `uniform` 1 | seconds | CPU | result | kept |
+## The settings
+
+A win over a badly configured engine is worth nothing, so we tried each setting that the benchmark harness uses. These are single
+runs of the [`uniform`](../workloads/README.md) workload at scale 1, on 8 cores of a busy machine, so only large differences
+count. CPU seconds include generating and checking the data.
+
+| | seconds | CPU | result | kept |
 | --- | --- | --- | --- | --- |
 | Spark, default | 32-34 | 252 | 631 MB | |
 | hash join, 8 partitions a core, parallel collector, null keys spread | 37-41 | 287 | 924 MB | |
@@ -15,17 +21,23 @@ on 8 cores of a busy machine, so only large differences count. CPU seconds inclu
 | ... with its experimental native Parquet writer | 19-22 | 172 | 852 MB | yes |
 | ... and 2 partitions a core | **16** | 132 | 926 MB | 4 a core, for larger inputs |
 
-- **The first "tuned" Spark was slower than the default.** The join was never its bottleneck; the writer was. Turning dictionaries off
-  gained more than everything else together, and cost nothing on `nightly` (0.03: 41 s against 38 s; salted, 0.1: 27 s against 27 s).
-- **Comet's defaults hand the rows back to Spark's writer.** Its own writer is marked as not for production. We turn it on all the same.
-- **Salted Spark is given the keys' exact counts for free**, from a DuckDB query that is not timed.
+- **Our first "tuned" Spark was slower than the default.** Its bottleneck was the writer, never the join. Turning dictionaries off
+  gained more than everything else together. It cost nothing on `nightly`: 41 s against 38 s at scale 0.03, and, salted, 27 s
+  against 27 s at scale 0.1.
+- **By default, Comet hands the rows back to Spark's writer.** Its own writer is marked as not for production. We turn it on all
+  the same.
+- **Spark with salted keys is given the keys' exact counts for free,** from a DuckDB query that is not timed.
 - DuckDB runs through its JDBC driver, so its time includes starting a small JVM and unpacking the library.
 
-## Checking 3 billion rows, and 108 billion
+## Checking results of 3 billion and of 108 billion rows
 
-Every run's answer is checked, so the check must cost less than the runs. Joining again in DuckDB would cost as much as the DuckDB peer. The
-true fingerprint comes instead from one aggregation of each table, since a sum over pairs of `h(left) * g(right)` is a sum over keys of
-`(sum h) * (sum g)`. With 31-bit hashes the sums are exact in 128 bits, with no modulus. A sum of hashes of each column, tried on paper, is
-cheaper still, but would accept the right values in the wrong pairs, which is just the mistake that a tile writer can make.
+Every run's answer is checked, so the check must cost less than the runs. Joining again in DuckDB would cost as much as
+benchmarking DuckDB. The true fingerprint comes instead from one aggregation of each table: the sum over all pairs of
+`h(left) * g(right)` is the sum over all keys of `(sum h) * (sum g)`. With 31-bit hashes, the sums are exact in 128 bits, and need
+no modulus.
 
-Above 10 billion rows, the heaviest key's rows are counted but not hashed, and the output says so. `--fingerprint-rows` raises that limit.
+A sum of hashes of each column would be cheaper still. We did not build it, because it would accept the right values in the wrong
+pairs, which is just the mistake that a writer of tiles can make.
+
+Above 10 billion rows, the heaviest key's rows are counted but not hashed, and the output says so. `--fingerprint-rows` raises
+that limit.

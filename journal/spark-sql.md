@@ -1,55 +1,80 @@
-# Under plain SQL: which joins, which writes, and how they are told
+# Spark SQL integration: which joins and writes the extension takes
 
-**Which joins.** Our operator reads each side twice and runs four stages, so it loses on anything small. The first rule was
-"whatever Spark would not broadcast, above 32 MB", with a side's size the least of Spark's estimate and what it reads.
-TPC-DS q14a then ran on it in 64 s of CPU against Spark's 24: its sides are joins and aggregates that read much and keep
-little. Such a side now counts for a sixteenth of what it reads, which is a guess and no more. By default one of the 103
-queries was then planned differently at all: q72, with a real product of two fact tables, at 56 s of CPU against 47.
+**Decision.** The extension takes an equi-join that Spark would not broadcast, if it is large by the planner's estimates or has
+our hint. A Parquet write directly over that join uses our writer and commit. Everything else stays Spark's.
 
-Waiting for adaptive execution's exact sizes was rejected on paper: it learns them by shuffling both sides by key, and
-so has already built the skewed partition that we exist to avoid. The reverse is kept. If a side proves tiny, the plan
-changes to Spark's broadcast.
+**Since 0.1.** A join whose [sides may differ when they are computed again](repeatable-sides.md) can also stay Spark's. [The
+docs](../docs/spark.md) have the present rules.
 
-**Two joins that must stay Spark's**, found by asking who relies on what we change. `MERGE` detects a target row with two
-matches within one task, and our tiles would part them. `observe` counts what passes, and we read a side twice.
+## Which joins
 
-**The hint.** Spark's strategy hints are a sealed type, and scalac refuses a subclass even in Java. A tag on the plan does
-not outlive every optimizer rule. So ours is a `HintInfo` that names no strategy, which Spark carries to the join as it
-does any other.
+Our operator reads each side twice and runs four stages, so it loses on anything small. The first rule was to take whatever Spark
+would not broadcast, above 32 MB. A side's size was the lesser of Spark's estimate and the bytes that the side reads.
 
-**Which writes.** A write of the join's own columns runs the command line's commit, with nothing copied. The commonest
-form in PySpark, `join(other, "key", "full")`, is not quite that: Spark puts `coalesce(left.key, right.key)` on top.
-Rather than teach the writer expressions, the right rows that stand alone get a left side that is null but for the key
-(`MergedKeys`). `partitionBy` and `append` have [their own entry](partitioned-writes.md). All else goes to Spark's writer.
+TPC-DS q14a then ran on our operator in 64 s of CPU, against Spark's 24. Its sides are joins and aggregates that read much and
+keep little. Such a side now counts for a sixteenth of what it reads, which is only a guess. By default, just one of the 103
+queries was then planned differently: q72, which has a real product of two fact tables. It took 56 s of CPU against Spark's 47.
 
-**The write against the command line.** The aim was 1.2 times its time. On `nightly` 5 and 32 idle cores, three runs each:
+We rejected waiting for adaptive execution's exact sizes, without trying it. Spark learns those by shuffling both sides by key,
+and so has already built the skewed partition that we exist to avoid. The reverse still works: if a side proves tiny, the plan
+changes to Spark's broadcast join.
+
+**Two joins must stay Spark's.** We found them by asking what relies on the behaviour that we change. `MERGE` detects a target row
+with two matches within one task, and our tiles would separate the matches. `observe` counts the rows that pass, and we read a
+side twice.
+
+**The hint.** Spark's strategy hints are a sealed type, and scalac refuses a subclass even in Java. A tag on the plan does not
+survive every optimiser rule. So our hint is a `HintInfo` that names no strategy, which Spark carries to the join as it does any
+other.
+
+## Which writes
+
+A write of the join's own columns uses the command line's writer and commit, with nothing copied. The commonest form in PySpark,
+`join(other, "key", "full")`, is not quite such a write, because Spark puts `coalesce(left.key, right.key)` on top. Rather than
+teach the writer expressions, we give each unmatched right row a left side that is null except for the key.
+
+[`partitionBy`](partitioned-writes.md) and [appends](appends-and-readers.md) have their own entries. All other writes go to
+Spark's writer.
+
+## A write from SQL is slower than the command line
+
+The aim was 1.2 times the command line's time, and we missed it. The [`nightly`](../workloads/README.md) workload at scale 5 on 32
+idle cores, as the median (range) of three runs:
 
 | seconds | the command line | SQL, in the session | SQL, whole process |
 | --- | --- | --- | --- |
 | `b53240a` | 10.1 (10.1-11.0) | 15.6 (15.2-16.8) | 20.9 (20.5-21.8) |
-| with `WarmUp` begun by the extension | 10.1 (9.9-10.3) | 14.3 (14.0-14.9) | 19.6 (19.0-20.2) |
+| with the extension starting our [warm-up joins](start-up.md) | 10.1 (9.9-10.3) | 14.3 (14.0-14.9) | 19.6 (19.0-20.2) |
 
-The guess was that Spark's default shuffle was to blame. On a busy machine and `nightly` 3, a profile gave LZ4 6.6 of about
-105 s of CPU, and its checksums and 64 MB pages 0.2 s; switching all three off could not be told from the noise. Compression
-cannot be turned off for one shuffle without a writer and a reader of our own, which would have to do Spark's encryption too
-and would shut out other shuffle services, so it stays. Our own work on the driver is 0.6 s. What is large is Spark's: 5 s
-to start and stop, and 3 to 4.5 s in a session's first statement before our code is reached, in its parser, its catalog and the
-job that infers a schema. The command line hides those with an archive of classes and by running initialisers side by side,
-which in someone else's process could deadlock. That leaves about 4 s in the stages, under the default collector and
-compiler; a busy machine could not apportion them. So the aim is missed.
+**Wrong guess.** We blamed Spark's default shuffle settings. On a busy machine and at scale 3, a CPU profile gave LZ4 6.6 of about
+105 s, and Spark's checksums and 64 MB pages 0.2 s. Switching all three off could not be told from the noise. Compression stays,
+because it cannot be turned off for one shuffle without a shuffle writer and reader of our own. Those would have to do Spark's
+encryption too, and would shut out other shuffle services.
 
-**The extension's cost to other queries.** A first timing of TPC-DS showed it 26% slower (240 s against 191, over 75 queries).
-That run had warmed each query up in the stock session only, which favoured that session, we believe through Spark's cache
-of generated code. With neither favoured the gap closed, and our rules and reasons are under 2% of the samples of the query's
-thread. [The docs](../docs/spark.md) have the totals.
+Our own work on the driver is 0.6 s. The large items are Spark's. It takes 5 s to start and stop. And a session's first statement
+spends 3 to 4.5 s in the parser, the catalog and the job that infers a schema, before it reaches our code. The command line hides
+those with a class-data archive and by running class initialisers in parallel, which could deadlock in someone else's process.
+That leaves about 4 s in the stages, under the default garbage collector and compiler. The machine was too busy to tell how they
+divide.
 
-**Hot keys in the SQL tab.** A metric is a number, and Spark reads a plan's labels before it runs. So the keys go into the
-labels of new metrics, and the plan is announced again with adaptive execution's own event. A key is data, so all but plain
-characters are replaced before it gets near Spark's page.
+## The extension's cost to other queries
 
-**Spark's own tests.** `SQLQueryTestSuite` and `DataFrameJoinSuite` need the tests jar of spark-catalyst, which could not be
-had for 4.1.4, 4.2.1 or 4.3.0. The golden files are in spark-sql's, and a runner of our own reads them. `DataFrameJoinSuite`
-has therefore never run. The golden files caught a regression within the hour: a table with no rows failed the scan.
+A first timing of TPC-DS was 26% slower with the extension (240 s against 191, over 75 queries). But that run had warmed each
+query up in the stock session only. That favoured the stock session, we believe through Spark's cache of generated code. With
+neither session favoured, the difference went away. Our rules, and their reasons for leaving a join to Spark, are under 2% of the
+stack samples of the query's thread. [The docs](../docs/spark.md) have the totals.
 
-Not compared in full are the `EXPLAIN` statements, and those that end in a `LIMIT` or `OFFSET` with no `ORDER BY`, whose rows
-are the plan's choice and are only counted. The copies under `udf/` are left out.
+## Showing hot keys in the SQL tab
+
+A metric is only a number, and Spark reads the metrics' labels before the plan runs. So the hot keys go into the labels of new
+metrics, and the plan is announced again with adaptive execution's own event. A key is untrusted data, so all but plain characters
+are replaced before it reaches Spark's page.
+
+## Running Spark's own tests
+
+`SQLQueryTestSuite` and `DataFrameJoinSuite` need the tests jar of spark-catalyst, which we could not get for 4.1.4, 4.2.1 or
+4.3.0. So `DataFrameJoinSuite` has never run. The golden files are in the tests jar of spark-sql, and a runner of our own reads
+them. They caught a regression within the hour: a table with no rows failed the scan.
+
+Two kinds of statement are not compared in full: `EXPLAIN`, and those that end in a `LIMIT` or `OFFSET` with no `ORDER BY`. The
+rows of the latter depend on the plan, and are only counted. The copies of the files under `udf/` are left out.
