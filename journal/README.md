@@ -1,12 +1,79 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their numbers, and the wrong guesses.
+Each entry records one design decision. It opens with the decision, and goes on to the problem, the options with their
+measurements, and our wrong guesses. The entries are history: [the docs](../docs) say what is true now, and an entry that has been
+overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITECTURE.md), and names such as `nightly` are
+[workloads](../workloads/README.md). A commit hash names the build that was measured, or code that is kept only in history.
 
-| | |
-| --- | --- |
-| **The join** | [why Spark](why-spark.md), [the batch format](batch-format.md), [hashing](hashing.md), [what every task guarantees](task-guarantees.md), [finding hot keys](hot-key-detection.md), [tiles from exact counts](tiles-from-exact-counts.md), [the chunk rule](chunk-rule.md), [outer padding](outer-padding.md), [placement](placement.md), [an even load on Spark's own scheduler](load-cap.md), [sides that are computed again](repeatable-sides.md) |
-| **Giant keys** | [time windows](band-join.md), [refusal](refusal.md), [predicting a size](prediction.md), [packed results](packed.md), [reports without the product](reports.md) |
-| **Speed** | [the scan](scan.md), [the tile writer](tile-writer.md), [encodings](encodings.md), [start-up](start-up.md), [the compiler](compiler.md), [buckets that spill](spilling.md), [from 16 workers to 400](scale.md), [many hot keys on many workers](many-hot-keys.md), [running the peers fairly](peers.md) |
-| **Commit and faults** | [the commit](commit.md), [requests that arrive late](unknown-outcomes.md), [surviving faults](surviving-faults.md), [broken links and slow machines](broken-links.md), [coordinators that catch up](cluster-catch-up.md), [starting executors](cluster-startup.md), [four late bugs](late-bugs.md) |
-| **Other front doors** | [a night of jobs](night.md), [Spark SQL](spark-sql.md), [progress and metrics](progress.md), [what its users assume](what-spark-users-assume.md), [partitions](partitioned-writes.md), [appends, and what readers see](appends-and-readers.md), [Iceberg tables](iceberg.md), [other people's tables](other-tables.md) |
-| **Evidence** | [verifying a result](verify.md), [and on hundreds of workers](verify-on-workers.md), [breaking it on purpose](breaking-it.md), [the fault harness](fault-harness.md), [statements under faults](statements-under-faults.md), [hostile inputs](hostile-inputs.md) |
+## The join
+
+- [Why Spark](why-spark.md): the join is one columnar operator inside Spark, written in Java.
+- [The column batch format](batch-format.md): two column types, a shuffle without a compressor, and joins of cache size.
+- [Hashing keys](hashing.md): a seeded polynomial hash, so that chosen keys cannot make the join hang or skew.
+- [Finding hot keys](hot-key-detection.md): a stratified sample, not a sketch; a missed key costs one more round.
+- [Tiles from exact counts](tiles-from-exact-counts.md): a hot key's grid is planned after the map stage, not from estimates.
+- [How many chunks](chunk-rule.md): a hot key is cut by load, not by the cube root of its rows.
+- [Outer joins](outer-padding.md): bitmaps decide which one task pads an unmatched row of a split key.
+- [What every task guarantees](task-guarantees.md): counted pairs, a quick stop, encrypted spills and charged memory.
+
+## An even load
+
+- [The load cap](load-cap.md): Spark schedules as usual, and a task declines to run on an executor that it would overload.
+- [Task placement in 0.1](placement.md): tasks were pinned to workers. The load cap has replaced most of this.
+- [From 16 workers to 400](scale.md): each shuffle block has a fixed cost, and some machine is always failing.
+- [Many hot keys on many workers](many-hot-keys.md): how shuffle bytes and shuffle blocks are bounded, and where they cannot be.
+
+## Giant keys
+
+- [Band joins](band-join.md): under a time window, a hot key is sorted and partitioned by range.
+- [Refusing a result that is too large](refusal.md): only on exact counts or a lower bound, never on an estimate.
+- [Predicting a result's size](prediction.md): samples of the real rows go through the real join and writer.
+- [Packed results](packed.md): a product is stored as its two sides, with each row once.
+- [Aggregates over a join](reports.md): counts and sums are computed without making the pairs.
+
+## Speed
+
+- [Our own Parquet reader](scan.md): it decodes straight into our batches, in tasks of equal rows.
+- [The tile writer](tile-writer.md): a Cartesian product is written as ordinary Parquet without being expanded.
+- [Parquet encodings](encodings.md): each column chunk tries three, and zstd runs at level 1.
+- [Spilling](spilling.md): a shuffle partition that does not fit in memory is partitioned again as it arrives.
+- [JVM start-up](start-up.md): a class-data archive, class preloading, warm-up joins and the choice of collector.
+- [JIT compiler directives](compiler.md): the optimising compiler takes only the packages that matter.
+
+## The commit
+
+- [The commit protocol for a folder](commit.md): one rename, forced files, and fencing of zombies and concurrent writers.
+- [Partitioned writes](partitioned-writes.md): tiles are cut by partition value, and one folder is written at a time.
+- [Appends, and what readers see](appends-and-readers.md): a dead append is rolled back; which writes are atomic, and which cannot be.
+- [Iceberg tables](iceberg.md): the plain Java API, and one compare-and-set of our own.
+- [Commit requests that arrive late](unknown-outcomes.md): a job deletes nothing once it has sent its commit to a catalog.
+
+## Faults
+
+- [Sides that are computed again](repeatable-sides.md): unordered input is sorted, so that a rerun routes each row as before.
+- [Surviving faults](surviving-faults.md): the failure detector, timeouts, hung disks, and the error for too few machines.
+- [Broken links and slow machines](broken-links.md): shuffle blocks are fetched through a proxy where a link is broken.
+- [Failovers and restarts](late-bugs.md): a frozen name node, a false lack of space, a stray executor and a deposed master.
+
+## Spark SQL and the command line
+
+- [Spark SQL integration](spark-sql.md): which joins and writes the extension takes, and what it costs.
+- [Undocumented Spark behaviour](what-spark-users-assume.md): overwriting one's own input, `randomSplit`, and other things that users rely on.
+- [Progress and metrics](progress.md): our tasks report Spark's own metrics, and progress is computed from them.
+- [Batches of jobs](night.md): a fair pool for each job, and how the finish is predicted.
+- [Tables that other programs wrote](other-tables.md): partition folder names, hidden files and other inputs that were misread.
+
+## The cluster launcher
+
+- [Executors on small workers](cluster-startup.md): jobs take turns, and executors start from a class-data archive.
+- [Recovering a coordinator](cluster-catch-up.md): one with an old or empty disk copies what it lacks before it may vote.
+
+## Testing
+
+- [Verifying a result](verify.md): DuckDB fingerprints the true join without making its pairs.
+- [Verifying on hundreds of workers](verify-on-workers.md): the same check, inside plain Spark tasks.
+- [Mutation testing](breaking-it.md): which tests catch which bugs that were put in on purpose.
+- [Fuzzing with hostile inputs](hostile-inputs.md): damaged files, forged manifests and malicious paths.
+- [The fault harness](fault-harness.md): it records what clients see while machines fail, and checks that against the promises.
+- [SQL statements under faults](statements-under-faults.md): the same fault strikes Spark with our jar and without it.
+- [Benchmarking fairly](peers.md): how Spark, Comet and DuckDB were tuned, and how each answer is checked.

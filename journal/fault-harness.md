@@ -87,7 +87,7 @@ this scenario has none.
   hung disk](surviving-faults.md#a-disk-that-hangs), added as soon as the docs promised to survive one, failed its first run: not
   in the job that it struck, but in the next.
 - We expected the bugs to be in the commit, and aimed most faults there. The harness found none there. They were in timeouts, and
-  in nodes *coming back*. Four of twelve were found by the wait for a healthy cluster, which began as mere housekeeping between
+  in nodes *coming back*. Four of twelve bugs were found by the wait for a healthy cluster, which began as mere housekeeping between
   episodes, or by the cluster's last status.
 - A key with few rows and a heavy product was meant to force a second round. But the sample always saw it, and no early run ever
   had a second round, as the count of the stages that were struck showed. Two queries now make the sample miss the hot keys.

@@ -4,6 +4,9 @@
 Both run only when the estimate is near a limit. Under a condition nothing is certain in advance, so such a join is stopped only
 by what it has produced.
 
+**Since 0.1.** The lower bound comes from [a new predictor](prediction.md). It can also refuse a join under a condition, after the
+map stage and before any row is written.
+
 ## The problem
 
 One key on 3% of both tables, at production size, makes 4.3e17 rows, and must be refused at once. But a job that fits must never

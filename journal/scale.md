@@ -4,7 +4,7 @@
 clusters get fewer map tasks, fewer partitions and fewer keys that are wrongly hot. Timeouts grow with the cluster, and the driver
 reads all footers itself.
 
-**Since 0.1.** The failure detector is [an optional plugin](resilience-plugin.md), and the loss of a worker [no longer cancels the
+**Since 0.1.** The failure detector is [an optional plugin](../resilience), and the loss of a worker [no longer cancels the
 others' tasks](load-cap.md).
 
 Each worker had 5 million rows a side of the [`nightly`](../workloads/README.md) workload, so perfect scaling would be the same
