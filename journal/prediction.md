@@ -44,18 +44,18 @@ little but the keys: on `nightly` 0.1, 10 to 21 s in place of 9 to 16, on a very
 | inner | `0` | in order | constant | `r.t <= l.t` | 1.35e+07 | 3.81e+05 | 0.97 | 1.42 | 0.55 | 0.25 |
 | inner | `0` | in order | 32 B | `l.t BETWEEN r.t AND r.t + 10` | 5.50e+05 | 1.96e+06 | 1.00 | 0.99 | 0.22 | 0.10 |
 | full | `0` | scattered | 32 B | `l.t BETWEEN r.t AND r.t + 100` | 5.05e+06 | 6.90e+06 | 1.00 | 0.93 | 0.05 | 0.02 |
-| inner | `0` | scattered | 32 B | `(l.t + r.t) % 7 = 0` | 2.57e+06 | 2.39e+06 | 0.97 | 1.00 | 0.39 | 0.20 |
-| left | `0` | in order | 32 B | `abs(l.t - r.t) <= 5` | 6.00e+04 | 3.09e+05 | 0.99 | 0.89 | 0.75 | 0.25 |
-| inner | `0` | scattered | wide | `r.t <= l.t` | 1.03e+06 | 8.67e+06 | 1.00 | 1.03 | 1.00 | 0.37 |
+| inner | `0` | scattered | 32 B | `(l.t + r.t) % 7 = 0` | 2.57e+06 | 2.48e+06 | 0.97 | 0.97 | 0.39 | 0.19 |
+| left | `0` | in order | 32 B | `abs(l.t - r.t) <= 5` | 6.00e+04 | 5.70e+05 | 0.99 | 0.48 | 0.75 | 0.13 |
+| inner | `0` | scattered | wide | `r.t <= l.t` | 1.03e+06 | 1.33e+07 | 1.00 | 0.67 | 1.00 | 0.24 |
 | semi | `0` | scattered | 32 B | `r.t <= l.t - 50000` | 5.01e+04 | 9.08e+05 | 1.07 | 1.17 | 0.00 | 0.00 |
 | anti | `0` | scattered | 32 B | `l.t BETWEEN r.t AND r.t + 1` | 3.69e+04 | 6.98e+05 | 1.05 | 1.09 | 0.00 | 0.00 |
-| full | `nullif(id % 90000, id % 7)` | in order | 32 B |  | 2.30e+05 | 5.77e+06 | 1.01 | 0.93 | 0.87 | 0.00 |
-| left | `id % 500` | scattered | 32 B | `r.t <= l.t` | 1.99e+07 | 1.33e+07 | 1.01 | 1.09 | 0.06 | 0.02 |
-| inner | `id % 3000` | scattered | 32 B |  | 6.67e+06 | 7.32e+06 | 1.00 | 1.03 | 0.92 | 0.00 |
-| left | `int(1 / (id % 9973 + 1) * 1e5)` | scattered | 32 B | `abs(l.t - r.t) < 5000` | 1.60e+07 | 4.29e+07 | 1.02 | 1.01 | 0.40 | 0.15 |
-| left | `0` | in order | 32 B | `l.t % 10 = 0` | 1.81e+06 | 4.78e+05 | 1.00 | 0.97 | 1.00 | 0.08 |
+| full | `nullif(id % 90000, id % 7)` | in order | 32 B |  | 2.30e+05 | 5.76e+06 | 1.00 | 0.94 | 0.87 | 0.00 |
+| left | `id % 500` | scattered | 32 B | `r.t <= l.t` | 1.99e+07 | 1.33e+07 | 1.00 | 1.08 | 0.06 | 0.02 |
+| inner | `id % 3000` | scattered | 32 B |  | 6.67e+06 | 7.32e+06 | 0.99 | 1.03 | 0.91 | 0.00 |
+| left | `int(1 / (id % 9973 + 1) * 1e5)` | scattered | 32 B | `abs(l.t - r.t) < 5000` | 1.60e+07 | 4.32e+07 | 1.02 | 1.00 | 0.40 | 0.15 |
+| left | `0` | in order | 32 B | `l.t % 10 = 0` | 1.81e+06 | 4.78e+05 | 1.00 | 0.96 | 1.00 | 0.08 |
 
-With `-Devenjoin.scale=10` (three shapes at a half or a third of that):
+With `-Devenjoin.scale=10` (three shapes at a half or a third of that), before heavy tiles were spread over several tasks:
 
 | join | key | times | values | condition | real rows | real bytes | rows | bytes | least rows | least bytes |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -64,6 +64,19 @@ With `-Devenjoin.scale=10` (three shapes at a half or a third of that):
 | inner | `0` | in order | constant | `r.t <= l.t` | 1.35e+09 | 2.05e+07 | 1.02 | 0.93 | 0.58 | 0.22 |
 | inner | `0` | in order | 32 B | `l.t BETWEEN r.t AND r.t + 10` | 5.50e+06 | 1.89e+07 | 1.00 | 1.02 | 0.00 | 0.00 |
 | full | `0` | scattered | 32 B | `l.t BETWEEN r.t AND r.t + 100` | 5.05e+07 | 1.66e+08 | 1.02 | 0.80 | 0.02 | 0.00 |
+| inner | `0` | scattered | 32 B | `(l.t + r.t) % 7 = 0` | 2.57e+08 | 2.50e+09 | 1.02 | 1.01 | 0.41 | 0.03 |
+| left | `0` | in order | 32 B | `abs(l.t - r.t) <= 5` | 3.00e+05 | 1.39e+06 | 0.98 | 0.98 | 0.17 | 0.02 |
+| inner | `0` | scattered | wide | `r.t <= l.t` | 1.00e+08 | 2.26e+09 | 1.03 | 1.35 | 0.56 | 0.03 |
+| semi | `0` | scattered | 32 B | `r.t <= l.t - 50000` | 9.50e+05 | 1.77e+07 | 1.04 | 1.13 | 0.00 | 0.00 |
+| anti | `0` | scattered | 32 B | `l.t BETWEEN r.t AND r.t + 1` | 3.69e+05 | 7.11e+06 | 1.32 | 1.39 | 0.00 | 0.00 |
+| full | `nullif(id % 90000, id % 7)` | in order | 32 B |  | 2.22e+07 | 6.37e+07 | 1.00 | 0.96 | 0.14 | 0.00 |
+| left | `id % 500` | scattered | 32 B | `r.t <= l.t` | 5.00e+08 | 3.46e+08 | 0.99 | 0.72 | 0.06 | 0.01 |
+| inner | `id % 3000` | scattered | 32 B |  | 6.67e+08 | 7.40e+07 | 1.02 | 1.01 | 0.89 | 0.44 |
+| left | `int(1 / (id % 9973 + 1) * 1e5)` | scattered | 32 B | `abs(l.t - r.t) < 5000` | 4.88e+07 | 3.07e+08 | 1.01 | 0.99 | 0.08 | 0.02 |
+| left | `0` | in order | 32 B | `l.t % 10 = 0` | 1.80e+08 | 1.01e+07 | 1.00 | 0.72 | 1.00 | 0.09 |
+| inner | `0` | in order | 32 B |  | 1.80e+09 | 3.27e+07 | 1.00 | 0.79 | 1.00 | 0.24 |
+
+The join that began this, 200,000 x 100,000 rows with scattered times, really has 9.96 billion rows in 48.5 GB. The first version predicted 1.07 times the rows and 3.9 times the bytes; the final one was not run on it.
 
 ## What failed
 
@@ -72,7 +85,7 @@ With `-Devenjoin.scale=10` (three shapes at a half or a third of that):
   order. At scale 10 it predicted 2.8, 3.0, 5.2 and, for wide rows, 20 times the real bytes under a band. A band's tiles come from halving and may be half
   as long as planned, and a cut by range brings their rows roughly in order. Blocks are now put in lanes, and the estimate is the geometric mean of the whole block and its middle half.
 - **So the lower bound is weak on purpose.** It takes the cheapest of blocks down to 1/64 of the planned side, because a join that fits must never be
-  refused, and tiles may be cut smaller than was foreseen. A conditional join is thus refused for its bytes only if it is some tens of times too
+  refused, and tiles may be cut smaller than was foreseen. A conditional join is thus refused for its bytes only if it is from 3 to over 50 times too
   large. In between, `explain` warns, and `join` runs until the disk is full. Its rows are bounded within a factor of two where many pairs pass, and hardly at all under a narrow window.
 
 ## When a join pays for it

@@ -23,7 +23,9 @@ Heartbeats come every second in embedded Spark, where we set that, and every 5 o
 
 **A wrong guess.** At first each stage kept its fixed share of the job, and `join 1` ended at 94%. But a key under a band is often cut by
 range and joined only in round 2, which then spent the whole job between 94% and 97%. Now a stage shares what is left with the pairs that
-are known to wait for later rounds. `ProgressTest` stops the first task after a twentieth of all pairs, in either round, and expects to see that.
+are known to wait for later rounds. `ProgressTest` stops the join after a twentieth of all pairs, in either round, and expects to see that.
+It later caught the same fault again: a tile that proves too heavy ends at once and is joined in a `spread` stage. So a product's task that did under half of its planned work
+counts only for what it did.
 
 **What remains untrue.** Up to the end of the routing, the shares are those of a typical job, and the time left knows nothing of a giant product.
 Pairs of keys that lie in buckets are only partly planned, so a join of many such keys runs ahead of itself within each task.

@@ -35,15 +35,18 @@ final class StageProgress extends SparkListener implements AutoCloseable {
     private final SparkContext spark;
     private final List<Demand> demands;
     private final double pairsPerRow;
+    private final boolean visitsAllPairs;
     private final double plannedWork;
+    private final Set<Integer> completed = ConcurrentHashMap.newKeySet();
     private final String id = UUID.randomUUID().toString();
     private final Set<Integer> sparkStages = new HashSet<>();
     private final Map<Long, Integer> taskByAttempt = new HashMap<>();
     private final Map<Integer, Double> workByTask = new ConcurrentHashMap<>();
 
     /** @param pairsPerRow how many pairs take as long as one row takes to be read */
-    StageProgress(SparkContext spark, List<Demand> demands, double pairsPerRow) {
+    StageProgress(SparkContext spark, List<Demand> demands, double pairsPerRow, boolean visitsAllPairs) {
         this.spark = spark;
+        this.visitsAllPairs = visitsAllPairs;
         this.demands = demands;
         this.pairsPerRow = pairsPerRow;
         plannedWork = demands.stream().mapToDouble(this::work).sum();
@@ -58,10 +61,12 @@ final class StageProgress extends SparkListener implements AutoCloseable {
 
     /** From 0 to 1. It changes whenever a task does any work, and only then. */
     double share(List<Integer> unfinished) {
+        Set<Integer> open = new HashSet<>(unfinished);
         double left = 0;
-        for (int task : unfinished) {
+        for (int task = 0; task < demands.size(); task++) {
             double planned = work(demands.get(task));
-            left += planned * shareLeft(workByTask.getOrDefault(task, 0.0) / planned);
+            boolean done = completed.contains(task) && !open.contains(task);
+            left += done ? 0 : planned * shareLeft(workByTask.getOrDefault(task, 0.0) / planned);
         }
         return Math.max(0, 1 - left / plannedWork);
     }
@@ -86,7 +91,15 @@ final class StageProgress extends SparkListener implements AutoCloseable {
 
     @Override
     public void onTaskEnd(SparkListenerTaskEnd event) {
-        taskByAttempt.remove(event.taskInfo().taskId());
+        Integer task = taskByAttempt.remove(event.taskInfo().taskId());
+        if (task != null && event.taskInfo().successful()) {
+            double work = work(Expressions.list(event.taskInfo().accumulables()));
+            workByTask.merge(task, work, Math::max);
+            // A tile that proves too heavy is left to a later stage, with all its pairs.
+            if (!visitsAllPairs || !demands.get(task).isProduct() || work > work(demands.get(task)) / 2) {
+                completed.add(task);
+            }
+        }
     }
 
     @Override
@@ -126,7 +139,7 @@ final class StageProgress extends SparkListener implements AutoCloseable {
     private static long greatest(List<AccumulableInfo> metrics, String... names) {
         return metrics.stream()
                 .filter(metric -> metric.name().exists(List.of(names)::contains))
-                .mapToLong(metric -> metric.update().get() instanceof Long value ? value : 0)
+                .mapToLong(metric -> metric.update().isDefined() && metric.update().get() instanceof Long value ? value : 0)
                 .max()
                 .orElse(0);
     }

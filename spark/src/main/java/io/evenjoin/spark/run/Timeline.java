@@ -36,6 +36,7 @@ final class Timeline extends SparkListener implements AutoCloseable {
 
     private final SparkContext spark;
     private final double pairsPerRow;
+    private final boolean visitsAllPairs;
     private final JoinProgress progress;
     private final String id = UUID.randomUUID().toString();
     private final long startNanos = System.nanoTime();
@@ -46,12 +47,14 @@ final class Timeline extends SparkListener implements AutoCloseable {
     private StageProgress running;
     private double doneBefore;
     private double doneAfter;
+    private double shown;
     private double pairsExpected;
     private double pairsBegun;
 
     Timeline(SparkContext spark, JoinSpec spec, JoinProgress progress) {
         this.spark = spark;
         pairsPerRow = spec.conditional() ? TESTED_PAIRS_PER_ROW : TILED_PAIRS_PER_ROW;
+        visitsAllPairs = spec.type().emitsPairs();
         this.progress = progress;
         spark.addSparkListener(this);
     }
@@ -63,15 +66,19 @@ final class Timeline extends SparkListener implements AutoCloseable {
     void begin(String stage, List<Demand> demands) {
         spark.setLocalProperty(PROPERTY, id);
         current = new StageSpan(stage, elapsedMillis(), 0, demands.size(), 0);
-        running = new StageProgress(spark, demands, pairsPerRow);
+        running = new StageProgress(spark, demands, pairsPerRow, visitsAllPairs);
+        // The tiles that are spread were planned for the stage before, which did not join them.
+        doneAfter = stage.startsWith("spread") ? shown : doneAfter;
         doneBefore = doneAfter;
+        shown = doneBefore;
         pairsBegun += demands.stream().mapToDouble(Demand::pairs).sum();
         doneAfter += shareOfJob(stage);
         progress.update(stage, doneBefore);
     }
 
     void advance(List<Integer> unfinished) {
-        progress.update(current.name(), doneBefore + (doneAfter - doneBefore) * running.share(unfinished));
+        shown = doneBefore + (doneAfter - doneBefore) * running.share(unfinished);
+        progress.update(current.name(), shown);
     }
 
     void end() {

@@ -10,15 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgressTest {
     private static final Semaphore SEEN = new Semaphore(0);
+    private static final AtomicLong ROWS_TO_PAUSE = new AtomicLong();
 
     /**
-     * The first task stops after a twentieth of the join's pairs, until the driver has shown about that much of the way
+     * The running task stops after a twentieth of the join's pairs, until the driver has shown about that much of the way
      * from 45% to 94%. The band's key is cut by range, and so is joined only in the second round.
      */
     @ParameterizedTest
@@ -26,6 +28,7 @@ class ProgressTest {
     void followsThePairsInsideARunningTask(String condition, long pairs) throws Exception {
         List<Double> shown = new ArrayList<>();
         SEEN.drainPermits();
+        ROWS_TO_PAUSE.set(pairs / 20);
         try (SparkSession spark = SparkSession.builder()
                 .master("local[1]")
                 .config("spark.ui.enabled", "false")
@@ -36,10 +39,10 @@ class ProgressTest {
             JoinOutcome<Boolean> outcome = PlannedJoin.of(
                             spark.sql("FROM %1$s l JOIN %1$s r ON l.k = r.k AND %2$s".formatted(side, condition)))
                     .run(
-                            (attempt, memoryBytes) -> new PausingSink(attempt.startsWith("00000") ? pairs / 20 : 0),
+                            (attempt, memoryBytes) -> new PausingSink(),
                             (stage, fraction) -> {
                                 shown.add(fraction);
-                                if (stage.startsWith("join") && fraction > 0.468 && fraction < 0.49) {
+                                if (stage.matches("(join|spread) .*") &&  fraction > 0.468 && fraction < 0.49) {
                                     SEEN.release();
                                 }
                             });
@@ -49,19 +52,18 @@ class ProgressTest {
     }
 
     private static final class PausingSink implements PieceSink<Boolean> {
-        private long rowsToPause;
+        
         private boolean seen;
 
-        PausingSink(long rowsToPause) {
-            this.rowsToPause = rowsToPause;
-        }
+        
 
         @Override
         public void accept(Piece piece) {
-            if (rowsToPause > 0 && rowsToPause <= piece.rows()) {
+            long rowsToPause = ROWS_TO_PAUSE.getAndAdd(-piece.rows());
+ if (rowsToPause > 0 && rowsToPause <= piece.rows()) {
                 seen = Uninterruptibles.tryAcquireUninterruptibly(SEEN, 30, TimeUnit.SECONDS);
             }
-            rowsToPause -= piece.rows();
+            
         }
 
         @Override
