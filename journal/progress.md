@@ -13,7 +13,7 @@ just the same in a job that hung. Separately, Spark's UI and listeners saw 0 for
 | Finished tasks only | What 0.1 did. |
 | An accumulator of our own, with the work of each task | Needs a path to the scan, the mapper, the kernel and the writer. The writer is the hard one: a tile of 10^11 pairs is one call. |
 | Messages of our own | Needs the plugin, which is optional. |
-| Spark's task metrics in heartbeats | Chosen. They had to be right anyway. Only the pairs that a condition tests have no metric, and get an accumulator, `pairs tried`. |
+| Spark's task metrics in heartbeats | Chosen. They had to be right anyway. Only the pairs that a condition tests have no metric, and get an accumulator, `pairs joined`. |
 
 A task's work is its rows, plus its pairs at 1/8 of a row if they are tested and 1/1,024 if they leave as tiles. These two weights
 are rough guesses; they only balance unlike tasks of one stage. A task's planned pairs are an estimate, so beyond 95% of them its

@@ -23,8 +23,8 @@ import org.apache.spark.scheduler.SparkListenerTaskStart;
  * heartbeats; of several attempts of a task, the one that came furthest counts.
  */
 final class StageProgress extends SparkListener implements AutoCloseable {
-    /** The name of the accumulator that counts the pairs on which a condition was tested. */
-    static final String PAIRS_TRIED = "pairs tried";
+    /** The name of the accumulator that counts the pairs on which a condition was tested, or in a spread tile that passed. */
+    static final String PAIRS_TRIED = "pairs joined";
 
     /** Marks the Spark jobs that run this stage. */
     private static final String PROPERTY = "evenjoin.stage";
@@ -139,7 +139,8 @@ final class StageProgress extends SparkListener implements AutoCloseable {
     private static long greatest(List<AccumulableInfo> metrics, String... names) {
         return metrics.stream()
                 .filter(metric -> metric.name().exists(List.of(names)::contains))
-                .mapToLong(metric -> metric.update().isDefined() && metric.update().get() instanceof Long value ? value : 0)
+                .mapToLong(metric ->
+                        metric.update().isDefined() && metric.update().get() instanceof Long value ? value : 0)
                 .max()
                 .orElse(0);
     }

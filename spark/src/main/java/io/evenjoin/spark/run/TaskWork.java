@@ -3,6 +3,7 @@ package io.evenjoin.spark.run;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.join.Spool;
 import io.evenjoin.core.join.TileJoin;
@@ -76,17 +77,14 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
     /** The pieces of each tile in turn. */
     Pieces join(Iterator<TilePlan> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
         PairFilter condition = operands.filter();
-        PairFilter filter = candidates -> {
-            pairsTried.add(candidates.count());
-            return condition.retain(candidates);
-        };
+
         long kept = keepMinimum(context);
         return Pieces.ofEach(() -> tiles, tile -> {
             long wanted = Workspace.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
             TaskMemory memory =
                     TaskMemory.reserve(context, Math.min(wanted, spec.tuning().taskMemoryBytes() * 2 / 3) - kept);
             Workspace workspace = workspace(kept + memory.getUsed(), context);
-            TileJoin join = new TileJoin(spec, filter, tile, workspace);
+            TileJoin join = new TileJoin(spec, counting(condition, tile), tile, workspace);
             Iterator<Block> blocks = shuffles.read(tile.fetch(), context);
             // With all the memory that it wanted, the workspace has room for the blocks until the tile ends.
             List<Block> held = new ArrayList<>();
@@ -106,6 +104,17 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
                 memory.close();
             });
         });
+    }
+
+    /** Counts pairs as the tile's plan did: by its candidates, or by its output once that is known and it needs no budget. */
+    private PairFilter counting(PairFilter condition, TilePlan tile) {
+        boolean byOutput =
+                tile instanceof TilePlan.Chunks chunks && chunks.budget().equals(Volume.UNLIMITED);
+        return candidates -> {
+            int passed = condition.retain(candidates);
+            pairsTried.add(byOutput ? passed : candidates.count());
+            return passed;
+        };
     }
 
     private long keepMinimum(TaskContext context) {

@@ -38,32 +38,27 @@ class ProgressTest {
             String side = "(SELECT id div 3000 k, id t FROM range(3000))";
             JoinOutcome<Boolean> outcome = PlannedJoin.of(
                             spark.sql("FROM %1$s l JOIN %1$s r ON l.k = r.k AND %2$s".formatted(side, condition)))
-                    .run(
-                            (attempt, memoryBytes) -> new PausingSink(),
-                            (stage, fraction) -> {
-                                shown.add(fraction);
-                                if (stage.matches("(join|spread) .*") &&  fraction > 0.468 && fraction < 0.49) {
-                                    SEEN.release();
-                                }
-                            });
+                    .run((attempt, memoryBytes) -> new PausingSink(), (stage, fraction) -> {
+                        shown.add(fraction);
+                        if (stage.matches("(join|spread) .*") && fraction > 0.468 && fraction < 0.5) {
+                            SEEN.release();
+                        }
+                    });
             assertThat(outcome.receipts()).as("seen, among %s", shown).contains(true);
             assertThat(shown).isSorted();
         }
     }
 
     private static final class PausingSink implements PieceSink<Boolean> {
-        
-        private boolean seen;
 
-        
+        private boolean seen;
 
         @Override
         public void accept(Piece piece) {
             long rowsToPause = ROWS_TO_PAUSE.getAndAdd(-piece.rows());
- if (rowsToPause > 0 && rowsToPause <= piece.rows()) {
+            if (rowsToPause > 0 && rowsToPause <= piece.rows()) {
                 seen = Uninterruptibles.tryAcquireUninterruptibly(SEEN, 30, TimeUnit.SECONDS);
             }
-            
         }
 
         @Override
