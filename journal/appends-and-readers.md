@@ -16,17 +16,17 @@ the user had to move the rest by hand.
 | Copy the old files into a new result, and swap | It costs the whole table each night. HDFS has no hard links. |
 | **The next job rolls the dead append back** | Chosen. |
 
-An append now stages in an ordinary job folder, inside the folder that it adds to, with the same lease and the same fence as any commit.
-Whoever removes that folder applies one rule after fencing it: if any data file is still in it, delete from the table the files that its manifest
+An append now writes into an ordinary staging directory, inside the folder that it adds to, with the same lease and the same fence as any commit.
+Whoever removes that directory applies one rule after fencing it: if any data file is still in it, delete from the table the files that its manifest
 lists. Those have the job's id in their names, so no other file can be hit. If none is left, the append was complete and stays. There is no separate
 commit record, so an append that is one new partition is still one rename.
 
 On HDFS, a driver's lease outlives it by a minute. A repeat that ignored this would finish first, and leave the dead job's rows in place. So an append
 waits, after its join, for others that are moving files, and rolls back any that takes over 75 s. That is safe for a live one, which fails.
 
-`PartitionContract` crashes an append, fails a call, loses its answer, loses contact or delays it, at every call, and then runs it again.
-By hand, once each on a local disk: a join of 30,000 rows was appended to 300 partitions, appended again with the driver killed as its first file moved in, and
-then run again. The right answer is 60,000 rows.
+A test crashes an append, fails a call, loses its answer, loses contact or delays it, at every call, and then runs it again. By
+hand, once each on a local disk: a join of 30,000 rows was appended to 300 partitions, appended again with the driver killed as
+its first file moved in, and then run again. The right answer is 60,000 rows.
 
 | writer | files that had moved in at the kill | rows after the repeat |
 | --- | --- | --- |
@@ -64,9 +64,10 @@ We looked for a cheap way to turn the last two into errors. These were judged on
 | Wait between the two renames | No wait is long enough for a paused reader, and every reader fails meanwhile. |
 | A file that is not Parquet, present while an append moves | Queries that succeed beside Spark's own append would fail, and after a crash all would. |
 
-A listing of several folders is several calls, and nothing that a writer does ties them to one version. That takes a single file which names all
-the others, and readers that use it: a table format. So the plan and the docs say what holds, and the command line, which has `--out-table`, refuses to
-replace a partitioned folder, never appends, and replaces a flat one only under `--overwrite`.
+A listing of several folders is several calls, and nothing that a writer does ties them to one version. That takes a single file
+which names all the others, and readers that use it: a table format. So the plan and the docs say what holds, and the command
+line, which has `--out-table`, refuses to replace a partitioned folder, never appends, and replaces a flat one only under
+`--overwrite`.
 
 ## The plan's reasons
 

@@ -27,7 +27,7 @@ function. It is so only for keys that were chosen without knowing it.
 A word has 64 bits and the field 61, so the word's top bits are multiplied by a second random number, together with a tag that marks a null
 or a string's last word and its length. That makes the encoding unambiguous across columns at no further step.
 
-Nanoseconds of one thread's CPU for a row, best of 25 repeats in each of seven runs, on a very busy machine. The kernel is a `TileJoin` of one
+Nanoseconds of one thread's CPU for a row, best of 25 repeats in each of seven runs, on a very busy machine. The kernel is the join of one
 bucket of a million rows, without a writer; it hashes each row twice, and now also [counts its pairs](task-guarantees.md).
 
 | key | hash, 0.1 | hash, now | kernel, 0.1 | kernel, now |
@@ -43,18 +43,19 @@ hash back to 0.3 ns, and the kernel to 54 to 75. That is no clear gain, so it wa
 
 The table keeps only half of a hash, so this happens by chance, about once in four billion probes of a taken cell. Comparing keys inside the probe
 loop would cost every row the overlap of cache misses. So the comparison stays a second pass, and only the keys that fail it get their
-groups from a tree (`Collisions`). `KeyGroupsTest` groups 300,000 keys that all have one hash.
+groups from a tree. A test groups 300,000 keys that all have one hash.
 
 ## Its relatives
 
 | where | what chosen data could do | now |
 | --- | --- | --- |
-| the writer's dictionary | A million payload values in one slot: 5 x 10^11 probes. | The same polynomial, and a random multiplier. The files do not depend on it. |
+| the writer's dictionary | A million payload values in one cell of its hash table: 5 x 10^11 probes. | The same polynomial, and a random multiplier. The files do not depend on it. |
 | partition folders | Spark's row hash has a fixed seed, and a bin of a `HashMap` is a list unless its keys can be compared. | They can. |
 | the profile's sample | The rows that it looked at were fixed, so a giant key could hide in the others. | Within a row group they follow the seed. |
 | overlapping intervals | One long interval drew every later row into every window: quadratic work for a linear result. | A tree of maxima skips them. |
 | a Parquet page | Fourteen bytes claimed two billion prefix lengths, and all were read. | No more than the page's rows. |
 
-The key index, the census, the splitter and the fold's table all use the job's hash. The reader's other loops consume a byte of the file at each turn.
+The index of hot keys, the counting of a bucket's keys, its partitioning when it spills and the partial aggregate's table all use
+the job's hash. The reader's other loops consume a byte of the file at each turn.
 
 A result's rows now come in another order in each run. To repeat a run's routing, set `spark.evenjoin.seed` to `report.seed` from its manifest.

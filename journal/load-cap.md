@@ -1,13 +1,13 @@
 # An even load on Spark's own scheduler
 
 **Decision.** Each task prefers one executor, and Spark schedules as it always does. A task that lands on an executor which
-it would overload declines to run, and Spark offers it again. Our own stage supervisor, backups and resubmissions are gone.
+it would overload declines to run, and Spark offers it again. Our own stage supervisor and speculative attempts are gone.
 
 ## The problem
 
 Version 0.1 [pinned tasks](placement.md) with `spark.locality.wait.process=24h`. Spark then keeps a dead executor's tasks for it, so
-we had to watch the executors, cancel stages, submit them again and run backups: a second scheduler, which wrote to Spark's map
-output tracker. It covered only the stages that we submitted. When Spark itself reran our mappers for a query that consumed the
+we had to watch the executors, cancel stages, submit them again and run speculative attempts: a second scheduler, which wrote to Spark's map
+output tracker. It covered only the stages that we submitted. When Spark itself reran our map tasks for a query that consumed the
 join, their tasks still named the dead executor, and the query hung in 7 of 14 tries. The setting is for the whole application, so
 it could stall any other query too. And without it, the load promise did not hold.
 
@@ -37,24 +37,24 @@ another job of the batch.
 
 ## The cap
 
-Simulated on 400 and 1,000 workers with speeds from 0.5 to 1 (`FullScaleTest`). The aim is a load ratio of 1.25.
+Simulated on 400 and 1,000 workers with speeds from 0.5 to 1. The aim is a load ratio (the busiest worker's load over the average) of 1.25.
 
 | | `nightly` on 400 | on 1,000 | 30,000 equal keys |
 | --- | --- | --- | --- |
-| 0.1's stand-ins, without its backups | 1.10 | 1.16 | 1.05 |
+| 0.1's fallback workers, without its speculative attempts | 1.10 | 1.16 | 1.05 |
 | a cap of 1.25, and the least loaded may always take a task | 1.27 | 1.26 | 1.25 |
 | **a cap of 1.15; that exception only for urgent tasks** | 1.21 | 1.19 | 1.15 |
 
 Our first guess was that a cap equal to the aim would meet it. A fast worker always reaches the cap, and the errors of the estimates
-come on top. An urgent task has a cap of 1.6, as backups had: one that is speculative, whose executor is away, or that has been
-declined for as long as a task takes. `LoadBoundTest` runs with every task urgent and speeds up to 1,000 times apart.
+come on top. An urgent task has a cap of 1.6, as 0.1's speculative attempts had: one that is speculative, whose executor is away, or that has been
+declined for as long as a task takes. The test of the load bound runs with every task urgent and speeds up to 1,000 times apart.
 
 ## What it costs
 
 - A declined attempt holds a core for 0.1 to 1 s, and shows in Spark's UI and log as killed.
 - The driver learns of launches from the listener bus, a little late. So the cap keeps room for all of an executor's cores to take
   a task at once. A bus that lags by more than a task's time would let an executor pass the cap; the report would show it.
-- Spark speculates only on another host, and only if it is set to. A user's application no longer gets backups unasked.
-- Mappers that Spark reruns after their stage has ended are placed by Spark alone.
+- Spark speculates only on another host, and only if it is set to. A user's application no longer gets speculative attempts unasked.
+- Map tasks that Spark reruns after their stage has ended are placed by Spark alone.
 
-The supervisor, backups and stand-ins are in `d87c592`.
+The supervisor, our speculative attempts and the fallback workers are in `d87c592`.

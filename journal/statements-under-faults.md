@@ -18,33 +18,39 @@ Outside testers broke 0.1 within the promises. We held the README, the docs and 
 | what a reader sees of an overwrite | flat folders, under a reader that lists in a millisecond | flat and partitioned, under one that takes 200 ms |
 | a result is of one version of its inputs | inputs never changed | files renamed over the input |
 
-Still not tried here: appends whose driver dies, Iceberg's REST catalog, encrypted spill files, hostile keys, errors under ANSI mode, and the load inside
-Spark SQL. Each has tests of the engine's authors only.
+Still not tried here: appends whose driver dies, Iceberg's REST catalog, encrypted spill files, hostile keys, errors under ANSI
+mode, and the load inside Spark SQL. Each has tests of the engine's authors only.
 
 ## Options
 
-**Where the stock Spark runs.** Evenjoin's own workers put our jars on every executor's class path, and Spark's `local-cluster` has no machine to cut off or
-fill up. So Spark's master and workers get network namespaces and disks of their own. They hold no data: if two of three machines took their data nodes along, the control would fail
-too, and excuse everything. A run takes 6 to 9 GB.
+**Where the stock Spark runs.** evenjoin's own workers put our jars on every executor's class path, and Spark's `local-cluster`
+has no machine to cut off or fill up. So Spark's master and workers get network namespaces and disks of their own. They hold no
+data: if two of three machines took their data nodes along, the control would fail too, and excuse everything. A run takes 6 to
+9 GB.
 
-**When to strike.** Spark SQL prints no progress, and the clock will not do: on a busy machine a statement took 25 to 50 s when calm, of which the stage that
-consumes the join took a few. A UDF that reports from the executors cannot be registered in `evenjoin sql`, and `reflect` is not deterministic and so would change the plan.
-A `SparkListener` sees each stage's RDDs and the operator that made each, in both engines. Each run's verdict counts the stages that were struck and
-what Spark did about it, so a fault that missed shows.
+**When to strike.** Spark SQL prints no progress, and the clock will not do: on a busy machine a statement took 25 to 50 s when
+calm, of which the stage that consumes the join took a few. A UDF that reports from the executors cannot be registered in
+`evenjoin sql`, and `reflect` is not deterministic and so would change the plan. A `SparkListener` sees each stage's RDDs and the
+operator that made each, in both engines. Each run's summary counts the stages that were struck and what Spark did about it, so a
+fault that missed shows.
 
-**How to make small tables count as large.** The hint `EVENJOIN` was our first choice. But with the hint a user accepts that an unrepeatable side may fail the
-query, so it would have tested a weaker promise. `spark.sql.sources.fileCompressionFactor` would also inflate the sizes that our planner and our refusal use. We set
-`spark.evenjoin.minJoinBytes=0` and turn broadcasts off, and the two engines get the same text.
+**How to make small tables count as large.** The hint `EVENJOIN` was our first choice. But with the hint a user accepts that an
+unrepeatable side may fail the query, so it would have tested a weaker promise. `spark.sql.sources.fileCompressionFactor` would
+also inflate the sizes that our planner and our refusal use. We set `spark.evenjoin.minJoinBytes=0` and turn broadcasts off, and
+the two engines get the same text.
 
-**What is right.** The control's rows are no reference, since Spark promises little for ids that are made again. In one of two such writes it gave up ("cannot rollback the ResultStage"), where
-0.1 started over and was right. So we must have DuckDB's rows, whatever the control does. A sum of doubles is compared to the cent, and ids by counting: each click must have one, and each id one click.
+**What is right.** The control's rows are no reference, since Spark promises little for ids that are made again. In one of two
+such writes it gave up ("cannot rollback the ResultStage"), where 0.1 started over and was right. So we must have DuckDB's rows,
+whatever the control does. A sum of doubles is compared to the cent, and ids by counting: each click must have one, and each id
+one click.
 
-**A command of its own,** and not more scenarios of `faults run`: it needs other machines and no calm first episode, and old seeds keep their schedules. The two share the testbed, readers, history and checker.
+**A command of its own,** and not more scenarios of `faults run`: it needs other machines and no calm first episode, and old seeds
+keep their schedules. The two share the testbed, readers, history and checker.
 
 ## The runs
 
-Each is `harness/run faults sql --seed N --episodes E` with these options. Starting takes 30 to 40 s. An episode took 70 to 170 s at a load average of 20 to 115 on 32 cores,
-and 20 to 35 s if it replaced an input.
+Each is `harness/run faults sql --seed N --episodes E` with these options. Starting takes 30 to 40 s. An episode took 70 to 170 s
+at a load average of 20 to 115 on 32 cores, and 20 to 35 s if it replaced an input.
 
 | commit | N | E | options | found |
 | --- | --- | --- | --- | --- |
@@ -56,8 +62,10 @@ and 20 to 35 s if it replaced an input.
 
 **Wrong guesses.**
 
-- We expected any seed to find the defects of 0.1. In seeds 2 and 3 of an earlier schedule, five of six faults were freezes, partitions or early kills, which 0.1 survives. The seeds above that find
-  a defect were picked beforehand, for a schedule that kills a machine while the join's rows are consumed.
-- A fault in the first 1.5 s of the last stage often comes before any task has ended, since the executors' code is still cold. Then nothing is half done. Half of
-  those faults now wait until half of the tasks have ended.
-- We hoped to see duplicate ids committed by 0.1, whose mappers checked only keys. Two tries did not provoke it, so that check has failed only in its unit test.
+- We expected any seed to find the defects of 0.1. In two runs of an earlier schedule, five of six faults were freezes, partitions
+  or early kills, which 0.1 survives. The seeds above that find a defect were picked beforehand, for a schedule that kills a
+  machine while the join's rows are consumed.
+- A fault in the first 1.5 s of the last stage often comes before any task has ended, since the executors' code is still cold.
+  Then nothing is half done. Half of those faults now wait until half of the tasks have ended.
+- We hoped to see duplicate ids committed by 0.1, whose map tasks checked only keys. Two tries did not provoke it, so that check
+  has failed only in its unit test.

@@ -1,7 +1,7 @@
-# Requests that arrive late
+# Iceberg commit requests that arrive late
 
 **Decision.** Once a job has sent its commit to a catalog, it deletes nothing, whatever the answer and whatever the table shows.
-It looks for a rival just before it sends, so that nearly every loser still cleans up.
+It looks for a concurrent writer just before it sends, so that nearly every loser still cleans up.
 Task attempts that lose are shut out by a rename where there is one, and delete their own file where there is none.
 
 ## The problem
@@ -18,21 +18,22 @@ carries conditions instead, and ours had two: the table's UUID, and the snapshot
 | --- | --- |
 | Compare only what the request asserts: `main` has moved | A rollback moves it back, and the request is accepted. Tested. |
 | Someone else has created the table | It can be dropped, and the request then creates it. That holds for JDBC too. Tested. |
-| A rival has taken our sequence number | Iceberg's REST server accepted our snapshot all the same, after the rollback. Format version 1 has no numbers. |
+| Another writer has taken our sequence number | Iceberg's REST server accepted our snapshot all the same, after the rollback. Format version 1 has no numbers. |
 | The catalog has refused the request | A client library or a proxy may have sent it twice, and the refused copy be the second. Tested. |
 | Commit something that makes the request fail | A request cannot assert a value that only ever grows. Whatever we change can be changed back. |
 | **Nothing: keep the files** | Chosen. |
 
-A look at the table can prove that a job has committed, but never that it will not. So the look now only chooses the exit code.
-A time-out is exit code 5 unless our snapshot is there. A refusal with a rival's rows in the table is still exit code 2, since
-otherwise every lost race would be unknown. That answer is wrong only if a second copy is on its way and someone undoes the rival's
-commit, and the table then gets a whole result.
+A look at the table can prove that a job has committed, but never that it will not. So the look now only chooses the exit code. A
+timeout is exit code 5 unless our snapshot is there. A refusal with another writer's rows in the table is still exit code 2, since
+otherwise every lost race would be unknown. That answer is wrong only if a second copy is on its way and someone undoes that
+writer's commit, and the table then gets a whole result.
 
 The cost is the files of a job that is refused, which stay until `remove_orphan_files`. The look before sending keeps that to jobs whose
 commits are a round trip apart. It also made true on REST what the docs said: a column added during the job makes the job lose.
 
-`TableFaultContract` now runs on JDBC, REST and S3. Of the 66 cases of the table contracts, 19 failed before the change. A relative that it found: a job that
-proposed again after a refusal deleted its first proposal's manifests, which a late copy of the first request still named.
+The fault tests of tables now run on JDBC, REST and S3. Of the 66 cases of the table tests, 19 failed before the change. A related
+bug that they found: a job that proposed again after a refusal deleted its first proposal's manifests, which a late copy of the
+first request still named.
 
 ## The files of attempts that lose
 
