@@ -48,6 +48,7 @@ class BadInputTest {
             --on=device_id --where=country='Z\uFFFDrich'  | BAD_OPTION        | not in this locale's encoding
             --on=device_id --master=spark://no.invalid:1  | BAD_OPTION        | names no host
         --on=device_id --conf=spark.memory.fraction=x | BAD_OPTION        | A setting cannot be used
+        --on=device_id --conf=spark.executor.memory=x | BAD_OPTION        | A setting cannot be used
         --on=device_id --conf=spark.serializer=No.Way | MISSING_CLASS     | No.Way
         --on=device_id --where=bid>(SELECT(1))        | BAD_CONDITION     | has a subquery
         --on=devise_id                                | UNKNOWN_COLUMN    | Did you mean 'device_id'?

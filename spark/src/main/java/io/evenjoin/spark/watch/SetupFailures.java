@@ -11,7 +11,7 @@ import org.apache.hadoop.fs.UnsupportedFileSystemException;
 /** Failures of the installation or the settings, which no second try mends. */
 public final class SetupFailures {
     private static final String READERS_OF_SETTINGS =
-            "org\\.apache\\.(spark\\.(internal\\.config\\..*|SparkConf|ReadOnlySparkConf)|hadoop\\.conf\\.Configuration)";
+            "org\\.apache\\.(spark\\.(internal\\.config\\..*|(ReadOnly)?SparkConf|network\\.util\\.JavaUtils)|hadoop\\.conf\\.Configuration)";
 
     private SetupFailures() {}
 

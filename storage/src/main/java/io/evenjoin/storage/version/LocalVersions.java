@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /** The versions of local files. Hadoop's status of one has neither its inode nor its change time. */
 final class LocalVersions {
@@ -14,8 +16,13 @@ final class LocalVersions {
 
     private static final String ATTRIBUTES =
             FileSystems.getDefault().supportedFileAttributeViews().contains("unix")
-                    ? "unix:size,lastModifiedTime,ino,ctime"
+                    ? "unix:size,lastModifiedTime,ino,ctime,dev"
                     : "size,lastModifiedTime";
+
+    /** FUSE and SMB may number a file anew whenever the kernel has forgotten it. */
+    private static final Pattern UNSTABLE_INODES = Pattern.compile("fuse.*|cifs|smb.*");
+
+    private static final Map<Object, Boolean> KEEPS_INODES_BY_DEVICE = new ConcurrentHashMap<>();
 
     private LocalVersions() {}
 
@@ -25,10 +32,21 @@ final class LocalVersions {
 
     /** Follows links. The device's number is left out, because a restart may change it. */
     static FileVersion of(org.apache.hadoop.fs.Path file) throws IOException {
-        Map<String, Object> found = Files.readAttributes(Path.of(file.toUri().getPath()), ATTRIBUTES);
+        Path path = Path.of(file.toUri().getPath());
+        Map<String, Object> found = Files.readAttributes(path, ATTRIBUTES);
+        boolean numbered =
+                KEEPS_INODES_BY_DEVICE.computeIfAbsent(found.getOrDefault("dev", 0), device -> keepsInodes(path));
+        String identity = (numbered ? found.get("ino") : "") + " " + found.get("ctime");
         long modifiedMillis = ((FileTime) found.get("lastModifiedTime")).toMillis();
-        return new FileVersion(
-                (Long) found.get("size"), modifiedMillis, found.get("ino") + " " + found.get("ctime"), MOUNTS);
+        return new FileVersion((Long) found.get("size"), modifiedMillis, identity, MOUNTS);
+    }
+
+    private static boolean keepsInodes(Path file) {
+        try {
+            return !UNSTABLE_INODES.matcher(Files.getFileStore(file).type()).matches();
+        } catch (IOException noMountTable) {
+            return true;
+        }
     }
 
     private static String mounts() {

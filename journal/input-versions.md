@@ -1,0 +1,71 @@
+# One version of the inputs, and what makes a repeat the same job
+
+**Decision.** Each listed file has a version, taken from the file system's own identity of it. Readers compare it when they open
+the file, and the job compares all before the commit. A repeat is the same job only if these versions, the SQL settings and the
+*evaluated* condition are equal.
+
+## The problem
+
+A job reads each file several times: its footer, its keys for the profile, everything for routing, and again if a task is rerun.
+0.1 knew a file by its name, length and row count. A file of the same length that was renamed over an input during routing gave
+exit code 0, with 4 million old rows and 4 million new. A repeat knew it by name, length and time, and knew the condition by its text:
+`t < current_timestamp()` was `already_committed` with 1 row, where a new run has 12.
+
+`ChangedInputTest` changes a file in six ways, at four moments, under our reader and Spark's. 0.1 fails 46 of its 49 cases, and all 8
+of `RepeatTest`.
+
+## What a version is
+
+| option | verdict |
+| --- | --- |
+| length and modification time | `cp -p`, `rsync` and a rename keep both |
+| a checksum of the footer | a footer has no checksum of the pages, so the same values in another order can leave it equal; and it costs a read of every file before the commit |
+| a checksum of the content | exact, but reads all columns of all files twice more |
+| **inode and change time; HDFS file id; etag** | comes with a listing; no program can set a change time |
+
+Only the last was built. The inode is needed beside the change time, since swapping a folder or a link touches no file. The device's
+number is left out, because a restart may change it, and a repeat must still settle a crash. So is the inode on FUSE and SMB, which may
+number a file anew; neither was tried.
+
+The price is that `chmod` or a new hard link on a local input counts as a change. What goes unnoticed is an HDFS file that is truncated,
+appended to its old length and given its old time.
+
+A folder is listed once, and 16 at a time: 300 files in 3 folders cost the name node 3 calls (`FileVersionsTest`). 200,000 local files
+took 3.1 s in a cold JVM, then 0.7 and 0.3 s, on a busy machine.
+
+## When it is compared
+
+A check before the commit misses a folder that was swapped and swapped back. So a reader also compares the version after it has opened a
+file, which costs one call to the file system. Spark's own scans get there through `VersionedParquet`, a subclass of its format that
+carries the versions. Scans of other formats have only the check before the commit, and Hive's own readers have none.
+
+Four things must not fail, since Spark finishes them:
+
+- **A file that comes later** is not in the listing. 0.1 listed twice and failed if the two differed; now the second is cut down to the first.
+- **A partition that is not read** may change, so only those that the filters select are compared. If a subquery selects them, only
+  the readers know which, and their checks must do.
+- **Each worker may have its own copy** of a local file, with its own inode. A version says which boot and mount namespace it was taken
+  in, and elsewhere only the length counts.
+- **`ignoreMissingFiles`** in Spark SQL lets a file go, though not change.
+
+Two mistakes on the way. The versions were first broadcast as a record, which Kryo cannot serialise. And a scan of ORC took its versions
+in each attempt, so that a job which started over forgot the change.
+
+## A condition that moves
+
+| option | verdict |
+| --- | --- |
+| refuse `now()` | "the last hour" is a fair thing to ask |
+| never call such a job committed | `current_date` means the same all day, and `verify` could not know which time was meant |
+| **fix the values once, run with them, and record them** | one meaning for every attempt, for a repeat to compare, and for `verify` to use |
+
+Spark's own rules supply the values. The parser reads `TIMESTAMP 'now'` before any rule can see it, so such words are found in the text.
+Spark refuses `rand()` and `uuid()` in a join's condition. Subqueries failed with advice to try again, and are now refused.
+One case remains: a *column* of bare times, such as `12:00`, that is cast to a timestamp takes the date of the run.
+
+After an unknown outcome, the same command must tell what happened, and yet not call an old result current. Nothing on disk tells
+a repeat that settles a crash from tomorrow's run. So there is a third answer, `STALE_RESULT`: this command did commit, then, with that
+meaning. In a batch it fails only its own line.
+
+Spark has hundreds of SQL settings, and a list of those that change rows would go out of date. So the list is of those that change only
+speed. One that is missing from it costs an `OUTPUT_EXISTS`, and never a stale result.
