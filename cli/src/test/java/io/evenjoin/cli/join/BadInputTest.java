@@ -82,6 +82,14 @@ class BadInputTest {
     }
 
     @Test
+    void namesAnOverflowThatSparkGivesNoCode() {
+        work.join(
+                        "--on=device_id",
+                        "--where=timestamp_seconds(bid) + INTERVAL 300000 YEARS > timestamp_seconds(left.device_id)")
+                .failed(2, "BAD_CONDITION", "overflow");
+    }
+
+    @Test
     void suggestsACommand() {
         Run.of("jion").failed(2, "BAD_OPTION", "Did you mean 'join'?");
         Run.of().failed(2, "BAD_OPTION", "Choose from: demo, join");

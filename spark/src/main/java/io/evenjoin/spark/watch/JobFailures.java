@@ -11,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
+import java.time.DateTimeException;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.BlockMissingException;
@@ -123,7 +124,7 @@ public final class JobFailures {
 
     private static Optional<EvenJoinException> ofSpark(Throwable failure) {
         if (!(failure instanceof SparkThrowable error) || error.getCondition() == null) {
-            return Optional.empty();
+            return isRaisedByAnExpression(failure) ? Optional.of(badCondition(failure)) : Optional.empty();
         }
         if (error.getCondition().equals("SPARK_JOB_CANCELLED")) {
             return Optional.of(
@@ -140,13 +141,27 @@ public final class JobFailures {
             return Optional.of(new EvenJoinException(ErrorCode.BAD_OPTION, gist(failure), MORE_MEMORY, failure));
         }
         if (error.getSqlState() != null && error.getSqlState().matches(DATA_OR_RAISED_EXCEPTION)) {
-            return Optional.of(new EvenJoinException(
-                    ErrorCode.BAD_CONDITION,
-                    "The condition failed on some row: " + gist(failure),
-                    "Guard against such rows in --where, as with try_cast or try_divide.",
-                    failure));
+            return Optional.of(badCondition(failure));
         }
         return Optional.empty();
+    }
+
+    /** Spark gives some errors no SQL state, such as the overflow of a timestamp. */
+    private static boolean isRaisedByAnExpression(Throwable failure) {
+        return (failure instanceof ArithmeticException || failure instanceof DateTimeException)
+                && Stream.of(failure.getStackTrace())
+                        .map(StackTraceElement::getClassName)
+                        .filter(name -> !name.startsWith("java."))
+                        .limit(1)
+                        .anyMatch(name -> name.startsWith("org.apache.spark.sql.catalyst."));
+    }
+
+    private static EvenJoinException badCondition(Throwable failure) {
+        return new EvenJoinException(
+                ErrorCode.BAD_CONDITION,
+                "The condition failed on some row: " + gist(failure),
+                "Guard against such rows in --where, as with try_cast or try_divide.",
+                failure);
     }
 
     private static EvenJoinException ofUnexpected(Throwable failure) {
