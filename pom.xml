@@ -14,6 +14,7 @@
     <module>spark</module>
     <module>resilience</module>
     <module>iceberg</module>
+    <module>cluster</module>
     <module>cli</module>
     <module>harness</module>
   </modules>
@@ -49,6 +50,16 @@
       <dependency>
         <groupId>io.evenjoin</groupId>
         <artifactId>evenjoin-spark</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.evenjoin</groupId>
+        <artifactId>evenjoin-resilience</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.evenjoin</groupId>
+        <artifactId>evenjoin-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -23,7 +23,10 @@
     <dependency>
       <groupId>io.evenjoin</groupId>
       <artifactId>evenjoin-resilience</artifactId>
-      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.evenjoin</groupId>
+      <artifactId>evenjoin-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.spark</groupId>

@@ -1,9 +1,9 @@
 package io.evenjoin.cli;
 
-import io.evenjoin.cli.cluster.layout.ClassArchive;
-import io.evenjoin.cli.cluster.layout.Installation;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cluster.layout.ClassArchive;
+import io.evenjoin.cluster.layout.Installation;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;

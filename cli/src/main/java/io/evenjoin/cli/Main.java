@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.cli.batch.BatchCommand;
 import io.evenjoin.cli.cluster.ClusterCommand;
-import io.evenjoin.cli.cluster.node.NodeCommand;
+import io.evenjoin.cli.cluster.NodeCommand;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.UsageErrors;
 import io.evenjoin.cli.generate.GenerateCommand;

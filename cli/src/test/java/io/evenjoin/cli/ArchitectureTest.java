@@ -40,10 +40,10 @@ class ArchitectureTest {
     }
 
     @Test
-    void onlyTheCommandLineKnowsTheOptionalPlugin() {
+    void onlyTheLaunchersKnowTheOptionalPlugin() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages("io.evenjoin.resilience..", "io.evenjoin.cli..")
+                .resideOutsideOfPackages("io.evenjoin.resilience..", "io.evenjoin.cluster..", "io.evenjoin.cli..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("io.evenjoin.resilience..")
@@ -61,14 +61,6 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .haveNameMatching(
                         "org\\.apache\\.spark\\.(?!api\\.|(SparkContext|SparkConf|TaskFailedReason|ExceptionFailure)$).*")
-                .check(PRODUCT);
-    }
-
-    @Test
-    void theClustersPackagesHaveNoCycle() {
-        slices().matching("io.evenjoin.cli.cluster.(*)")
-                .should()
-                .beFreeOfCycles()
                 .check(PRODUCT);
     }
 }

@@ -1,12 +1,13 @@
 package io.evenjoin.cli.cluster;
 
-import io.evenjoin.cli.cluster.client.ClusterClient;
-import io.evenjoin.cli.cluster.client.ClusterFolder;
-import io.evenjoin.cli.cluster.client.ClusterStatus;
-import io.evenjoin.cli.cluster.client.Copy;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Summary;
 import io.evenjoin.cli.session.SparkSettings;
+import io.evenjoin.cluster.client.ClusterClient;
+import io.evenjoin.cluster.client.ClusterFolder;
+import io.evenjoin.cluster.client.ClusterStatus;
+import io.evenjoin.cluster.client.Copy;
+import io.evenjoin.cluster.client.LocalNodes;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
@@ -17,17 +18,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/**
- * Each package uses only those below it:
- *
- * <pre>
- *   client   what a command needs: the status, copies, its turn
- *   node     one machine's process, which keeps its daemons running
- *   store    a coordinator's disk, and catching up with the others
- *   daemon   how each of Spark's and HDFS's daemons is started
- *   layout   addresses, ports, folders and settings; who leads now
- * </pre>
- */
 @Command(
         name = "cluster",
         description = "Runs Spark and HDFS on this machine, and looks after a cluster. See docs/cluster.md.",
@@ -45,7 +35,7 @@ public final class ClusterCommand {
         if (!json) {
             console.tell(status.toText());
         }
-        console.conclude(status.addTo(new Summary()));
+        console.conclude(StatusSummary.addTo(new Summary(), status));
     }
 
     @Command(description = "Stops the folder's nodes, and keeps their data.")

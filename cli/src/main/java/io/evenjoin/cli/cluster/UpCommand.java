@@ -2,14 +2,15 @@ package io.evenjoin.cli.cluster;
 
 import static io.evenjoin.core.error.ErrorCode.BAD_OPTION;
 
-import io.evenjoin.cli.cluster.client.ClusterFolder;
-import io.evenjoin.cli.cluster.client.ClusterStatus;
-import io.evenjoin.cli.cluster.layout.Cluster;
-import io.evenjoin.cli.cluster.layout.LocalCluster;
-import io.evenjoin.cli.cluster.layout.WorkerSize;
-import io.evenjoin.cli.cluster.store.Store;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cluster.client.ClusterFolder;
+import io.evenjoin.cluster.client.ClusterStatus;
+import io.evenjoin.cluster.client.LocalNodes;
+import io.evenjoin.cluster.layout.Cluster;
+import io.evenjoin.cluster.layout.LocalCluster;
+import io.evenjoin.cluster.layout.WorkerSize;
+import io.evenjoin.cluster.store.Store;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,9 +58,10 @@ final class UpCommand implements Callable<Integer> {
         LocalCluster cluster = existing.isPresent() ? grown(existing.get()) : created(path);
         cluster.saveIn(path);
         Console console = Console.of(command);
-        ClusterStatus status = new LocalNodes(ClusterFolder.of(cluster, path)).start(cluster.workerSize(), console);
+        ClusterStatus status =
+                new LocalNodes(ClusterFolder.of(cluster, path)).start(cluster.workerSize(), console::tell);
         console.tell(status.toText());
-        console.conclude(status.addTo(Summary.withStatus("up")));
+        console.conclude(StatusSummary.addTo(Summary.withStatus("up"), status));
         return 0;
     }
 

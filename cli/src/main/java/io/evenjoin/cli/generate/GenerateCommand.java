@@ -1,6 +1,5 @@
 package io.evenjoin.cli.generate;
 
-import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.Summary;
@@ -8,6 +7,7 @@ import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.errand.Errands;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
+import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;

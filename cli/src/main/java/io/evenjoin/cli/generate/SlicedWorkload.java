@@ -1,8 +1,8 @@
 package io.evenjoin.cli.generate;
 
-import io.evenjoin.cli.cluster.client.Copy;
 import io.evenjoin.cli.duckdb.DuckDb;
 import io.evenjoin.cli.errand.Errands;
+import io.evenjoin.cluster.client.Copy;
 import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
 import java.io.Serializable;

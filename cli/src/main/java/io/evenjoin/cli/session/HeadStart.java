@@ -1,6 +1,6 @@
 package io.evenjoin.cli.session;
 
-import io.evenjoin.cli.cluster.layout.Installation;
+import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.spark.warmup.WarmUp;
 import java.lang.management.ManagementFactory;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.evenjoin.cli.session;
 
-import io.evenjoin.cli.cluster.client.ClusterClient;
-import io.evenjoin.cli.cluster.layout.Patience;
+import io.evenjoin.cluster.client.ClusterClient;
+import io.evenjoin.cluster.layout.Patience;
 import io.evenjoin.storage.store.Daemons;
 import java.time.Duration;
 import java.util.Optional;

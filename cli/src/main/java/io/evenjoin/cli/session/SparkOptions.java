@@ -1,7 +1,7 @@
 package io.evenjoin.cli.session;
 
-import io.evenjoin.cli.cluster.client.ClusterClient;
 import io.evenjoin.cli.console.Suggestions;
+import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.settings.Setting;

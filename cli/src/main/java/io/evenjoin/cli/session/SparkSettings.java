@@ -2,10 +2,10 @@ package io.evenjoin.cli.session;
 
 import static java.util.Map.entry;
 
-import io.evenjoin.cli.cluster.client.ClusterClient;
-import io.evenjoin.cli.cluster.client.StrayCheck;
-import io.evenjoin.cli.cluster.layout.Installation;
 import io.evenjoin.cli.table.Catalog;
+import io.evenjoin.cluster.client.ClusterClient;
+import io.evenjoin.cluster.client.StrayCheck;
+import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.resilience.FaultSettings;

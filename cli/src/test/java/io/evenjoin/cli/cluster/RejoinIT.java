@@ -4,7 +4,7 @@ import static io.evenjoin.cli.cluster.TestCluster.eventually;
 import static io.evenjoin.cli.cluster.TestCluster.signal;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.cli.cluster.layout.Http;
+import io.evenjoin.cluster.layout.Http;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.cli.cluster.TestCluster.Started;
-import io.evenjoin.cli.cluster.layout.Http;
-import io.evenjoin.cli.cluster.layout.LocalCluster;
+import io.evenjoin.cluster.layout.Http;
+import io.evenjoin.cluster.layout.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.Workspace;
-import io.evenjoin.cli.cluster.layout.Http;
-import io.evenjoin.cli.cluster.layout.Installation;
-import io.evenjoin.cli.cluster.layout.LocalCluster;
+import io.evenjoin.cluster.layout.Http;
+import io.evenjoin.cluster.layout.Installation;
+import io.evenjoin.cluster.layout.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

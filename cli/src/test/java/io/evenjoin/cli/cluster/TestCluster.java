@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.Run;
-import io.evenjoin.cli.cluster.layout.Installation;
+import io.evenjoin.cluster.layout.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

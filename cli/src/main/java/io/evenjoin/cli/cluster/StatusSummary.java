@@ -1,0 +1,42 @@
+package io.evenjoin.cli.cluster;
+
+import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cluster.client.ClusterStatus;
+import io.evenjoin.cluster.client.ClusterStatus.NodeStatus;
+import io.evenjoin.cluster.daemon.Jvm;
+import io.evenjoin.cluster.layout.Port;
+
+/** The JSON fields of a cluster's status. */
+final class StatusSummary {
+    private StatusSummary() {}
+
+    static Summary addTo(Summary summary, ClusterStatus status) {
+        String hdfs = status.nameNode()
+                .map(active -> "hdfs://" + status.cluster().address(active.host(), Port.NAME_NODE))
+                .orElse(null);
+        return summary.with("ready", status.isReady())
+                .with("master", status.cluster().masterUrl())
+                .with("hdfs", hdfs)
+                .with("workers", status.workers())
+                .with("data_nodes", status.dataNodes())
+                .with(
+                        "nodes",
+                        status.nodes().stream()
+                                .map(node -> of(node).with("active", status.active(node.node())))
+                                .toList());
+    }
+
+    private static Summary of(NodeStatus status) {
+        Summary daemons = new Summary();
+        status.processes().forEach(process -> Jvm.nameOf(process).ifPresent(name -> daemons.with(name, process.pid())));
+        return new Summary()
+                .with("name", status.name())
+                .with("role", status.node().role())
+                .with("host", status.node().host())
+                .with("up", status.up())
+                .with(
+                        "pids",
+                        status.processes().stream().map(ProcessHandle::pid).toList())
+                .with("daemons", daemons);
+    }
+}

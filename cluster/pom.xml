@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.evenjoin</groupId>
+    <artifactId>evenjoin</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>evenjoin-cluster</artifactId>
+  <description>The launcher of real Spark and HDFS daemons, for trials, tests and private networks.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.evenjoin</groupId>
+      <artifactId>evenjoin-spark</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.evenjoin</groupId>
+      <artifactId>evenjoin-resilience</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.spark</groupId>
+      <artifactId>spark-sql_2.13</artifactId>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
+</project>

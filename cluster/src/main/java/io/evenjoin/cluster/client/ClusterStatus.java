@@ -1,0 +1,97 @@
+package io.evenjoin.cluster.client;
+
+import io.evenjoin.cluster.layout.Cluster;
+import io.evenjoin.cluster.layout.DaemonKind;
+import io.evenjoin.cluster.layout.Leaders.Master;
+import io.evenjoin.cluster.layout.Leaders.NameNode;
+import io.evenjoin.cluster.layout.Node;
+import io.evenjoin.cluster.layout.Role;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A cluster at one moment, as far as this machine can see. */
+public record ClusterStatus(
+        Cluster cluster, Optional<Master> master, Optional<NameNode> nameNode, List<NodeStatus> nodes) {
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    public record NodeStatus(String name, Node node, boolean up, List<ProcessHandle> processes) {}
+
+    public static ClusterStatus of(ClusterFolder folder) throws IOException {
+        Cluster cluster = folder.client().cluster();
+        Optional<Master> master = folder.leaders().master();
+        List<NodeStatus> nodes = new ArrayList<>();
+        for (LocalNode local : folder.localNodes()) {
+            List<ProcessHandle> processes = local.processes();
+            nodes.add(new NodeStatus(
+                    local.name(), local.node(), !processes.isEmpty() && listens(local.node()), processes));
+        }
+        Stream<Node> coordinators =
+                cluster.coordinators().stream().map(host -> new Node(Role.COORDINATOR, host, cluster));
+        Stream<Node> workers = master.stream()
+                .flatMap(active -> active.workers().stream())
+                .map(worker -> new Node(Role.WORKER, worker.host(), cluster));
+        nodes.addAll(Stream.concat(coordinators, workers)
+                .filter(node ->
+                        folder.localNodes().stream().map(LocalNode::node).noneMatch(node::equals))
+                .toList()
+                .parallelStream()
+                .map(node -> new NodeStatus(node.host(), node, listens(node), List.of()))
+                .toList());
+        return new ClusterStatus(cluster, master, folder.leaders().nameNode(), nodes);
+    }
+
+    public boolean isReady() {
+        return master.isPresent() && nameNode.filter(NameNode::takesWrites).isPresent();
+    }
+
+    public int workers() {
+        return master.map(active -> active.workers().size()).orElse(0);
+    }
+
+    public int dataNodes() {
+        return nameNode.map(NameNode::dataNodes).orElse(0);
+    }
+
+    public String toText() {
+        String headline = "%s: %d workers and %d data nodes serve.%n"
+                .formatted(isReady() ? "Ready" : "Not ready", workers(), dataNodes());
+        return nodes.stream().map(this::line).collect(Collectors.joining(System.lineSeparator(), headline, ""));
+    }
+
+    private String line(NodeStatus status) {
+        String active =
+                active(status.node()).stream().map(daemon -> "active " + daemon).collect(Collectors.joining(", "));
+        return "  %-16s %-12s %-16s %-5s %s"
+                .formatted(
+                        status.name(), status.node().role(), status.node().host(), status.up() ? "up" : "DOWN", active)
+                .stripTrailing();
+    }
+
+    /** Those of the node's daemons that are the active master or name node. */
+    public List<DaemonKind> active(Node node) {
+        return Stream.of(
+                        master.map(Master::host).filter(node.host()::equals).map(host -> DaemonKind.MASTER),
+                        nameNode.map(NameNode::host).filter(node.host()::equals).map(host -> DaemonKind.NAME_NODE))
+                .flatMap(Optional::stream)
+                .filter(node.daemons()::contains)
+                .toList();
+    }
+
+    private static boolean listens(Node node) {
+        for (DaemonKind daemon : node.daemons()) {
+            try (Socket socket = new Socket()) {
+                socket.connect(
+                        new InetSocketAddress(node.host(), node.cluster().port(daemon.port())), CONNECT_TIMEOUT_MILLIS);
+            } catch (IOException silence) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

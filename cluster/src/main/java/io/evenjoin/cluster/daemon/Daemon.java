@@ -1,0 +1,19 @@
+package io.evenjoin.cluster.daemon;
+
+import io.evenjoin.cluster.layout.DaemonKind;
+import java.io.IOException;
+
+/** One of a node's daemons: how to start it, the first time and after each death, and how to watch it until the next. */
+public record Daemon(DaemonKind kind, Starter starter, Watcher watcher) {
+    Daemon(DaemonKind kind, Starter starter) {
+        this(kind, starter, Process::waitFor);
+    }
+
+    public interface Watcher {
+        void watch(Process process) throws InterruptedException;
+    }
+
+    public interface Starter {
+        Process start() throws IOException, InterruptedException;
+    }
+}

@@ -1,0 +1,21 @@
+package io.evenjoin.cluster.daemon;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import org.apache.hadoop.net.StandardSocketFactory;
+
+/**
+ * Makes a data node call out from the address that it listens on. The name node sends clients to the address that a
+ * data node calls from, which would otherwise be 127.0.0.1 for all nodes on loopback.
+ */
+public final class OwnAddressSockets extends StandardSocketFactory {
+    static final String HOST_PROPERTY = "evenjoin.host";
+
+    @Override
+    public Socket createSocket() throws IOException {
+        Socket socket = super.createSocket();
+        socket.bind(new InetSocketAddress(System.getProperty(HOST_PROPERTY), 0));
+        return socket;
+    }
+}

@@ -1,0 +1,51 @@
+package io.evenjoin.cluster.daemon;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * The main class of every daemon: runs the class that its first argument names, for as long as the node's process
+ * lives. That process holds the other end of our stdin, which so closes even when it is killed.
+ */
+public final class Tether {
+    static final String SECRET_FILE_PROPERTY = "evenjoin.secretFile";
+
+    private Tether() {}
+
+    public static void main(String[] args) throws IOException, ReflectiveOperationException {
+        Thread tether = new Thread(Tether::haltWithNode, "tether");
+        tether.setDaemon(true);
+        tether.start();
+        String secretFile = System.getProperty(SECRET_FILE_PROPERTY);
+        if (secretFile != null) {
+            System.setProperty(
+                    "spark.authenticate.secret",
+                    Files.readString(Path.of(secretFile)).strip());
+        }
+        run(args[0], Arrays.copyOfRange(args, 1, args.length));
+    }
+
+    static void run(String mainClass, String... args) throws ReflectiveOperationException {
+        try {
+            Class.forName(mainClass).getMethod("main", String[].class).invoke(null, (Object) args);
+        } catch (InvocationTargetException failure) {
+            // Threads that the daemon has already started would keep a broken process alive.
+            failure.getCause().printStackTrace(System.err);
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    private static void haltWithNode() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException closed) {
+            System.err.println("The node is gone: " + closed);
+        }
+        ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+        Runtime.getRuntime().halt(0);
+    }
+}

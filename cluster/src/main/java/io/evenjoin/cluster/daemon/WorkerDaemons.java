@@ -1,0 +1,122 @@
+package io.evenjoin.cluster.daemon;
+
+import static io.evenjoin.cluster.layout.DaemonKind.DATA_NODE;
+import static io.evenjoin.cluster.layout.DaemonKind.WORKER;
+
+import io.evenjoin.cluster.layout.ClassArchive;
+import io.evenjoin.cluster.layout.Cluster;
+import io.evenjoin.cluster.layout.Installation;
+import io.evenjoin.cluster.layout.Node;
+import io.evenjoin.cluster.layout.NodeFolder;
+import io.evenjoin.cluster.layout.Port;
+import io.evenjoin.cluster.layout.WorkerSize;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Starts a worker's daemons. Its executors get all its cores and memory, and so run one at a time. */
+public final class WorkerDaemons {
+    /** How a client names the worker's own options for executors, which run in {@code scratch/jobs/JOB/EXECUTOR}. */
+    public static final String EXECUTOR_OPTIONS = "@../../../../conf/executor-jvm.options";
+
+    private static final String WITHOUT_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
+
+    /** Tasks and the compiler give way to whatever serves other workers. Not on loopback, where they would yield to any program. */
+    private static final List<String> SERVING_FIRST = List.of(
+            "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10", "-XX:CompilerThreadPriority=10");
+
+    private final Installation installation = Installation.current();
+    private final Node node;
+    private final Cluster cluster;
+    private final NodeFolder folder;
+    private final NodeJvms jvms;
+    private final WorkerSize size;
+    private final Membership membership;
+
+    public WorkerDaemons(Node node, NodeFolder folder, WorkerSize size) {
+        this.node = node;
+        this.cluster = node.cluster();
+        this.folder = folder;
+        this.jvms = new NodeJvms(node, folder);
+        this.size = size;
+        this.membership = new Membership(node, folder.scratch().resolve("jobs"));
+    }
+
+    public List<Daemon> configure() throws IOException {
+        jvms.writeHdfsSettings(Map.of(
+                "dfs.datanode.data.dir", folder.store(DATA_NODE).toUri().toString(),
+                "dfs.datanode.hostname", node.host(),
+                "dfs.datanode.address", node.address(Port.DATA_NODE),
+                "dfs.datanode.ipc.address", node.address(Port.DATA_NODE_CALLS),
+                "dfs.datanode.http.address", node.address(Port.DATA_NODE_WEB),
+                "dfs.datanode.http.internal-proxy.port", port(Port.DATA_NODE_LOCAL_WEB),
+                "hadoop.rpc.socket.factory.class.default", OwnAddressSockets.class.getName()));
+        jvms.writeConf("executor-jvm.options", executorOptions());
+        return List.of(
+                new Daemon(WORKER, this::startWorker, membership::watch), new Daemon(DATA_NODE, this::startDataNode));
+    }
+
+    private String executorOptions() throws IOException {
+        List<String> options = new ArrayList<>(new ClassArchive(installation).options());
+        options.add("-XX:ActiveProcessorCount=" + size.cores());
+        options.add("-Djava.io.tmpdir=" + jvms.plain(WORKER).temporaryFolder());
+        options.add("-Dlog4j2.configurationFile=" + installation.conf("executor-log4j2.properties"));
+        options.add("-XX:CompilerDirectivesFile=" + installation.conf("compiler-directives.json"));
+        if (!node.isOnLoopback()) {
+            options.addAll(SERVING_FIRST);
+        }
+        options.add("--class-path=" + installation.jars());
+        return Files.readString(installation.conf("executor-jvm.options"))
+                + options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());
+    }
+
+    private Process startWorker() throws IOException, InterruptedException {
+        membership.awaitStart();
+        Jvm jvm = jvms.spark(WORKER);
+        return jvm.withOptions("-Xmx256m", WITHOUT_OPTIMIZING_COMPILER)
+                .withVariable("JAVA_HOME", System.getProperty("java.home"))
+                .withVariable("SPARK_HOME", installation.home())
+                .withVariable("SPARK_SCALA_VERSION", "2.13")
+                .withVariable("SPARK_LOCAL_DIRS", jvm.temporaryFolder())
+                .withVariable("SPARK_WORKER_DIR", membership.jobs())
+                .withVariable("SPARK_WORKER_PORT", port(Port.WORKER))
+                .withVariable("SPARK_WORKER_WEBUI_PORT", port(Port.WORKER_WEB))
+                .withVariable("SPARK_WORKER_CORES", size.cores())
+                .withVariable("SPARK_WORKER_MEMORY", size.heapMebibytes() + "m")
+                .start("org.apache.spark.deploy.worker.Worker", cluster.masterUrl());
+    }
+
+    private Process startDataNode() throws IOException {
+        Jvm jvm = jvms.hdfs(DATA_NODE)
+                .withOptions("-XX:MaxRAMPercentage=10")
+                .withProperty(OwnAddressSockets.HOST_PROPERTY, node.host());
+        if (node.isOnLoopback()) {
+            jvm.withProperty("jdk.net.hosts.file", writeOwnLocalhost());
+        }
+        return jvm.start("org.apache.hadoop.hdfs.server.datanode.DataNode");
+    }
+
+    /** A data node insists on one port of "localhost". Nodes that share a machine each get a localhost of their own. */
+    private Path writeOwnLocalhost() throws IOException {
+        StringBuilder hosts = new StringBuilder();
+        hosts.append(
+                hostsLine(node.host(), "localhost " + InetAddress.getLocalHost().getHostName()));
+        for (String coordinator : cluster.coordinators()) {
+            hosts.append(hostsLine(coordinator, ""));
+        }
+        return jvms.writeConf("hosts", hosts.toString());
+    }
+
+    private static String hostsLine(String host, String aliases) throws IOException {
+        return InetAddress.getByName(host).getHostAddress() + " " + host + " " + aliases + "\n";
+    }
+
+    private String port(Port port) {
+        return Integer.toString(cluster.port(port));
+    }
+}

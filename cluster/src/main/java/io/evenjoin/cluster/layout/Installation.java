@@ -1,0 +1,60 @@
+package io.evenjoin.cluster.layout;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The self-contained folder that this process runs from. The HDFS daemons' jar is kept off the jobs' class path. */
+public record Installation(Path home) {
+    private static final Predicate<Path> OWN_JAR =
+            jar -> jar.getFileName().toString().startsWith("evenjoin-");
+
+    public static Installation current() {
+        return new Installation(Path.of(System.getProperty("evenjoin.home")));
+    }
+
+    public Path java() {
+        return Path.of(System.getProperty("java.home"), "bin", "java");
+    }
+
+    public Path launcher() {
+        return home.resolve("bin/evenjoin");
+    }
+
+    public Path conf(String file) {
+        return home.resolve("conf").resolve(file);
+    }
+
+    /** In the launcher's order, on which the {@link ClassArchive} depends: the libraries, then our own jars. */
+    public String jars() throws IOException {
+        return libraries() + File.pathSeparator + jars(OWN_JAR);
+    }
+
+    String libraries() throws IOException {
+        return jars(OWN_JAR.negate());
+    }
+
+    public String hdfsJars() {
+        return home.resolve("hdfs") + "/*";
+    }
+
+    /** As URIs, which a default file system of HDFS does not change. Only a client talks to a catalog's database. */
+    public List<String> icebergJars() throws IOException {
+        try (Stream<Path> jars = Files.list(home.resolve("iceberg"))) {
+            return jars.filter(jar -> !jar.getFileName().toString().startsWith("sqlite-"))
+                    .map(jar -> jar.toUri().toString())
+                    .toList();
+        }
+    }
+
+    private String jars(Predicate<Path> filter) throws IOException {
+        try (Stream<Path> jars = Files.list(home.resolve("jars"))) {
+            return jars.filter(filter).map(Path::toString).sorted().collect(Collectors.joining(File.pathSeparator));
+        }
+    }
+}

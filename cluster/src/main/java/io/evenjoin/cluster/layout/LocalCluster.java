@@ -1,0 +1,83 @@
+package io.evenjoin.cluster.layout;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster whose nodes all run on this machine, each on a loopback address of its own:
+ *
+ * <pre>
+ *   127.x.y.1 to 3   coordinators        127.x.y.4 to 253   workers        127.x.y.254   clients
+ * </pre>
+ */
+public record LocalCluster(
+        String subnet, int coordinators, int workers, WorkerSize workerSize, int firstPort, int copies) {
+    private static final String FILE = "cluster.json";
+    private static final int FIRST_WORKER = 4;
+    private static final int CLIENT = 254;
+
+    public LocalCluster {
+        if (coordinators != 1 && coordinators != 3) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, "--coordinators is " + coordinators + ".", "Give 1 or 3.");
+        }
+        if (workers < 1 || workers > CLIENT - FIRST_WORKER) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--workers is " + workers + ".",
+                    "Give a number from 1 to " + (CLIENT - FIRST_WORKER) + ".");
+        }
+    }
+
+    /** Clusters in different folders get different addresses, and so can use the same ports. */
+    public static String subnetFor(Path folder) {
+        int hash = Math.floorMod(folder.toAbsolutePath().normalize().toString().hashCode(), 254 * 256);
+        return "127." + (1 + hash / 256) + "." + hash % 256;
+    }
+
+    public static Optional<LocalCluster> in(Path folder) throws IOException {
+        Path file = folder.resolve(FILE);
+        return Files.exists(file)
+                ? Optional.of(SafeFiles.JSON.readValue(file.toFile(), LocalCluster.class))
+                : Optional.empty();
+    }
+
+    public void saveIn(Path folder) throws IOException {
+        SafeFiles.writeJson(folder.resolve(FILE), this);
+    }
+
+    /** By the name of each node's folder, coordinators first. */
+    public Map<String, Node> nodes() {
+        Cluster cluster = cluster();
+        Map<String, Node> nodes = new LinkedHashMap<>();
+        for (int index = 0; index < coordinators; index++) {
+            nodes.put(
+                    "coordinator-" + index,
+                    new Node(Role.COORDINATOR, cluster.coordinators().get(index), cluster));
+        }
+        for (int index = 0; index < workers; index++) {
+            nodes.put("worker-" + index, new Node(Role.WORKER, host(FIRST_WORKER + index), cluster));
+        }
+        return nodes;
+    }
+
+    public Node client() {
+        return new Node(Role.CLIENT, host(CLIENT), cluster());
+    }
+
+    private Cluster cluster() {
+        return new Cluster(
+                IntStream.rangeClosed(1, coordinators).mapToObj(this::host).toList(), firstPort, copies, null);
+    }
+
+    private String host(int number) {
+        return subnet + "." + number;
+    }
+}

@@ -1,0 +1,93 @@
+package io.evenjoin.cluster.layout;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Where a node keeps what. Only {@code store} matters: the rest is written again at each start. */
+public record NodeFolder(Path root) {
+    // Two bytes of node.pid are locked, so that a look at whether the node runs can never make its start fail.
+    private static final long CLAIMED_BYTE = 0;
+    private static final long RUNNING_BYTE = 1;
+
+    public NodeFolder {
+        root = root.toAbsolutePath().normalize();
+        // A data node splits its path at commas, and uses it, escaped as a URI, as a format string.
+        if (root.toUri().getRawPath().matches(".*[%,].*")) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "HDFS cannot keep its blocks in " + root + ".",
+                    "Choose a --dir whose whole path has no space, comma, percent sign or letter outside ASCII.");
+        }
+    }
+
+    public Path description() {
+        return root.resolve("node.json");
+    }
+
+    public Path conf() {
+        return root.resolve("conf");
+    }
+
+    public Path logs() {
+        return root.resolve("logs");
+    }
+
+    public Path scratch() {
+        return root.resolve("scratch");
+    }
+
+    public Path store() {
+        return root.resolve("store");
+    }
+
+    public Path store(DaemonKind daemon) {
+        return store().resolve(daemon.toString());
+    }
+
+    /** Makes this process the folder's only user, until it closes the claim or ends. */
+    public Closeable claim() throws IOException {
+        Files.createDirectories(root);
+        FileChannel pidFile = FileChannel.open(pidFile(), CREATE, WRITE);
+        if (pidFile.tryLock(CLAIMED_BYTE, 1, false) == null) {
+            pidFile.close();
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "A node already runs in " + root + ".",
+                    "Stop it with `evenjoin cluster down --dir " + root + "`, or choose another --dir.");
+        }
+        // In place and at a fixed width, which works on a full disk too.
+        pidFile.write(ByteBuffer.wrap(
+                "%-12d\n".formatted(ProcessHandle.current().pid()).getBytes(US_ASCII)));
+        pidFile.lock(RUNNING_BYTE, 1, false);
+        return pidFile;
+    }
+
+    /** The process that has claimed the folder. The lock tells it from a stranger that got a dead node's pid. */
+    public Optional<ProcessHandle> process() throws IOException {
+        try (FileChannel pidFile = FileChannel.open(pidFile(), READ)) {
+            return pidFile.tryLock(RUNNING_BYTE, 1, true) != null
+                    ? Optional.empty()
+                    : ProcessHandle.of(
+                            Long.parseLong(Files.readString(pidFile()).strip()));
+        } catch (NoSuchFileException neverStarted) {
+            return Optional.empty();
+        }
+    }
+
+    private Path pidFile() {
+        return root.resolve("node.pid");
+    }
+}

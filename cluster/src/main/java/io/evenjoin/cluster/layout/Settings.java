@@ -1,0 +1,90 @@
+package io.evenjoin.cluster.layout;
+
+import static io.evenjoin.cluster.layout.Cluster.NAME_SERVICE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The settings that a cluster's daemons and clients share. The constant ones, with their reasons, are in the
+ * properties files beside this class.
+ */
+public final class Settings {
+    private Settings() {}
+
+    public static Map<String, String> ofHdfs(Cluster cluster) {
+        Map<String, String> settings = load("hdfs.properties");
+        String minCopies = Integer.toString(cluster.minCopies());
+        settings.put("dfs.replication", Integer.toString(cluster.copies()));
+        settings.put("dfs.namenode.replication.min", minCopies);
+        settings.put("evenjoin.commit.copies", minCopies);
+        settings.put("dfs.client.block.write.replace-datanode-on-failure.min-replication", minCopies);
+        if (cluster.hasStandbys()) {
+            settings.putAll(ofNameService(cluster));
+        } else {
+            settings.put("fs.defaultFS", "hdfs://" + cluster.coordinatorsAt(Port.NAME_NODE, ""));
+            settings.put("dfs.namenode.http-address", cluster.coordinatorsAt(Port.NAME_NODE_WEB, ""));
+        }
+        return settings;
+    }
+
+    /** Never holds the secret: a process adds that in its own memory. */
+    public static Map<String, String> ofSpark(Cluster cluster) {
+        Map<String, String> settings = load("spark.properties");
+        if (cluster.secretFile() != null) {
+            settings.putAll(load("spark-secured.properties"));
+        }
+        return settings;
+    }
+
+    public static Map<String, String> ofSparkClient(Node client) {
+        Cluster cluster = client.cluster();
+        Map<String, String> settings = ofSpark(cluster);
+        String firstSharedPort = Integer.toString(cluster.firstPort() + Port.FIRST_SHARED);
+        settings.put("spark.master", cluster.masterUrl());
+        settings.put("spark.driver.host", client.host());
+        settings.put("spark.driver.port", firstSharedPort);
+        settings.put("spark.blockManager.port", firstSharedPort);
+        settings.put("spark.port.maxRetries", Integer.toString(Port.COUNT - Port.FIRST_SHARED - 1));
+        cluster.secret().ifPresent(secret -> settings.put("spark.authenticate.secret", secret));
+        ofHdfs(cluster).forEach((key, value) -> settings.put("spark.hadoop." + key, value));
+        return settings;
+    }
+
+    public static String nameNodeId(int coordinatorIndex) {
+        return "coordinator-" + coordinatorIndex;
+    }
+
+    private static Map<String, String> ofNameService(Cluster cluster) {
+        Map<String, String> settings = load("hdfs-standbys.properties");
+        int count = cluster.coordinators().size();
+        settings.put(
+                "dfs.ha.namenodes." + NAME_SERVICE,
+                IntStream.range(0, count).mapToObj(Settings::nameNodeId).collect(Collectors.joining(",")));
+        for (int index = 0; index < count; index++) {
+            String host = cluster.coordinators().get(index);
+            String suffix = "." + NAME_SERVICE + "." + nameNodeId(index);
+            settings.put("dfs.namenode.rpc-address" + suffix, cluster.address(host, Port.NAME_NODE));
+            settings.put("dfs.namenode.http-address" + suffix, cluster.address(host, Port.NAME_NODE_WEB));
+        }
+        return settings;
+    }
+
+    private static Map<String, String> load(String resource) {
+        try (InputStream text = Settings.class.getResourceAsStream(resource)) {
+            Properties properties = new Properties();
+            properties.load(text);
+            Map<String, String> settings = new TreeMap<>();
+            properties.stringPropertyNames().forEach(key -> settings.put(key, properties.getProperty(key)));
+            return settings;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.evenjoin.cluster.node;
+
+import static io.evenjoin.core.error.ErrorCode.BAD_OPTION;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import io.evenjoin.cluster.daemon.CoordinatorDaemons;
+import io.evenjoin.cluster.daemon.WorkerDaemons;
+import io.evenjoin.cluster.layout.ClassArchive;
+import io.evenjoin.cluster.layout.Installation;
+import io.evenjoin.cluster.layout.Node;
+import io.evenjoin.cluster.layout.NodeFolder;
+import io.evenjoin.cluster.layout.SafeFiles;
+import io.evenjoin.cluster.layout.WorkerSize;
+import io.evenjoin.cluster.store.CatchUp;
+import io.evenjoin.cluster.store.Store;
+import io.evenjoin.cluster.store.StoreServer;
+import io.evenjoin.core.error.EvenJoinException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The one long-running process of a machine. It locks the node's folder, and keeps the node's daemons running.
+ *
+ * @param tell receives every line of the node's log
+ */
+public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
+    /**
+     * Runs a Spark master and a name node until this process ends.
+     *
+     * @param lost a coordinator that is lost for good, or null
+     */
+    public void runCoordinator(String lost) throws IOException, InterruptedException {
+        List<String> peers = peers(lost);
+        try (Closeable claim = folder.claim()) {
+            Store store = new Store(folder);
+            store.checkUsableBy(node.cluster());
+            prepare();
+            store.setAsideTornCheckpoints(this::log);
+            if (node.cluster().hasStandbys()) {
+                StoreServer.start(node, folder);
+                new CatchUp(node, folder, peers).await(this::log);
+            }
+            new Keeper(this::log).run(new CoordinatorDaemons(node, folder).configure());
+        }
+    }
+
+    /** Runs a Spark worker and a data node until this process ends. */
+    public void runWorker(WorkerSize size) throws IOException, InterruptedException {
+        try (Closeable claim = folder.claim()) {
+            prepare();
+            HungDisk.watchFor(folder, this::log);
+            new Keeper(this::log).run(new WorkerDaemons(node, folder, size).configure());
+        }
+    }
+
+    private List<String> peers(String lost) {
+        List<String> peers = new ArrayList<>(node.cluster().coordinators());
+        peers.remove(node.host());
+        if (lost != null && !peers.remove(lost)) {
+            throw new EvenJoinException(
+                    BAD_OPTION, "--lost " + lost + " is not another coordinator.", "Name one of " + peers + ".");
+        }
+        return peers;
+    }
+
+    private void prepare() throws IOException, InterruptedException {
+        OwnPorts.awaitFree(node);
+        SafeFiles.writeJson(folder.description(), node);
+        Files.createDirectories(folder.logs());
+        new ClassArchive(Installation.current()).ensure(this::log);
+    }
+
+    private void log(String message) {
+        String line = Instant.now() + " " + message;
+        tell.accept(line);
+        try {
+            Files.writeString(folder.logs().resolve("node.log"), line + "\n", CREATE, APPEND);
+        } catch (IOException failure) {
+            tell.accept("The log cannot be written: " + failure);
+        }
+    }
+}
