@@ -53,14 +53,6 @@ Six of the seven cases chosen by hand were bugs, and they included the worst one
   schemas, get only the damaged files that go through the commands, where allocation is not measured.
 - Not attacked: HDFS, Iceberg tables, nested columns, and the files of a result that is not packed.
 
-- `verify` called three joins of damaged files wrong. With fresh statistics it agreed: DuckDB's files have no checksums, so a
-  flipped value is a true one, and its join appears to trust the footer's minimum and maximum.
-- Of the last 90,000 files, 744 had no checksums and gave other values, which no reader can know. Another 34 had become
-  different valid files, which Parquet's own reader reads as we do. We could refuse pages with bytes left over, but some writers pad them.
-- 1,379 were declined, and so left to Spark's reader. That reader, and the one that first reads a table's schemas, get only
-  the damaged files that go through the commands, where allocation is not measured.
-- Not attacked: HDFS, Iceberg tables, nested columns, and a plain result's files.
-
 ## Valid files that were called corrupt
 
 62 files from pyarrow, fastparquet, Polars and DuckDB, in their codecs and encodings, showed two faults. Seven have Brotli, which
