@@ -60,6 +60,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 - [Spark SQL integration](spark-sql.md): which joins and writes the extension takes, and what it costs.
 - [Undocumented Spark behaviour](what-spark-users-assume.md): overwriting one's own input, `randomSplit`, and other things that users rely on.
+- [Errors in an ON clause](errors-in-conditions.md): counted first, and raised only if Spark would reach them.
 - [Progress and metrics](progress.md): our tasks report Spark's own metrics, and progress is computed from them.
 - [Batches of jobs](night.md): a fair pool for each job, and how the finish is predicted.
 - [Tables that other programs wrote](other-tables.md): partition folder names, hidden files and other inputs that were misread.
@@ -75,6 +76,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Verifying on hundreds of workers](verify-on-workers.md): the same check, inside plain Spark tasks.
 - [Mutation testing](breaking-it.md): which tests catch which bugs that were put in on purpose.
 - [Fuzzing with hostile inputs](hostile-inputs.md): damaged files, forged manifests and malicious paths.
+- [Fuzzing SQL against stock Spark](sql-fuzzer.md): random queries, how errors are compared, and the bugs planted to test it.
 - [The fault harness](fault-harness.md): it records what clients see while machines fail, and checks that against the promises.
 - [SQL statements under faults](statements-under-faults.md): the same fault strikes Spark with our jar and without it.
 - [Benchmarking fairly](peers.md): how Spark, Comet and DuckDB were tuned, and how each answer is checked.

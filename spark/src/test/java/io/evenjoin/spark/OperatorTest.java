@@ -2,6 +2,8 @@ package io.evenjoin.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.spark.operator.ForcedJoin;
+import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.settings.Setting;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,21 @@ class OperatorTest {
     @AfterAll
     static void stop() {
         spark.stop();
+    }
+
+    /** Under ANSI all of these can throw, and still no pair is tested one by one. */
+    @ParameterizedTest
+    @CsvSource({
+        "l.id BETWEEN r.id AND r.id + 5, 2",
+        "timestamp_micros(l.id) BETWEEN timestamp_micros(r.id) AND timestamp_micros(r.id) + INTERVAL 1 SECOND, 2",
+        "l.v > 1 AND int(l.text) < r.v, 1",
+        "int(l.text) > 0, 0"
+    })
+    void aConditionThatCanThrowKeepsItsBand(String condition, int bounds) {
+        Dataset<Row> joined = spark.sql("SELECT * FROM l FULL JOIN r ON l.k = r.k AND " + condition);
+        Operands operands = ForcedJoin.of(joined.queryExecution()).operator().operands();
+        assertThat(operands.band().bounds()).hasSize(bounds);
+        assertThat(operands.residual()).isEmpty();
     }
 
     @ParameterizedTest

@@ -143,8 +143,14 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
     }
 
     private static String text(InternalRow row, int ordinal, Expression column) {
-        Object value = CatalystTypeConverters.convertToScala(row.get(ordinal, column.dataType()), column.dataType());
-        return value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : String.valueOf(value);
+        Object stored = row.get(ordinal, column.dataType());
+        try {
+            Object value = CatalystTypeConverters.convertToScala(stored, column.dataType());
+            return value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : String.valueOf(value);
+        } catch (RuntimeException unconvertible) {
+            // A label must not fail the join, and java.sql cannot hold the extremes of Spark's dates and timestamps.
+            return String.valueOf(stored);
+        }
     }
 
     private static boolean isUsedBy(List<? extends Expression> expressions, Attribute column) {

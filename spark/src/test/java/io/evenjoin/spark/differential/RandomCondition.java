@@ -27,7 +27,11 @@ final class RandomCondition {
 
     /** At least one equality between the sides, and often other conjuncts, in any order. */
     String onClause() {
-        List<String> conjuncts = new ArrayList<>(List.of(dice.oneIn(3) ? key() : "l.k = r.k"));
+        // More conjuncts leave few pairs, on which an error or a wrong bound would seldom show.
+        if (dice.oneIn(2)) {
+            return "l.k = r.k AND " + dice.pick(fallible(), band(), fallibleBand());
+        }
+        List<String> conjuncts = new ArrayList<>(List.of(dice.oneIn(2) ? key() : "l.k = r.k"));
         if (dice.oneIn(4)) {
             conjuncts.add(key());
         }
@@ -114,7 +118,7 @@ final class RandomCondition {
 
     private String fallible() {
         String number = dice.pick(PARSED, PARSED, LATER, RATIO, RAISED, PAIR_RATIO);
-        String guard = dice.pick("", "@.kind = 'n' AND ", "@.v <> 'x' AND ", "(@.kind = 'n' OR #.id IS NULL) AND ");
+        String guard = dice.pick("", "", "@.kind = 'n' AND ", "@.v <> 'x' AND ", "(@.kind = 'n' OR #.id IS NULL) AND ");
         return sided(guard
                 + dice.pick(
                         number + comparison() + "#.n",
@@ -124,6 +128,10 @@ final class RandomCondition {
                         number + " >= #.n AND " + number + " <> #.t",
                         "(@.kind = 'x' OR " + number + " < #.t)",
                         "CASE WHEN @.kind = 'n' THEN " + number + " < #.t END"));
+    }
+
+    private String fallibleBand() {
+        return sided(dice.pick(PARSED, LATER, RATIO, RAISED) + comparison() + dice.pick("#.n", "#.t"));
     }
 
     private String other() {

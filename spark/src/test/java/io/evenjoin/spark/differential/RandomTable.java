@@ -27,8 +27,7 @@ final class RandomTable {
     private String query(int ownKey) {
         String hotOrSpread = "IF(%s < %s, 1, %s)".formatted(below(10), dice.pick(0, 3, 6), below(dice.pick(4, 25)));
         String key = "CASE %s WHEN 0 THEN NULL WHEN 1 THEN %d ELSE %s END".formatted(below(10), ownKey, hotOrSpread);
-        String bad =
-                dice.pick("false", "k = " + ownKey, "k IS NULL OR k = " + ownKey, "kind = 'x'", below(30) + " = 0");
+        String bad = dice.pick("false", "k IS NULL OR k = " + ownKey, "kind = 'x'", below(10) + " = 0");
         return """
                 SELECT id, k, kind, %s
                 FROM (SELECT *, coalesce(%s, false) AS bad FROM (

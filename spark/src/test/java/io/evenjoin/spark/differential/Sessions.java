@@ -15,6 +15,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.adaptive.AQEPropagateEmptyRelation;
 import org.apache.spark.sql.types.DataTypes;
 
 /** Two sessions with the same tables and settings: a stock Spark, which shuffles its joins, and one with the extension. */
@@ -46,6 +47,8 @@ final class Sessions {
         set("spark.sql.session.timeZone", "UTC");
         set("spark.sql.datetime.java8API.enabled", "true");
         set("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS");
+        // Once one side proves empty, this rule drops the other, whose errors then count only if they came first.
+        stock.conf().set("spark.sql.adaptive.optimizer.excludedRules", AQEPropagateEmptyRelation.ruleName());
         for (SparkSession session : List.of(stock, ours)) {
             session.udf().register("parse_int", (UDF1<String, Integer>) Integer::valueOf, DataTypes.IntegerType);
         }

@@ -80,7 +80,7 @@ class SqlFuzzTest {
             String entry = (written ? "write\n" : "query\n") + query + "\n----\n" + String.join("\n", stock.lines());
             Files.writeString(
                     file, String.join("\n\n", String.join("\n\n", tables), String.join("\n", settings), entry + "\n"));
-            String message = "%s, in spark/%s: %s".formatted(difference.get(), file, query);
+            String message = "%s, in %s: %s".formatted(difference.get(), file.toAbsolutePath(), query);
             System.out.println("Seed " + dice.seed() + ": " + message);
             throw new AssertionError(message, ours.failed() ? ours.failure() : stock.failure());
         }

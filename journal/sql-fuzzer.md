@@ -1,0 +1,47 @@
+# A differential fuzzer of SQL
+
+`SqlFuzzTest` runs random queries in two sessions, one without the extension, and compares rows and errors.
+CI runs 128 queries from fixed seeds; `-Dcases=500 -DfirstSeed=N` runs 4,000 new ones.
+A difference is saved as a case file of SQL and rows, which is also the form of our regressions (`spark/src/test/cases`).
+
+## Why
+
+The property tests compare one join with DuckDB. They cannot see what only Spark defines: when an expression throws, collations,
+subqueries, and the optimizer's rewrites around our operator. Outside tests found [a whole class of errors](errors-in-conditions.md) there.
+
+## Three problems of design
+
+**Every query needs one right answer.** Every generated relation has the same columns and a unique `id`, so that limits and
+`max_by` have an order, and any relation can be a side. Where SQL may show either of two equal values, such as `0.0` and `-0.0` in
+a group, the query maps them to one. Elsewhere the sign of zero is compared.
+
+**Errors cannot simply be compared,** since we may rightly finish where Spark fails. Accepting every such query would let hidden
+errors through. So each expression that can fail has two other spellings, one null and one an ordinary value where it would throw.
+If Spark fails and we finish, Spark must give our rows under both; then no error decided anything.
+
+**Spark's own outcome can be a race.** Its adaptive execution drops a side when the other proves empty, with any errors not yet
+reported. That rule is off in the stock session.
+
+## Can it fail?
+
+Each bug was planted alone, and CI's 128 queries were run.
+
+| planted bug | queries that differ |
+| --- | --- |
+| counted errors are never raised | 10 |
+| errors are raised on every row, as in 0.1 | 7 |
+| a band's `<` is taken for `<=` | 8 |
+| `<=>` is taken for `=` | 8 |
+| a band sorts `-0.0` below `0.0` | 4 |
+
+The first generator **missed** the first of these. It joined up to five random conjuncts, which left too few pairs for an error to
+matter. Now half of all clauses are the plain key and one band or one expression that can fail.
+
+## What it found
+
+No wrong row, in about 3,000 queries on new seeds while the operator was being changed. One query failed where Spark won the race
+above. In about 1 in 100 Spark itself fails for another reason than data, such as a correlated subquery that it cannot plan.
+
+It missed a bug that reading found: a hot key at the extreme of a date or timestamp failed the join, because its label went through
+`java.sql`. The fuzzer has such values, but collects them with `java.time`. It also runs in one JVM, always forces our operator,
+and has no UDFs, maps or limits without an order. The case files cover UDFs and limits.
