@@ -55,7 +55,7 @@ groups from a tree. A test groups 300,000 keys that all have one hash.
 | overlapping intervals | One long interval drew every later row into every window: quadratic work for a linear result. | A tree of maxima skips them. |
 | a Parquet page | Fourteen bytes claimed two billion prefix lengths, and all were read. | No more than the page's rows. |
 
-The index of hot keys, the counting of a bucket's keys, its partitioning when it spills and the partial aggregate's table all use
+The index of hot keys, the exact count of frequent keys, the partitioning of a bucket that spills and the partial aggregate's table all use
 the job's hash. The reader's other loops consume a byte of the file at each turn.
 
 A result's rows now come in another order in each run. To repeat a run's routing, set `spark.evenjoin.seed` to `report.seed` from its manifest.

@@ -102,7 +102,7 @@ process supervisor runs the same probe, and ends its daemons. The same job then 
 could instead have had each job avoid the machines where it has no executor, but every other HDFS writer would have stayed slow.
 
 A worker that cannot even create an executor's folder was asked by the master 7,834 times during one 17 s job, and each job waited
-30 s for it. A job now asks the missing workers whether they are on their first try. And such a worker leaves the cluster until it
+30 s for it. A job now asks the missing workers whether this is their first try to start its executor. And such a worker leaves the cluster until it
 can create the folder.
 
 ## Wrong guesses
