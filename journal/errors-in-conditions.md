@@ -1,23 +1,23 @@
 # Errors in an ON clause: count them first, raise them if Spark would
 
-A row on which a one-sided condition or a band's operand throws matches nothing, and is counted.
-If any row was counted, a second join pairs just those rows with their partners, under the clause as written.
-That join raises Spark's own error, or shows that Spark never reaches it. A join without errors pays nothing.
+**Decision.** A row on which a one-sided condition or a band's operand throws matches nothing, and is counted. If any row was
+counted, a second join pairs just those rows with their partners, under the clause as written. That join raises Spark's own error,
+or shows that Spark never reaches it. A join without errors pays nothing.
 
 ## The problem
 
 Spark evaluates keys on rows, and all else on pairs with equal keys, from left to right. We evaluate one-sided conditions and a
 band's operands on every row, which is what makes a time window linear in a hot key. Under ANSI, the default since Spark 4,
 `ON l.k = r.k AND l.kind = 'n' AND CAST(l.v AS INT) < r.n` therefore failed on rows of another kind and on rows without a partner.
-An outside test found that. Cases written for its relatives failed on 0.1 in six ways:
+An outside test found that. Cases written for similar conditions failed on 0.1 in six ways:
 
 | where 0.1 evaluated more than Spark | now |
 | --- | --- |
-| one-sided conditions and band operands, on every row | counted, then checked (`NullOnError`, `ErrorCheck`) |
+| one-sided conditions and band operands, on every row | counted, then checked |
 | a semi or anti join's pairs after the row's first match, or in another tile | counted; checked on the rows that found no match |
 | a cast that occurs twice, which `Predicate.create` computes ahead of its guard | not moved |
 | a key, on rows that Spark's filter of null keys removes, since our reader skips that filter | the filter stays if a key can fail |
-| a one-sided condition in the summary of a side, for an aggregate | the summary keeps its columns, and the join evaluates it |
+| a one-sided condition in a pre-aggregated side | that side keeps its columns, and the join evaluates it |
 | all pairs under a `LIMIT` or `show()` | the join stays Spark's if its condition can fail |
 
 ## The options

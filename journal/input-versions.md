@@ -11,8 +11,7 @@ A job reads each file several times: its footer, its keys for the profile, every
 exit code 0, with 4 million old rows and 4 million new. A repeat knew it by name, length and time, and knew the condition by its text:
 `t < current_timestamp()` was `already_committed` with 1 row, where a new run has 12.
 
-`ChangedInputTest` changes a file in six ways, at four moments, under our reader and Spark's. 0.1 fails 46 of its 49 cases, and all 8
-of `RepeatTest`.
+A test changes a file in six ways, at four moments, under our reader and Spark's. 0.1 fails 46 of its 49 cases, and all 8 tests of repeated commands.
 
 ## What a version is
 
@@ -30,13 +29,13 @@ number a file anew; neither was tried.
 The price is that `chmod` or a new hard link on a local input counts as a change. What goes unnoticed is an HDFS file that is truncated,
 appended to its old length and given its old time.
 
-A folder is listed once, and 16 at a time: 300 files in 3 folders cost the name node 3 calls (`FileVersionsTest`). 200,000 local files
+A folder is listed once, and 16 at a time: 300 files in 3 folders cost the name node 3 calls . 200,000 local files
 took 3.1 s in a cold JVM, then 0.7 and 0.3 s, on a busy machine.
 
 ## When it is compared
 
 A check before the commit misses a folder that was swapped and swapped back. So a reader also compares the version after it has opened a
-file, which costs one call to the file system. Spark's own scans get there through `VersionedParquet`, a subclass of its format that
+file, which costs one call to the file system. Spark's own scans get there through a subclass of its Parquet format that
 carries the versions. Scans of other formats have only the check before the commit, and Hive's own readers have none.
 
 Four things must not fail, since Spark finishes them:

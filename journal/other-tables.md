@@ -3,6 +3,8 @@
 **Decision.** The command line reads partition folder names by its own rules, under which no two values can merge. It refuses an
 input whose meaning is in doubt, such as a Delta table or a hidden Parquet file. Queries in Spark SQL keep Spark's meaning.
 
+**Since 0.1.** A file that appears between the two listings [no longer fails the job](input-versions.md).
+
 ## The problem
 
 Every test table had been written by DuckDB or Spark, under tidy names, in a UTF-8 shell. So we followed the README as a new user

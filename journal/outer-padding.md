@@ -4,7 +4,7 @@
 still has unmatched rows to exactly one padding task. Outer, semi and anti joins all work this way, with or without a condition.
 
 **Since 0.1.** A side whose rows come in no fixed order is [sorted first](repeatable-sides.md), and the rerun check below covers
-every row.
+every row. [Errors in a condition](errors-in-conditions.md) have their own entry.
 
 ## The problem
 

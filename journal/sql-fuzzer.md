@@ -1,8 +1,8 @@
 # A differential fuzzer of SQL
 
-`SqlFuzzTest` runs random queries in two sessions, one without the extension, and compares rows and errors.
-CI runs 128 queries from fixed seeds; `-Dcases=500 -DfirstSeed=N` runs 4,000 new ones.
-A difference is saved as a case file of SQL and rows, which is also the form of our regressions (`spark/src/test/cases`).
+**Decision.** A fuzzer runs random queries in two sessions, one without the extension, and compares rows and errors. CI runs 128
+queries from fixed seeds; `-Dcases=500 -DfirstSeed=N` makes `SqlFuzzTest` run 4,000 new ones. A difference is saved as a case file
+of SQL and rows, which is also the form of our regression tests (`spark/src/test/cases`).
 
 ## Why
 
