@@ -33,6 +33,13 @@
     <roaringbitmap.version>1.6.10</roaringbitmap.version>
 
     <duckdb.version>2.0.0.1</duckdb.version>
+
+    <!-- The profile `all` adds what these leave out. journal/test-times.md has the measurements. -->
+    <excludedGroups>slow</excludedGroups>
+    <skipITs>true</skipITs>
+    <forkCount>0.25C</forkCount>
+    <!-- A test that runs on Spark ends before the optimising compiler has earned back its own time. -->
+    <test.jit>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</test.jit>
   </properties>
 
   <dependencyManagement>
@@ -113,8 +120,30 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
           <configuration>
-            <argLine>@${maven.multiModuleProjectDirectory}/config/spark-jvm.options -Xmx4g</argLine>
-            <forkCount>0.1C</forkCount>
+            <argLine>
+              @${maven.multiModuleProjectDirectory}/config/spark-jvm.options ${test.jit}
+              -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:MetaspaceSize=256m -Xms1g -Xmx4g
+            </argLine>
+            <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <systemPropertyVariables>
+              <spark.ui.enabled>false</spark.ui.enabled>
+              <!-- Each fork takes the next port that it can bind. -->
+              <spark.driver.host>127.0.0.1</spark.driver.host>
+              <spark.driver.port>15800</spark.driver.port>
+              <spark.blockManager.port>16000</spark.blockManager.port>
+              <spark.port.maxRetries>199</spark.port.maxRetries>
+            </systemPropertyVariables>
+            <environmentVariables>
+              <!-- For the workers that a test starts. -->
+              <SPARK_HOME>${project.build.directory}/spark-home-${surefire.forkNumber}</SPARK_HOME>
+              <SPARK_LOCAL_IP>127.0.0.1</SPARK_LOCAL_IP>
+            </environmentVariables>
+          </configuration>
+        </plugin>
+        <plugin>
+          <artifactId>maven-failsafe-plugin</artifactId>
+          <version>3.5.3</version>
+          <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
@@ -146,6 +175,30 @@
       </activation>
       <build>
         <plugins>
+          <!-- Classes that -Dquick compiled would count as up to date, and escape the checks. -->
+          <plugin>
+            <artifactId>maven-clean-plugin</artifactId>
+            <version>3.4.1</version>
+            <executions>
+              <execution>
+                <phase>initialize</phase>
+                <goals>
+                  <goal>clean</goal>
+                </goals>
+                <configuration>
+                  <excludeDefaultDirectories>true</excludeDefaultDirectories>
+                  <filesets>
+                    <fileset>
+                      <directory>${project.build.outputDirectory}</directory>
+                    </fileset>
+                    <fileset>
+                      <directory>${project.build.testOutputDirectory}</directory>
+                    </fileset>
+                  </filesets>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
@@ -181,6 +234,20 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+
+    <!-- Every test: those tagged `slow` and those named *IT too. -Dtest implies it, so that a named test always runs. -->
+    <profile>
+      <id>all</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups />
+        <skipITs>false</skipITs>
+      </properties>
     </profile>
   </profiles>
 </project>

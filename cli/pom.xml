@@ -157,12 +157,8 @@
       <!-- Tests named *IT start real clusters from the self-contained folder, and so run after it is built. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.3</version>
         <configuration>
           <argLine>@${maven.multiModuleProjectDirectory}/config/spark-jvm.options -Xmx1g -Devenjoin.home=${dist.directory}</argLine>
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- They mostly wait, so a large machine runs several at once. -->
-          <forkCount>0.25C</forkCount>
         </configuration>
         <executions>
           <execution>

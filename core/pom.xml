@@ -10,6 +10,11 @@
   <artifactId>evenjoin-core</artifactId>
   <description>Keys, column batches, profile, plan and join kernels. No Spark, no Scala, no I/O policy.</description>
 
+  <properties>
+    <!-- The simulations run long enough to gain from the optimising compiler. -->
+    <test.jit />
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.roaringbitmap</groupId>

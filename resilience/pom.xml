@@ -27,26 +27,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <systemPropertyVariables>
-            <spark.ui.enabled>false</spark.ui.enabled>
-            <spark.driver.host>127.0.0.1</spark.driver.host>
-            <spark.driver.port>15800</spark.driver.port>
-            <spark.blockManager.port>16000</spark.blockManager.port>
-            <spark.port.maxRetries>199</spark.port.maxRetries>
-          </systemPropertyVariables>
-          <environmentVariables>
-            <!-- For the workers of a local-cluster master. -->
-            <SPARK_HOME>${project.build.directory}/spark-home</SPARK_HOME>
-            <SPARK_LOCAL_IP>127.0.0.1</SPARK_LOCAL_IP>
-          </environmentVariables>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -10,6 +10,11 @@
   <artifactId>evenjoin-spark</artifactId>
   <description>The operator, its shuffle, placement, the write command and the extension.</description>
 
+  <properties>
+    <!-- Scala reads the Java sources; javac alone compiles them, with its checks. -->
+    <recompileMode>all</recompileMode>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.evenjoin</groupId>
@@ -47,8 +52,6 @@
         <version>4.9.5</version>
         <configuration>
           <scalaVersion>${scala.version}</scalaVersion>
-          <!-- Scala reads the Java sources; javac alone compiles them, with its checks. -->
-          <recompileMode>all</recompileMode>
         </configuration>
         <executions>
           <execution>
@@ -58,23 +61,6 @@
             </goals>
           </execution>
         </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <systemPropertyVariables>
-            <spark.ui.enabled>false</spark.ui.enabled>
-            <spark.driver.host>127.0.0.1</spark.driver.host>
-            <spark.driver.port>15800</spark.driver.port>
-            <spark.blockManager.port>16000</spark.blockManager.port>
-            <spark.port.maxRetries>199</spark.port.maxRetries>
-          </systemPropertyVariables>
-          <environmentVariables>
-            <!-- For the workers of a local-cluster master. -->
-            <SPARK_HOME>${project.build.directory}/spark-home</SPARK_HOME>
-            <SPARK_LOCAL_IP>127.0.0.1</SPARK_LOCAL_IP>
-          </environmentVariables>
-        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -111,6 +97,29 @@
   </build>
 
   <profiles>
+    <!-- With no checks to run, Zinc compiles both languages, and only what a change affects. -->
+    <profile>
+      <id>quick</id>
+      <activation>
+        <property>
+          <name>quick</name>
+        </property>
+      </activation>
+      <properties>
+        <recompileMode>incremental</recompileMode>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
     <!-- Spark's own queries and answers, for the test classes named *Suite. See .ci/spark-suites. -->
     <profile>
       <id>spark-suites</id>

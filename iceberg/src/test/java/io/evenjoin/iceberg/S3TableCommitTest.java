@@ -12,10 +12,12 @@ import java.util.UUID;
 import org.apache.iceberg.aws.AwsClientFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Against S3Proxy, which checks every request's signature. */
+@Tag("slow")
 class S3TableCommitTest extends TableFaultContract {
     private static final String ENDPOINT = "http://127.0.0.1:15790";
     private static final Map<String, String> CLIENT = Map.of(

@@ -18,6 +18,7 @@ import org.apache.spark.api.java.JavaSparkContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,7 @@ import scala.Tuple2;
 
 /** Plain Spark jobs, whose executors are stopped and continued by signals. */
 @Timeout(180)
+@Tag("slow")
 class FrozenExecutorTest {
     private static final int EXECUTORS = 2;
     private static final List<Integer> NUMBERS = IntStream.range(0, 12).boxed().toList();

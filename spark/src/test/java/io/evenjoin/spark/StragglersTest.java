@@ -28,6 +28,7 @@ import org.apache.spark.sql.api.java.UDF1;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real executors whose tasks stall. Every fetch is compressed, encrypted and asked for the secret. */
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.MethodName.class) // The last needs warm executors, or its stall would not count as late.
+@Tag("slow")
 class StragglersTest {
     private static final int WORKERS = 4;
     private static final int PARTITIONS = 8;

@@ -22,12 +22,14 @@ import org.apache.spark.network.shuffle.BlockStoreClient;
 import org.apache.spark.network.shuffle.DownloadFileManager;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import scala.Tuple2;
 
 /** Real executors whose own requests all fail. Every fetch needs a proxy, and is authenticated and encrypted. */
 @Timeout(180)
+@Tag("slow")
 class ProxiedShuffleTest {
     private static final int ROWS = 6000;
     private static final int KEYS = 100;

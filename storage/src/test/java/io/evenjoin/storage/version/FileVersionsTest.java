@@ -14,10 +14,12 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** On HDFS. The command line's tests change local files in every way. */
+@Tag("slow")
 class FileVersionsTest {
     private static final long SOME_TIME = 1_000_000_000_123L;
     private static final Configuration HADOOP = new Configuration();
