@@ -15,6 +15,7 @@
     <module>resilience</module>
     <module>iceberg</module>
     <module>cluster</module>
+    <module>reference</module>
     <module>cli</module>
     <module>harness</module>
   </modules>
@@ -30,6 +31,7 @@
     <hadoop.version>3.5.0</hadoop.version>
     <parquet.version>1.17.0</parquet.version>
     <jackson.version>2.21.2</jackson.version>
+    <commons-text.version>1.15.0</commons-text.version>
     <roaringbitmap.version>1.6.10</roaringbitmap.version>
 
     <duckdb.version>2.0.0.1</duckdb.version>

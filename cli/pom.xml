@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>evenjoin-cli</artifactId>
-  <description>Commands, progress, report, the launcher for Spark and HDFS daemons, and the DuckDB reference.</description>
+  <description>The command line: options, progress and the report. Builds the self-contained folder.</description>
 
   <properties>
     <!-- The self-contained folder: bin/, conf/, jars/, hdfs/ and iceberg/. It needs only a JRE. -->
@@ -29,6 +29,11 @@
       <artifactId>evenjoin-cluster</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.evenjoin</groupId>
+      <artifactId>evenjoin-reference</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
     </dependency>
@@ -45,10 +50,6 @@
       <version>4.7.7</version>
     </dependency>
     <dependency>
-      <groupId>org.duckdb</groupId>
-      <artifactId>duckdb_jdbc</artifactId>
-    </dependency>
-    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.0</version>
@@ -63,18 +64,6 @@
   </dependencies>
 
   <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <resource>
-        <directory>../workloads</directory>
-        <targetPath>workloads</targetPath>
-        <includes>
-          <include>*.sql</include>
-        </includes>
-      </resource>
-    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -1,7 +1,7 @@
 package io.evenjoin.cli;
 
 import io.evenjoin.cli.console.Console;
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cluster.layout.ClassArchive;
 import io.evenjoin.cluster.layout.Installation;
 import java.util.concurrent.Callable;
@@ -21,7 +21,7 @@ final class ArchiveClassesCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         Console console = Console.of(command);
         new ClassArchive(Installation.current()).ensure(console::tell);
-        console.conclude(Summary.withStatus("done"));
+        console.conclude(JsonSummary.withStatus("done"));
         return 0;
     }
 }

@@ -1,7 +1,7 @@
 package io.evenjoin.cli;
 
 import io.evenjoin.cli.console.Console;
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cli.join.HotKeyTable;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.Units;
@@ -86,7 +86,7 @@ final class DemoCommand implements Callable<Integer> {
                         Units.count(report.counts().right()),
                         Units.count(manifest.rows()),
                         HotKeyTable.of(report.hotKeys())));
-        console.conclude(Summary.withStatus("verified")
+        console.conclude(JsonSummary.withStatus("verified")
                 .with("rows", manifest.rows())
                 .withUptime()
                 .withRounded("load_ratio", report.loadRatio())

@@ -11,7 +11,7 @@ import io.evenjoin.cli.generate.GenerateCommand;
 import io.evenjoin.cli.join.ExplainCommand;
 import io.evenjoin.cli.join.JoinCommand;
 import io.evenjoin.cli.report.ReportCommand;
-import io.evenjoin.cli.session.HeadStart;
+import io.evenjoin.cli.session.ClassPreloader;
 import io.evenjoin.cli.sql.SqlCommand;
 import io.evenjoin.cli.verify.VerifyCommand;
 import io.evenjoin.core.error.EvenJoinException;
@@ -53,7 +53,7 @@ public final class Main {
     public static void main(String[] args) {
         PrintWriter err = new PrintWriter(System.err, true, UTF_8);
         if (args.length > 0 && Set.of("demo", "join", "explain", "sql", "batch").contains(args[0])) {
-            HeadStart.begin();
+            ClassPreloader.begin();
             Console.silenceLibraries();
         }
         System.exit(run(new PrintWriter(System.out, true, UTF_8), err, args));

@@ -1,16 +1,25 @@
 package io.evenjoin.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Imports point one way: cli, spark, storage, core. */
+/** Imports point one way, between modules and between packages. */
 class ArchitectureTest {
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -21,32 +30,67 @@ class ArchitectureTest {
         slices().matching("io.evenjoin.(**)").should().beFreeOfCycles().check(PRODUCT);
     }
 
+    @ParameterizedTest(name = "{0} imports only {1}")
+    @CsvSource(delimiter = '|', textBlock = """
+            core       | core
+            storage    | core storage
+            spark      | core storage spark
+            iceberg    | core storage spark iceberg
+            resilience | core storage resilience
+            cluster    | core storage spark resilience cluster
+            reference  | core storage reference
+            cli        | core storage spark iceberg resilience cluster reference cli
+            """)
+    void modulesImportOnlyThoseBelow(String module, String allowed) {
+        String[] packages = Stream.of(allowed.split(" ", -1))
+                .map(name -> "io.evenjoin." + name + "..")
+                .toArray(String[]::new);
+        noClasses()
+                .that()
+                .resideInAPackage("io.evenjoin." + module + "..")
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.evenjoin..").and(resideOutsideOfPackages(packages)))
+                .check(PRODUCT);
+    }
+
+    @ParameterizedTest(name = "only {1} imports {0}")
+    @CsvSource({"picocli.., io.evenjoin.cli..", "org.duckdb.., io.evenjoin.reference.."})
+    void aLibraryStaysInItsModule(String library, String module) {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(module)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(library)
+                .check(PRODUCT);
+    }
+
+    /** The reference may know the sides, errors, progress, the manifest and the layout of files, and nothing that joins. */
+    @Test
+    void theReferenceSharesNoJoinCode() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.evenjoin.reference..")
+                .should()
+                .dependOnClassesThat(
+                        resideInAnyPackage("io.evenjoin.core..", "io.evenjoin.storage.scan..", "org.apache.spark.sql..")
+                                .and(resideOutsideOfPackages("io.evenjoin.core.error", "io.evenjoin.core.report"))
+                                .and(not(belongToAnyOf(Side.class, Both.class, SparkSession.class))))
+                .check(PRODUCT);
+    }
+
     @ParameterizedTest(name = "{0} knows nothing of {1}")
     @CsvSource(delimiter = '|', textBlock = """
-            io.evenjoin.core..       | io.evenjoin.storage.. io.evenjoin.spark.. io.evenjoin.cli.. org.apache.spark.. scala.. org.apache.hadoop.. org.apache.parquet..
-            io.evenjoin.storage..    | io.evenjoin.spark.. io.evenjoin.cli.. org.apache.spark.. scala..
-            io.evenjoin.spark..      | io.evenjoin.cli.. org.duckdb.. picocli..
-            io.evenjoin.resilience.. | io.evenjoin.spark.. io.evenjoin.cli..
-            io.evenjoin.cli.verify.. | org.apache.spark.sql.catalyst.. org.apache.spark.sql.execution.. io.evenjoin.spark.run.. io.evenjoin.cli.join.. io.evenjoin.core.join.. io.evenjoin.core.plan.. io.evenjoin.core.result..
+            io.evenjoin.core..    | org.apache.spark.. scala.. org.apache.hadoop.. org.apache.parquet..
+            io.evenjoin.storage.. | org.apache.spark.. scala..
             """)
-    void importsPointOneWay(String part, String forbidden) {
+    void theLowestModulesNeedNoSpark(String part, String forbidden) {
         noClasses()
                 .that()
                 .resideInAPackage(part)
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(forbidden.split(" ", -1))
-                .check(PRODUCT);
-    }
-
-    @Test
-    void onlyTheLaunchersKnowTheOptionalPlugin() {
-        noClasses()
-                .that()
-                .resideOutsideOfPackages("io.evenjoin.resilience..", "io.evenjoin.cluster..", "io.evenjoin.cli..")
-                .should()
-                .dependOnClassesThat()
-                .resideInAPackage("io.evenjoin.resilience..")
                 .check(PRODUCT);
     }
 

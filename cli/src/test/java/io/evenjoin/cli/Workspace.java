@@ -1,6 +1,6 @@
 package io.evenjoin.cli;
 
-import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.reference.duckdb.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

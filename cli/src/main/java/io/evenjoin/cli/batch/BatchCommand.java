@@ -3,7 +3,7 @@ package io.evenjoin.cli.batch;
 import io.evenjoin.cli.batch.BatchFile.Line;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.error.ErrorCode;
@@ -81,7 +81,7 @@ public final class BatchCommand implements Callable<Integer> {
                 .mapToInt(BatchCommand::exitCode)
                 .max()
                 .orElse(0);
-        console.conclude(Summary.withStatus(exitCode == 0 ? "committed" : "failed")
+        console.conclude(JsonSummary.withStatus(exitCode == 0 ? "committed" : "failed")
                 .withUptime()
                 .with("jobs", jobsByLine.values().stream().map(BatchJob::json).toList()));
         return exitCode;
@@ -111,10 +111,10 @@ public final class BatchCommand implements Callable<Integer> {
             return Interruption.guard(
                     () -> {
                         console.tell("Checking " + lines.size() + " jobs");
-                        List<BatchJob> jobs = session.prepare(() -> Preflight.of(lines, session));
+                        List<BatchJob> jobs = session.prepare(() -> BatchValidator.of(lines, session));
                         session.awaitWorkers(console::tell);
                         jobs.forEach(job -> jobsByLine.put(job.line(), job));
-                        new Night(session.spark().sparkContext(), jobs, console, clock, deadline).run(jobsAtOnce);
+                        new BatchRunner(session.spark().sparkContext(), jobs, console, clock, deadline).run(jobsAtOnce);
                         return session.isLost() && jobs.stream().anyMatch(BatchJob::wasCutShort);
                     },
                     session::stop);

@@ -1,6 +1,6 @@
 package io.evenjoin.cli.batch;
 
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.join.JoinSummary;
 import io.evenjoin.core.error.ErrorCode;
@@ -85,9 +85,10 @@ final class BatchJob {
     }
 
     /** One that had nothing to do tells nothing about the pace, and one that failed has nothing left. */
-    Work work(int cores) {
-        Work work = wasCommitted ? Work.NONE : Work.ofJob(job.inputBytes(), cores, fractionDone);
-        return state instanceof Failed ? new Work(work.doneBytes(), 0) : work;
+    WorkEstimate work(int cores) {
+        WorkEstimate work =
+                wasCommitted ? WorkEstimate.NONE : WorkEstimate.ofJob(job.inputBytes(), cores, fractionDone);
+        return state instanceof Failed ? new WorkEstimate(work.doneBytes(), 0) : work;
     }
 
     String describe() {
@@ -110,10 +111,10 @@ final class BatchJob {
                         : "waiting");
     }
 
-    Summary json() {
-        Summary summary = state instanceof Done done
+    JsonSummary json() {
+        JsonSummary summary = state instanceof Done done
                 ? done.summary().brief()
-                : error().map(Summary::of).orElseGet(() -> Summary.withStatus("not started"));
+                : error().map(JsonSummary::of).orElseGet(() -> JsonSummary.withStatus("not started"));
         return summary.with("out", request().out()).with("line", line);
     }
 }

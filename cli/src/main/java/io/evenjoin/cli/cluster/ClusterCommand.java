@@ -1,13 +1,13 @@
 package io.evenjoin.cli.cluster;
 
 import io.evenjoin.cli.console.Console;
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.client.ClusterFolder;
 import io.evenjoin.cluster.client.ClusterStatus;
-import io.evenjoin.cluster.client.Copy;
 import io.evenjoin.cluster.client.LocalNodes;
+import io.evenjoin.storage.store.AtomicCopy;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
@@ -35,13 +35,13 @@ public final class ClusterCommand {
         if (!json) {
             console.tell(status.toText());
         }
-        console.conclude(StatusSummary.addTo(new Summary(), status));
+        console.conclude(StatusSummary.addTo(new JsonSummary(), status));
     }
 
     @Command(description = "Stops the folder's nodes, and keeps their data.")
     void down(@Mixin FolderOption folder) throws IOException {
         new LocalNodes(ClusterFolder.open(folder.path())).stop();
-        Console.of(command).conclude(Summary.withStatus("down"));
+        Console.of(command).conclude(JsonSummary.withStatus("down"));
     }
 
     @Command(description = "Copies a local file or folder into the cluster's HDFS.")
@@ -65,7 +65,7 @@ public final class ClusterCommand {
     private void copy(FolderOption folder, String source, String target) throws IOException {
         Configuration hadoop =
                 SparkSettings.defaultsFor(new ClusterClient(folder.path())).hadoop();
-        long bytes = new Copy(hadoop, source, target).run();
-        Console.of(command).conclude(Summary.withStatus("copied").with("bytes", bytes));
+        long bytes = new AtomicCopy(hadoop, source, target).run();
+        Console.of(command).conclude(JsonSummary.withStatus("copied").with("bytes", bytes));
     }
 }

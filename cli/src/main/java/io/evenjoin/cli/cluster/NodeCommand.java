@@ -1,7 +1,7 @@
 package io.evenjoin.cli.cluster;
 
 import io.evenjoin.cli.console.Console;
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cluster.layout.ClassArchive;
 import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.cluster.layout.Node;
@@ -33,7 +33,7 @@ public final class NodeCommand {
         try (Closeable claim = folder.claim()) {
             new Store(folder).create();
         }
-        Console.of(command).conclude(Summary.withStatus("created").with("dir", folder.root()));
+        Console.of(command).conclude(JsonSummary.withStatus("created").with("dir", folder.root()));
     }
 
     @Command(description = "Runs a master and a name node until stopped, and restarts them if they die.")
@@ -72,6 +72,6 @@ public final class NodeCommand {
             SafeFiles.writeJson(folder.description(), options.node(Role.CLIENT));
         }
         new ClassArchive(Installation.current()).ensure(Console.of(command)::tell);
-        Console.of(command).conclude(Summary.withStatus("created").with("dir", folder.root()));
+        Console.of(command).conclude(JsonSummary.withStatus("created").with("dir", folder.root()));
     }
 }

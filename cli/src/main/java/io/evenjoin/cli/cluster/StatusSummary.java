@@ -1,6 +1,6 @@
 package io.evenjoin.cli.cluster;
 
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cluster.client.ClusterStatus;
 import io.evenjoin.cluster.client.ClusterStatus.NodeStatus;
 import io.evenjoin.cluster.daemon.Jvm;
@@ -10,7 +10,7 @@ import io.evenjoin.cluster.layout.Port;
 final class StatusSummary {
     private StatusSummary() {}
 
-    static Summary addTo(Summary summary, ClusterStatus status) {
+    static JsonSummary addTo(JsonSummary summary, ClusterStatus status) {
         String hdfs = status.nameNode()
                 .map(active -> "hdfs://" + status.cluster().address(active.host(), Port.NAME_NODE))
                 .orElse(null);
@@ -26,10 +26,10 @@ final class StatusSummary {
                                 .toList());
     }
 
-    private static Summary of(NodeStatus status) {
-        Summary daemons = new Summary();
+    private static JsonSummary of(NodeStatus status) {
+        JsonSummary daemons = new JsonSummary();
         status.processes().forEach(process -> Jvm.nameOf(process).ifPresent(name -> daemons.with(name, process.pid())));
-        return new Summary()
+        return new JsonSummary()
                 .with("name", status.name())
                 .with("role", status.node().role())
                 .with("host", status.node().host())

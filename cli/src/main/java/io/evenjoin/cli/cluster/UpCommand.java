@@ -3,7 +3,7 @@ package io.evenjoin.cli.cluster;
 import static io.evenjoin.core.error.ErrorCode.BAD_OPTION;
 
 import io.evenjoin.cli.console.Console;
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cluster.client.ClusterFolder;
 import io.evenjoin.cluster.client.ClusterStatus;
 import io.evenjoin.cluster.client.LocalNodes;
@@ -61,7 +61,7 @@ final class UpCommand implements Callable<Integer> {
         ClusterStatus status =
                 new LocalNodes(ClusterFolder.of(cluster, path)).start(cluster.workerSize(), console::tell);
         console.tell(status.toText());
-        console.conclude(StatusSummary.addTo(Summary.withStatus("up"), status));
+        console.conclude(StatusSummary.addTo(JsonSummary.withStatus("up"), status));
         return 0;
     }
 

@@ -31,7 +31,7 @@ public record Console(PrintWriter out, PrintWriter err) {
         return new ProgressDisplay(err, ProgressDisplay.Style.ofStderr(), System::nanoTime);
     }
 
-    public void conclude(Summary summary) {
+    public void conclude(JsonSummary summary) {
         out.println(summary.toJson());
     }
 
@@ -42,7 +42,7 @@ public record Console(PrintWriter out, PrintWriter err) {
         }
         tell("error: " + error.problem());
         tell(error.remedy().indent("error: ".length()).stripTrailing());
-        conclude(Summary.of(error));
+        conclude(JsonSummary.of(error));
         return error.code().kind().exitCode();
     }
 }

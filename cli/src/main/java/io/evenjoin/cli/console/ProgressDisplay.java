@@ -25,7 +25,7 @@ public final class ProgressDisplay implements JoinProgress, AutoCloseable {
     private final PrintWriter err;
     private final Style style;
     private final LongSupplier nanoClock;
-    private Pace pace;
+    private RemainingTime pace;
     private long shownNanos;
     private String shownStage;
 
@@ -40,7 +40,7 @@ public final class ProgressDisplay implements JoinProgress, AutoCloseable {
         long now = nanoClock.getAsLong();
         double fraction = Math.max(0, Math.min(1, fractionOfJob));
         if (!stage.equals(shownStage)) {
-            pace = new Pace();
+            pace = new RemainingTime();
         }
         pace.record(now, fraction);
         if (stage.equals(shownStage) && now - shownNanos < (style == Style.BAR ? REDRAW_NANOS : PLAIN_LINE_NANOS)) {

@@ -2,14 +2,16 @@ package io.evenjoin.cli.generate;
 
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
-import io.evenjoin.cli.console.Summary;
-import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.cli.errand.Errands;
+import io.evenjoin.cli.console.JsonSummary;
+import io.evenjoin.cli.session.AuxiliaryJobs;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.reference.generate.SlicedWorkload;
+import io.evenjoin.reference.generate.Workload;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -75,7 +77,7 @@ public final class GenerateCommand implements Callable<Integer> {
         } else {
             generateOnCluster(workload, console);
         }
-        Summary summary = Summary.withStatus("generated");
+        JsonSummary summary = JsonSummary.withStatus("generated");
         Workload.TABLES.forEach(table -> summary.with(table, out.replaceFirst("/*$", "/") + table));
         workload.joinOptions().forEach(summary::with);
         console.conclude(summary);
@@ -100,7 +102,7 @@ public final class GenerateCommand implements Callable<Integer> {
         Path folder = Path.of(out);
         for (String table : Workload.TABLES) {
             if (Files.exists(folder.resolve(table))) {
-                throw Workload.occupied(folder.resolve(table));
+                throw Workload.alreadyExists(folder.resolve(table));
             }
         }
         try (DuckDb duckDb = new DuckDb(folder)) {
@@ -109,12 +111,13 @@ public final class GenerateCommand implements Callable<Integer> {
     }
 
     private void generateOnCluster(Workload workload, Console console) throws Exception {
-        try (Session session = new Session(Errands.settings(SparkSettings.defaultsFor(new ClusterClient(cluster))))) {
+        try (Session session =
+                new Session(AuxiliaryJobs.settings(SparkSettings.defaultsFor(new ClusterClient(cluster))))) {
             SlicedWorkload slices = new SlicedWorkload(workload, scale, seed, workload.rows(scale));
             Interruption.guard(
                     () -> {
                         session.awaitWorkers(console::tell);
-                        return slices.write(session.spark(), out);
+                        return slices.write(session.spark(), new AuxiliaryJobs(session.spark()), out);
                     },
                     session::stop);
         }

@@ -2,12 +2,12 @@ package io.evenjoin.cli.join;
 
 import static org.apache.spark.sql.functions.col;
 
-import io.evenjoin.cli.definition.Names;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.watch.Watchdog;
+import io.evenjoin.storage.definition.ColumnNames;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -49,7 +49,8 @@ record Cardinality(String text) {
             throw new EvenJoinException(
                     ErrorCode.DUPLICATE_KEY,
                     "The join is not %s: the %s table has %s rows with %s."
-                            .formatted(text, Names.of(side), Units.count(worst.getLong(names.length)), key),
+                            .formatted(
+                                    text, ColumnNames.qualifier(side), Units.count(worst.getLong(names.length)), key),
                     "Remove the duplicates, add a key column, or name a placeholder with --never-match.");
         }
     }

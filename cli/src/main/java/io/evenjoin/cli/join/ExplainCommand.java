@@ -3,7 +3,6 @@ package io.evenjoin.cli.join;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.ProgressDisplay;
-import io.evenjoin.cli.definition.JoinOptions;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.size.Ceiling;
@@ -69,7 +68,7 @@ public final class ExplainCommand implements Callable<Integer> {
     private Explanation explain(Session session, Console console) throws Exception {
         try (ProgressDisplay progress = console.progress()) {
             progress.update("profile", 0);
-            Inputs inputs = session.prepare(() -> Inputs.open(session.hadoop(), join.definition()));
+            InputTables inputs = session.prepare(() -> InputTables.open(session.hadoop(), join.definition()));
             PlannedJoin planned = session.prepare(
                     () -> PlannedJoin.of(inputs.query(session.spark()).joined()));
             session.awaitWorkers(console::tell);

@@ -2,22 +2,22 @@ package io.evenjoin.cli.join;
 
 import static io.evenjoin.core.report.Units.count;
 
-import io.evenjoin.cli.console.Summary;
-import io.evenjoin.cli.definition.JoinDefinition;
-import io.evenjoin.cli.table.Source;
+import io.evenjoin.cli.console.JsonSummary;
+import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.core.size.Prediction;
+import io.evenjoin.storage.definition.JoinDefinition;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Optional;
 import org.apache.spark.sql.types.StructType;
 
 /** A prediction, for people and for programs. */
-record Explanation(Inputs inputs, StructType schema, Prediction prediction, Optional<Ceiling> ceiling) {
+record Explanation(InputTables inputs, StructType schema, Prediction prediction, Optional<Ceiling> ceiling) {
     private static final int MAX_KEYS_IN_JSON = 100;
 
     String text() {
@@ -48,8 +48,8 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
                 HotKeyTable.of(forecast().hotKeys()));
     }
 
-    Summary json() {
-        return Summary.withStatus("explained")
+    JsonSummary json() {
+        return JsonSummary.withStatus("explained")
                 .with("left_rows", forecast().leftRows())
                 .with("right_rows", forecast().rightRows())
                 .with("least_rows", forecast().leastRows())
@@ -62,7 +62,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
                 .with("likely_too_large", isLikelyTooLarge())
                 .with(
                         "keys",
-                        new Summary()
+                        new JsonSummary()
                                 .with("hot_in_both", keysOn(KeyPath.HOT_IN_BOTH))
                                 .with("hot_in_one", keysOn(KeyPath.HOT_IN_ONE)))
                 .with(
@@ -108,7 +108,7 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
         return forecast().hotKeys().stream().filter(key -> key.path() == path).count();
     }
 
-    private static String describe(Source table, long rows, long nullKeys) {
+    private static String describe(InputTable table, long rows, long nullKeys) {
         return "%s rows, of which %s can match nothing; %s in %s files of %s"
                 .formatted(
                         count(rows),
@@ -118,8 +118,8 @@ record Explanation(Inputs inputs, StructType schema, Prediction prediction, Opti
                         table.location());
     }
 
-    private static Summary json(HotKey key) {
-        return new Summary()
+    private static JsonSummary json(HotKey key) {
+        return new JsonSummary()
                 .with("value", key.value())
                 .with("left_rows", key.leftRows())
                 .with("right_rows", key.rightRows())

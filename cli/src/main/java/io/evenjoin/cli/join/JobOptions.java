@@ -1,17 +1,16 @@
 package io.evenjoin.cli.join;
 
-import io.evenjoin.cli.definition.JoinDefinition;
-import io.evenjoin.cli.definition.JoinOptions;
 import io.evenjoin.cli.session.ResultSettings;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
-import io.evenjoin.cli.table.Catalog;
-import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.write.Partitioning;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -61,7 +60,7 @@ public final class JobOptions {
     public JoinJob prepare(Session session) throws IOException {
         Cardinality declared = new Cardinality(cardinality);
         String destination = destination(session);
-        Inputs inputs = Inputs.open(session.hadoop(), definition());
+        InputTables inputs = InputTables.open(session.hadoop(), definition());
         SparkSession spark = session.spark();
         Map<String, String> options = manifestOptions(spark);
         JoinQuery query = inputs.query(spark);
@@ -90,7 +89,7 @@ public final class JobOptions {
         }
         return out.isPresent()
                 ? TableFiles.qualified(session.hadoop(), out.get()).toString()
-                : Catalog.SCHEME + outTable.get();
+                : IcebergCatalog.SCHEME + outTable.get();
     }
 
     private Map<String, String> manifestOptions(SparkSession spark) {
@@ -116,7 +115,7 @@ public final class JobOptions {
                                         : "--how " + definition().how() + "."),
                         "Leave it out.");
             }
-            options.put(WriteRequest.INDICATOR, INDICATOR_COLUMN);
+            options.put(JoinDefinition.INDICATOR, INDICATOR_COLUMN);
         }
         return options;
     }

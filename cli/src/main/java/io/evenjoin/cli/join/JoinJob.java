@@ -1,7 +1,6 @@
 package io.evenjoin.cli.join;
 
-import io.evenjoin.cli.definition.Names;
-import io.evenjoin.cli.table.Catalog;
+import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -10,6 +9,8 @@ import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Output;
+import io.evenjoin.storage.definition.ColumnNames;
+import io.evenjoin.storage.definition.JoinDefinition;
 import java.util.List;
 import java.util.Optional;
 import org.apache.spark.sql.Dataset;
@@ -19,21 +20,21 @@ import org.apache.spark.sql.types.StructType;
 
 /** A join that has passed every check that reads no row, and is ready to run. */
 public final class JoinJob {
-    private final Inputs inputs;
+    private final InputTables inputs;
     private final JoinQuery query;
     private final Dataset<Row> joined;
     private final Cardinality cardinality;
     private final WriteRequest request;
 
-    JoinJob(Inputs inputs, JoinQuery query, Cardinality cardinality, WriteRequest request) {
+    JoinJob(InputTables inputs, JoinQuery query, Cardinality cardinality, WriteRequest request) {
         this.inputs = inputs;
         this.query = query;
         this.joined = query.joined();
         this.cardinality = cardinality;
         this.request = request;
-        String indicator = request.options().get(WriteRequest.INDICATOR);
+        String indicator = request.options().get(JoinDefinition.INDICATOR);
         if (indicator != null
-                && Names.find(indicator, List.of(joined.columns())).isPresent()) {
+                && ColumnNames.find(indicator, List.of(joined.columns())).isPresent()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "--indicator would add a second column '" + indicator + "'.",
@@ -71,12 +72,13 @@ public final class JoinJob {
     }
 
     private Output output() {
-        if (!Catalog.holds(request.out())) {
+        if (!IcebergCatalog.holds(request.out())) {
             return CommittedJoin.folder(joined.sparkSession(), request);
         }
-        String indicator = request.options().get(WriteRequest.INDICATOR);
+        String indicator = request.options().get(JoinDefinition.INDICATOR);
         StructType columns =
                 indicator == null ? joined.schema() : joined.schema().add(indicator, DataTypes.StringType);
-        return Catalog.of(joined.sparkSession().sessionState().newHadoopConf()).output(request.out(), columns);
+        return IcebergCatalog.of(joined.sparkSession().sessionState().newHadoopConf())
+                .output(request.out(), columns);
     }
 }

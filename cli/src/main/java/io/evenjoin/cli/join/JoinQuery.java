@@ -4,15 +4,15 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.lit;
 
-import io.evenjoin.cli.console.Suggestions;
-import io.evenjoin.cli.definition.JoinDefinition;
-import io.evenjoin.cli.definition.Names;
-import io.evenjoin.cli.definition.OutputColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.error.Suggestions;
 import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.spark.write.FixedCondition;
+import io.evenjoin.storage.definition.ColumnNames;
+import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.definition.OutputColumn;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -32,8 +32,8 @@ final class JoinQuery {
 
     JoinQuery(JoinDefinition definition, Dataset<Row> left, Dataset<Row> right) {
         this.definition = definition;
-        this.left = left.as(Names.of(Side.LEFT));
-        this.right = right.as(Names.of(Side.RIGHT));
+        this.left = left.as(ColumnNames.qualifier(Side.LEFT));
+        this.right = right.as(ColumnNames.qualifier(Side.RIGHT));
         List<Column> columns = selection();
         Dataset<Row> join = join(keyCondition());
         fixed = definition
@@ -84,7 +84,7 @@ final class JoinQuery {
 
     /** The key columns of the rows that could match. */
     Dataset<Row> matchableKeys(Side side) {
-        List<Column> keys = keys(side).stream().map(Key::column).toList();
+        List<Column> keys = keys(side).stream().map(KeyColumn::column).toList();
         Stream<Column> notNull =
                 definition.nullsEqual() ? Stream.empty() : keys.stream().map(Column::isNotNull);
         return table(side)
@@ -96,10 +96,10 @@ final class JoinQuery {
         return side.of(left, right);
     }
 
-    private List<Key> keys(Side side) {
+    private List<KeyColumn> keys(Side side) {
         return definition.keys(side).stream()
-                .map(name -> Names.require(name, side, columns(side)))
-                .map(name -> new Key(
+                .map(name -> ColumnNames.require(name, side, columns(side)))
+                .map(name -> new KeyColumn(
                         name,
                         column(side, name),
                         table(side).schema().apply(name).dataType()))
@@ -114,8 +114,8 @@ final class JoinQuery {
     }
 
     private Column equality(int position) {
-        Key leftKey = keys(Side.LEFT).get(position);
-        Key rightKey = keys(Side.RIGHT).get(position);
+        KeyColumn leftKey = keys(Side.LEFT).get(position);
+        KeyColumn rightKey = keys(Side.RIGHT).get(position);
         leftKey.requireComparableWith(rightKey);
         return definition.nullsEqual()
                 ? leftKey.column().eqNullSafe(rightKey.column())
@@ -155,7 +155,7 @@ final class JoinQuery {
             String name = rejection.getMessageParameters().get("objectName").replace("`", "");
             List<String> known = Stream.of(Side.values())
                     .flatMap(side -> columns(side).stream()
-                            .map(column -> name.contains(".") ? Names.of(side) + "." + column : column))
+                            .map(column -> name.contains(".") ? ColumnNames.qualifier(side) + "." + column : column))
                     .toList();
             return new EvenJoinException(
                     ErrorCode.UNKNOWN_COLUMN,
@@ -175,6 +175,6 @@ final class JoinQuery {
     }
 
     private static Column column(Side side, String name) {
-        return col(Names.of(side) + "." + Names.quoted(name));
+        return col(ColumnNames.qualifier(side) + "." + ColumnNames.quoted(name));
     }
 }

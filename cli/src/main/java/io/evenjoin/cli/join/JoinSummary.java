@@ -1,6 +1,6 @@
 package io.evenjoin.cli.join;
 
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.report.Units;
@@ -33,7 +33,7 @@ public record JoinSummary(Committed committed, String out) {
                                 .orElse(""));
     }
 
-    public Summary json() {
+    public JsonSummary json() {
         JoinReport report = committed.manifest().report();
         return brief().withUptime()
                 .withRounded("sent_ratio", report.sentRatio())
@@ -43,13 +43,13 @@ public record JoinSummary(Committed committed, String out) {
                         report.workers().stream().map(JoinSummary::json).toList())
                 .with(
                         "keys",
-                        new Summary()
+                        new JsonSummary()
                                 .with("hot_in_both", report.keysOn(KeyPath.HOT_IN_BOTH))
                                 .with("hot_in_one", report.keysOn(KeyPath.HOT_IN_ONE)));
     }
 
-    public Summary brief() {
-        return Summary.withStatus("committed")
+    public JsonSummary brief() {
+        return JsonSummary.withStatus("committed")
                 .with("rows", committed.manifest().rows())
                 .with("stored_rows", committed.manifest().storedRows())
                 .withRounded("load_ratio", committed.manifest().report().loadRatio())
@@ -62,8 +62,8 @@ public record JoinSummary(Committed committed, String out) {
                 .with("already_committed", committed.alreadyThere());
     }
 
-    private static Summary json(WorkerLoad worker) {
-        return new Summary()
+    private static JsonSummary json(WorkerLoad worker) {
+        return new JsonSummary()
                 .with("id", worker.id())
                 .with("rows_in", worker.rowsIn())
                 .with("rows_out", worker.rowsOut())

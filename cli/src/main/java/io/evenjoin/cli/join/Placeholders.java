@@ -2,7 +2,7 @@ package io.evenjoin.cli.join;
 
 import static org.apache.spark.sql.functions.not;
 
-import io.evenjoin.cli.table.Values;
+import io.evenjoin.cli.table.ValueParser;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.math.BigDecimal;
@@ -17,14 +17,14 @@ import org.apache.spark.sql.types.Decimal;
 final class Placeholders {
     private Placeholders() {}
 
-    static Stream<Column> excludedFrom(Key key, List<String> placeholders) {
+    static Stream<Column> excludedFrom(KeyColumn key, List<String> placeholders) {
         return placeholders.stream()
                 .filter(placeholder -> fits(placeholder, key.type()))
                 .map(placeholder ->
                         not(key.column().eqNullSafe(functions.lit(placeholder).cast(key.type()))));
     }
 
-    static void requireUsable(List<String> placeholders, List<Key> keys) {
+    static void requireUsable(List<String> placeholders, List<KeyColumn> keys) {
         for (String placeholder : placeholders) {
             if (keys.stream().noneMatch(key -> fits(placeholder, key.type()))) {
                 throw new EvenJoinException(
@@ -37,7 +37,7 @@ final class Placeholders {
 
     private static boolean fits(String placeholder, DataType type) {
         // A cast to a decimal rounds, which would name another key.
-        return Values.parse(placeholder, type)
+        return ValueParser.parse(placeholder, type)
                 .filter(held -> !(held instanceof Decimal decimal)
                         || decimal.toJavaBigDecimal().compareTo(new BigDecimal(placeholder.strip())) == 0)
                 .isPresent();

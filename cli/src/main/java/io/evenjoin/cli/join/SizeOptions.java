@@ -2,11 +2,11 @@ package io.evenjoin.cli.join;
 
 import static org.apache.spark.sql.catalyst.util.QuotingUtils.quoteIfNeeded;
 
-import io.evenjoin.cli.definition.JoinDefinition;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.size.Refusal;
 import io.evenjoin.spark.write.SizeLimit;
+import io.evenjoin.storage.definition.JoinDefinition;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

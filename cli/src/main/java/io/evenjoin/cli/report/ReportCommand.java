@@ -1,13 +1,13 @@
 package io.evenjoin.cli.report;
 
 import io.evenjoin.cli.console.Console;
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cli.session.SparkOptions;
-import io.evenjoin.cli.table.Catalog;
-import io.evenjoin.cli.table.TableFiles;
+import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -45,12 +45,12 @@ public final class ReportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Configuration hadoop = sparkOptions.settings().hadoop();
-        boolean table = Catalog.holds(folder);
+        boolean table = IcebergCatalog.holds(folder);
         Manifest manifest = table
-                ? Catalog.of(hadoop).manifest(folder)
+                ? IcebergCatalog.of(hadoop).manifest(folder)
                 : Manifest.read(hadoop, TableFiles.qualified(hadoop, folder));
         String name = table
-                ? folder.substring(Catalog.SCHEME.length())
+                ? folder.substring(IcebergCatalog.SCHEME.length())
                 : TableFiles.qualified(hadoop, folder).getName();
         Path page = out.orElse(Path.of(name + "-report.html")).toAbsolutePath();
         try {
@@ -64,7 +64,7 @@ public final class ReportCommand implements Callable<Integer> {
         }
         Console console = Console.of(command);
         console.tell("Open " + page.toUri() + " in a browser.");
-        console.conclude(Summary.withStatus("reported").with("report", page));
+        console.conclude(JsonSummary.withStatus("reported").with("report", page));
         return 0;
     }
 }

@@ -1,9 +1,9 @@
 package io.evenjoin.cli.session;
 
-import io.evenjoin.cli.console.Suggestions;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.error.Suggestions;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Path;

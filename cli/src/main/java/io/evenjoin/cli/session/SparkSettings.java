@@ -2,7 +2,7 @@ package io.evenjoin.cli.session;
 
 import static java.util.Map.entry;
 
-import io.evenjoin.cli.table.Catalog;
+import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.client.StrayCheck;
 import io.evenjoin.cluster.layout.Installation;
@@ -118,8 +118,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
 
     /** No worker has Iceberg's jars on its class path, so the job brings them along. */
     SparkSettings withCatalog(Path file) throws IOException {
-        SparkSettings settings = with(
-                Map.of(HADOOP_PREFIX + Catalog.SETTING, file.toAbsolutePath().toString()));
+        SparkSettings settings = with(Map.of(
+                HADOOP_PREFIX + IcebergCatalog.SETTING, file.toAbsolutePath().toString()));
         if (isEmbedded(values.get("spark.master"))) {
             return settings;
         }
@@ -141,9 +141,9 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
 
     public SparkSession start() {
         if (isEmbedded(values.get("spark.master"))) {
-            HeadStart.warmUpEngine();
+            ClassPreloader.warmUpEngine();
         }
-        return HeadStart.start(this::sparkConf);
+        return ClassPreloader.start(this::sparkConf);
     }
 
     private SparkConf sparkConf() {

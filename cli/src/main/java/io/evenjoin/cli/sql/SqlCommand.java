@@ -6,10 +6,10 @@ import static org.apache.spark.sql.functions.to_csv;
 
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
-import io.evenjoin.cli.console.Summary;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
-import io.evenjoin.cli.table.Source;
+import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.EvenJoinExtensions;
@@ -73,7 +73,7 @@ public final class SqlCommand implements Callable<Integer> {
         try (Session session = new Session(sparkOptions.settings().with(extension))) {
             List<String> lines = Interruption.guard(() -> answer(session, console), session::stop);
             console.out().println(String.join(System.lineSeparator(), lines));
-            console.conclude(Summary.withStatus("answered")
+            console.conclude(JsonSummary.withStatus("answered")
                     .with("rows", lines.size() - 1)
                     .withUptime());
         }
@@ -100,9 +100,9 @@ public final class SqlCommand implements Callable<Integer> {
     }
 
     private SparkSession withTables(Session session) throws IOException {
-        Map<String, Source> sources = new LinkedHashMap<>();
+        Map<String, InputTable> sources = new LinkedHashMap<>();
         for (Map.Entry<String, String> table : tables.entrySet()) {
-            sources.put(table.getKey(), Source.open(session.hadoop(), table.getValue()));
+            sources.put(table.getKey(), InputTable.open(session.hadoop(), table.getValue()));
         }
         SparkSession spark = session.spark();
         sources.forEach((name, source) -> source.read(spark).createOrReplaceTempView(name));

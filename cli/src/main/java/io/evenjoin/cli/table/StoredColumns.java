@@ -1,9 +1,9 @@
 package io.evenjoin.cli.table;
 
-import io.evenjoin.cli.definition.Names;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.storage.definition.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +40,7 @@ final class StoredColumns {
     private static void requireDistinctNames(Footer footer) {
         List<String> earlier = new ArrayList<>();
         for (Type field : schemaOf(footer).getFields()) {
-            Optional<String> namesake = Names.find(field.getName(), earlier);
+            Optional<String> namesake = ColumnNames.find(field.getName(), earlier);
             if (namesake.isPresent()) {
                 throw new EvenJoinException(
                         ErrorCode.UNREADABLE_COLUMN,

@@ -2,17 +2,20 @@ package io.evenjoin.cli.verify;
 
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
+import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cli.console.ProgressDisplay;
-import io.evenjoin.cli.console.Summary;
-import io.evenjoin.cli.duckdb.DuckDb;
-import io.evenjoin.cli.errand.Errands;
+import io.evenjoin.cli.session.AuxiliaryJobs;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.reference.verify.DistributedDuckDb;
+import io.evenjoin.reference.verify.FingerprintCache;
+import io.evenjoin.reference.verify.VerificationResult;
+import io.evenjoin.reference.verify.Verifier;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -77,14 +80,14 @@ public final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         Console console = Console.of(command);
         SparkSettings settings = sparkOptions.settings();
-        Verdict verdict = onWorkers
+        VerificationResult verdict = onWorkers
                 ? verifyOnWorkers(console, settings)
                 : verify(console, settings.hadoop(), Optional.empty(), () -> {});
         console.tell(
                 verdict.isExact()
                         ? "Verified: all " + Units.count(verdict.rows()) + " rows are exactly those of DuckDB's join."
                         : "MISMATCH. " + String.join(" ", verdict.discrepancies()));
-        console.conclude(Summary.withStatus(verdict.isExact() ? "verified" : "mismatch")
+        console.conclude(JsonSummary.withStatus(verdict.isExact() ? "verified" : "mismatch")
                 .with("rows", verdict.rows())
                 .with("expected_rows", verdict.expectedRows())
                 .withUptime()
@@ -92,25 +95,26 @@ public final class VerifyCommand implements Callable<Integer> {
         return verdict.isExact() ? 0 : MISMATCH;
     }
 
-    private Verdict verifyOnWorkers(Console console, SparkSettings settings) throws Exception {
-        try (Session session = new Session(Errands.settings(settings))) {
+    private VerificationResult verifyOnWorkers(Console console, SparkSettings settings) throws Exception {
+        try (Session session = new Session(AuxiliaryJobs.settings(settings))) {
             session.awaitWorkers(console::tell);
-            Workers workers = new Workers(session.spark(), new Errands(session.spark()));
+            DistributedDuckDb workers = new DistributedDuckDb(session.spark(), new AuxiliaryJobs(session.spark()));
             return verify(console, session.hadoop(), Optional.of(workers), session::stop);
         }
     }
 
-    private Verdict verify(Console console, Configuration hadoop, Optional<Workers> workers, Runnable stopWorkers)
+    private VerificationResult verify(
+            Console console, Configuration hadoop, Optional<DistributedDuckDb> workers, Runnable stopWorkers)
             throws Exception {
         try (DuckDb duckDb = new DuckDb(scratch);
                 ProgressDisplay progress = console.progress()) {
             if (memory.isPresent()) {
                 duckDb.limitMemory(memory.get());
             }
-            PlainResult result =
-                    PlainResult.open(hadoop, folder, onWorkers ? Optional.empty() : Optional.of(duckDb.scratch()));
-            Verifier verifier =
-                    new Verifier(duckDb, hadoop, result.manifest(), workers, references.map(References::new), progress);
+            ResultAsParquet result =
+                    ResultAsParquet.open(hadoop, folder, onWorkers ? Optional.empty() : Optional.of(duckDb.scratch()));
+            Verifier verifier = new Verifier(
+                    duckDb, hadoop, result.manifest(), workers, references.map(FingerprintCache::new), progress);
             return Interruption.guard(() -> verifier.verify(result.files(), restated), () -> {
                 duckDb.cancel();
                 stopWorkers.run();
@@ -121,7 +125,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private static Exception explained(SQLException failure) {
-        String gist = JobFailures.gist(failure);
+        String gist = DuckDb.reason(failure);
         if (gist.startsWith("Out of Memory") || gist.contains("No space left")) {
             return new EvenJoinException(
                     ErrorCode.JOB_FAILED,

@@ -107,8 +107,8 @@ class BatchCommandTest {
     @Test
     void expectsLargeJobsToTakeTimeByTheirSizeAndTinyOnesByTheirNumber() {
         Duration hour = Duration.ofHours(1);
-        Work large = Work.ofJob(1L << 40, 4, 1).plus(Work.ofJob(3L << 40, 4, 0));
-        Work tiny = Work.ofJob(1000, 4, 1).plus(Work.ofJob(3000, 4, 0));
+        WorkEstimate large = WorkEstimate.ofJob(1L << 40, 4, 1).plus(WorkEstimate.ofJob(3L << 40, 4, 0));
+        WorkEstimate tiny = WorkEstimate.ofJob(1000, 4, 1).plus(WorkEstimate.ofJob(3000, 4, 0));
 
         assertThat(large.rest(hour).orElseThrow()).isCloseTo(Duration.ofHours(3), Duration.ofMinutes(1));
         assertThat(tiny.rest(hour).orElseThrow()).isCloseTo(hour, Duration.ofMinutes(1));

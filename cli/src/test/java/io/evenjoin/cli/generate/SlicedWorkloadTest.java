@@ -3,9 +3,12 @@ package io.evenjoin.cli.generate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
-import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.cli.session.AuxiliaryJobs;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
+import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.reference.generate.SlicedWorkload;
+import io.evenjoin.reference.generate.Workload;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -29,7 +32,8 @@ class SlicedWorkloadTest {
                 .succeeded();
         Workload workload = Workload.named(name).withRightRows(RIGHT_ROWS);
         try (Session session = new Session(SparkSettings.defaultsFor("local[3]"))) {
-            new SlicedWorkload(workload, SCALE, 1, workload.rows(SCALE)).write(session.spark(), folder + "/sliced");
+            new SlicedWorkload(workload, SCALE, 1, workload.rows(SCALE))
+                    .write(session.spark(), new AuxiliaryJobs(session.spark()), folder + "/sliced");
         }
 
         try (DuckDb duckDb = new DuckDb(folder)) {

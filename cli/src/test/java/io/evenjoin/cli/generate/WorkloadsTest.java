@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.reference.generate.Workload;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;

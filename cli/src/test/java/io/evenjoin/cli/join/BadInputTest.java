@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
-import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.reference.duckdb.DuckDb;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;

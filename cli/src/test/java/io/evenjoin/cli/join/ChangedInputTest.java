@@ -103,7 +103,7 @@ class ChangedInputTest {
 
     @Test
     void aFileThatCameAfterTheListingIsLeftOut() throws Exception {
-        Inputs inputs = Inputs.open(session.hadoop(), options().definition());
+        InputTables inputs = InputTables.open(session.hadoop(), options().definition());
         Files.copy(file("new"), work.path("old/2.parquet"));
         assertThat(inputs.query(session.spark()).joined().count()).isEqualTo(100);
 

@@ -3,8 +3,8 @@ package io.evenjoin.cli.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Workspace;
-import io.evenjoin.cli.definition.How;
-import io.evenjoin.cli.duckdb.DuckDb;
+import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.definition.JoinKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,8 +25,8 @@ class NeverMatchTest {
 
     @ParameterizedTest
     @EnumSource
-    void keepsAndPadsItsRows(How how, @TempDir Path folder) throws Exception {
-        Random random = new Random(Long.getLong("seed", 0) * How.values().length + how.ordinal());
+    void keepsAndPadsItsRows(JoinKind how, @TempDir Path folder) throws Exception {
+        Random random = new Random(Long.getLong("seed", 0) * JoinKind.values().length + how.ordinal());
         String key = KEYS.get(how.ordinal() % KEYS.size());
         boolean nullsEqual = random.nextInt(3) == 0;
         Workspace work = new Workspace(folder)

@@ -8,6 +8,7 @@ import io.evenjoin.core.size.Scale;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.packed.PackedLayout;
 import io.evenjoin.storage.packed.PackedWriter;
 import io.evenjoin.storage.parquet.DataFile;
@@ -32,8 +33,8 @@ interface ResultFormat extends Serializable {
         if (request.partitioning().exists()) {
             return PartitionedFormat.of(join, request.partitioning());
         }
-        if (options.containsKey(WriteRequest.INDICATOR)) {
-            return Indicated.of(join, options.get(WriteRequest.INDICATOR), adopt);
+        if (options.containsKey(JoinDefinition.INDICATOR)) {
+            return Indicated.of(join, options.get(JoinDefinition.INDICATOR), adopt);
         }
         return join.isPacked()
                 ? new Packed(ParquetLayouts.packed(join.schema(), join.columns()))

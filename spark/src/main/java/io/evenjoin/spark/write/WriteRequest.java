@@ -22,9 +22,6 @@ public record WriteRequest(
     /** The option that asks for a packed result, with any value. */
     public static final String PACKED = "packed";
 
-    /** The option that adds a last column, named by its value, of "both", "left_only" or "right_only". Not if packed. */
-    public static final String INDICATOR = "indicator";
-
     /** The option that only a write from Spark SQL has: its join, as text. */
     public static final String SQL = "sql";
 

@@ -1,0 +1,80 @@
+package io.evenjoin.cli.join;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.definition.ColumnNames;
+import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.definition.JoinKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The options that {@code join} and {@code explain} share. */
+public final class JoinOptions {
+    @Parameters(
+            index = "0",
+            paramLabel = "LEFT",
+            description = "A Parquet file, a folder of them, or iceberg:NAME[@SNAPSHOT].")
+    private String left;
+
+    @Parameters(index = "1", paramLabel = "RIGHT", description = "Likewise. Either folder may be partitioned.")
+    private String right;
+
+    @Option(names = "--on", paramLabel = "KEY[,KEY]", description = "The key columns, named alike in both tables.")
+    private String on = "";
+
+    @Option(names = "--left-on", paramLabel = "KEY[,KEY]", description = "The left keys, if their names differ.")
+    private String leftOn = "";
+
+    @Option(names = "--right-on", paramLabel = "KEY[,KEY]", description = "The right keys, in the same order.")
+    private String rightOn = "";
+
+    @Option(
+            names = "--how",
+            paramLabel = "KIND",
+            description = "inner (the default), left, right, full (or outer), semi or anti.")
+    private String how = "inner";
+
+    @Option(
+            names = "--where",
+            paramLabel = "CONDITION",
+            description = "The rest of the ON clause, in Spark SQL, such as \"left.a < right.b\".")
+    private String where = "";
+
+    @Option(
+            names = "--select",
+            paramLabel = "COLUMNS",
+            description = "The result's columns, such as id,right.name. By default the left ones, then the right"
+                    + " ones; a clashing right name gets _right.")
+    private String select = "";
+
+    @Option(names = "--nulls-equal", description = "Null keys match each other. By default they match nothing.")
+    private boolean nullsEqual;
+
+    @Option(
+            names = "--never-match",
+            paramLabel = "VALUE",
+            description = "A placeholder in a key column, which like null matches nothing. May be repeated.")
+    private List<String> neverMatch = new ArrayList<>();
+
+    public JoinDefinition definition() {
+        if (!on.isEmpty() && !(leftOn + rightOn).isEmpty()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--on contradicts --left-on and --right-on.",
+                    "Give either --on alone, or the other two.");
+        }
+        return new JoinDefinition(
+                left,
+                right,
+                JoinKind.parse(how),
+                ColumnNames.split(on.isEmpty() ? leftOn : on),
+                ColumnNames.split(on.isEmpty() ? rightOn : on),
+                Optional.of(where.strip()).filter(condition -> !condition.isEmpty()),
+                ColumnNames.split(select),
+                nullsEqual,
+                List.copyOf(neverMatch));
+    }
+}

@@ -1,0 +1,73 @@
+package io.evenjoin.cli.join;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.Column;
+import org.apache.spark.sql.catalyst.expressions.RowOrdering;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DatetimeType;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.DecimalType$;
+import org.apache.spark.sql.types.IntegralType;
+import org.apache.spark.sql.types.NullType;
+import org.apache.spark.sql.types.NumericType;
+import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructType;
+
+/** One key column of one side. */
+record KeyColumn(String name, Column column, DataType type) {
+    void requireComparableWith(KeyColumn right) {
+        if (!comparable(type, right.type)) {
+            throw new EvenJoinException(
+                    ErrorCode.INCOMPARABLE_KEYS,
+                    "The left key '%s' (%s) cannot be compared with the right key '%s' (%s)."
+                            .formatted(name, type.simpleString(), right.name, right.type.simpleString()),
+                    "Choose other keys, or convert one of them to the other's type.");
+        }
+    }
+
+    /** Stricter than Spark, which would compare text with a number and fail on the first row that is no number. */
+    private static boolean comparable(DataType one, DataType other) {
+        if (one instanceof ArrayType ones && other instanceof ArrayType others) {
+            return comparable(ones.elementType(), others.elementType());
+        }
+        if (one instanceof StructType ones && other instanceof StructType others) {
+            return Arrays.equals(ones.names(), others.names(), String.CASE_INSENSITIVE_ORDER)
+                    && IntStream.range(0, ones.length())
+                            .allMatch(i -> comparable(ones.fields()[i].dataType(), others.fields()[i].dataType()));
+        }
+        if (isExactNumber(one) && isExactNumber(other)) {
+            return fitOneDecimal(asDecimal(one), asDecimal(other));
+        }
+        return RowOrdering.isOrderable(one)
+                && RowOrdering.isOrderable(other)
+                && (one instanceof NullType || other instanceof NullType || family(one) == family(other));
+    }
+
+    private static boolean isExactNumber(DataType type) {
+        return type instanceof DecimalType || type instanceof IntegralType;
+    }
+
+    private static DecimalType asDecimal(DataType type) {
+        return type instanceof DecimalType decimal ? decimal : DecimalType$.MODULE$.forType(type);
+    }
+
+    /** Where they do not, Spark rounds the finer one, and 0.4 would match 0. */
+    private static boolean fitOneDecimal(DecimalType one, DecimalType other) {
+        int wholeDigits = Math.max(one.precision() - one.scale(), other.precision() - other.scale());
+        return wholeDigits + Math.max(one.scale(), other.scale()) <= DecimalType.MAX_PRECISION();
+    }
+
+    private static Class<?> family(DataType type) {
+        if (type instanceof NumericType) {
+            return NumericType.class;
+        }
+        if (type instanceof StringType) {
+            return StringType.class;
+        }
+        return type instanceof DatetimeType ? DatetimeType.class : type.getClass();
+    }
+}

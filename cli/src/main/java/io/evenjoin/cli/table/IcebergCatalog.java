@@ -1,0 +1,101 @@
+package io.evenjoin.cli.table;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.iceberg.catalog.Tables;
+import io.evenjoin.iceberg.read.PinnedTable;
+import io.evenjoin.iceberg.read.PlainCopy;
+import io.evenjoin.iceberg.write.SnapshotManifest;
+import io.evenjoin.iceberg.write.TableOutput;
+import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.storage.commit.Output;
+import io.evenjoin.storage.table.TableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.StructType;
+
+/** The command line's one door to Iceberg, whose jars are on the class path only when there is a {@code --catalog}. */
+public final class IcebergCatalog {
+    /** The Hadoop setting that carries the option. */
+    public static final String SETTING = "evenjoin.catalog";
+
+    public static final String SCHEME = PinnedTable.SCHEME;
+
+    private final Tables tables;
+
+    private IcebergCatalog(Tables tables) {
+        this.tables = tables;
+    }
+
+    public static boolean holds(String location) {
+        return location.startsWith(SCHEME);
+    }
+
+    public static IcebergCatalog of(Configuration hadoop) {
+        String file = hadoop.getRaw(SETTING);
+        if (file == null) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "An Iceberg table needs a catalog.",
+                    "Pass --catalog FILE; docs/iceberg.md has examples.");
+        }
+        return new IcebergCatalog(Tables.of(Path.of(file), hadoop));
+    }
+
+    public Output output(String location, StructType columns) {
+        return new TableOutput(tables, location.substring(SCHEME.length()), columns);
+    }
+
+    public Manifest manifest(String location) {
+        PinnedTable pinned = PinnedTable.open(tables, location);
+        return pinned.snapshot()
+                .flatMap(snapshot -> SnapshotManifest.read(pinned.table(), snapshot))
+                .orElseThrow(() -> new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        pinned.location() + " is not a join's result.",
+                        "Name the snapshot that a join committed, as " + SCHEME + "NAME@SNAPSHOT."));
+    }
+
+    /** The location of the table's snapshot, which no later commit changes. */
+    public String pin(String location) {
+        return PinnedTable.open(tables, location).location();
+    }
+
+    /** Copies a table's rows into a new local folder, as plain Parquet. */
+    public TableFiles copy(String location, Path scratch) throws IOException {
+        Path folder = Files.createTempDirectory(scratch, "table");
+        PlainCopy.write(PinnedTable.open(tables, location), folder);
+        return TableFiles.list(tables.hadoop(), "file:" + folder.toAbsolutePath());
+    }
+
+    InputTable open(String location) {
+        return new Snapshot(PinnedTable.open(tables, location));
+    }
+
+    private record Snapshot(PinnedTable table) implements InputTable {
+        @Override
+        public String location() {
+            return table.location();
+        }
+
+        @Override
+        public int fileCount() {
+            return table.files().size();
+        }
+
+        @Override
+        public long bytes() {
+            return table.bytes();
+        }
+
+        @Override
+        public Dataset<Row> read(SparkSession spark) {
+            return table.read(spark);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.evenjoin.cli.table;
+
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/** One input of a join, found and readable: Parquet files, or a snapshot of an Iceberg table. */
+public interface InputTable {
+    /** Needs no Spark, and so can run while Spark starts. */
+    static InputTable open(Configuration hadoop, String location) throws IOException {
+        return IcebergCatalog.holds(location)
+                ? IcebergCatalog.of(hadoop).open(location)
+                : ParquetTable.open(hadoop, location);
+    }
+
+    /** Means the same anywhere. */
+    String location();
+
+    int fileCount();
+
+    long bytes();
+
+    Dataset<Row> read(SparkSession spark);
+}

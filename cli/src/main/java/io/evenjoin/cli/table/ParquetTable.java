@@ -1,0 +1,134 @@
+package io.evenjoin.cli.table;
+
+import static org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.scan.VersionedParquet;
+import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.store.Concurrently;
+import io.evenjoin.storage.table.TableFiles;
+import io.evenjoin.storage.version.FileVersions;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.parquet.HadoopReadOptions;
+import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.hadoop.Footer;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
+import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.PartitionSpec;
+import org.apache.spark.sql.types.StructType;
+import scala.Option;
+import scala.collection.immutable.Map.Map1;
+
+/**
+ * An input table whose footers have all been read. Left alone, Spark would run a job to read just one of them: it would
+ * find a truncated file only halfway through the join, and silently drop a column that only newer files have.
+ */
+public record ParquetTable(TableFiles files, FileVersions versions, List<Footer> footers) implements InputTable {
+    private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
+    /** Delta Lake, Hudi and Spark's streams keep files that are no part of the table beside those that are. */
+    private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
+
+    static ParquetTable open(Configuration hadoop, String location) throws IOException {
+        TableFiles files = TableFiles.list(hadoop, location);
+        requirePlain(files);
+        ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop)
+                .withMetadataFilter(SKIP_ROW_GROUPS)
+                .build();
+        FileVersions versions = files.versions();
+        List<Footer> footers = Concurrently.map(files.files(), file -> footer(file, versions, hadoop, schemaOnly));
+        Set<List<Object>> schemas = new HashSet<>();
+        return new ParquetTable(
+                files,
+                versions,
+                footers.stream().filter(footer -> schemas.add(schemaOf(footer))).toList());
+    }
+
+    @Override
+    public String location() {
+        return files.root().toString();
+    }
+
+    @Override
+    public int fileCount() {
+        return files.files().size();
+    }
+
+    @Override
+    public long bytes() {
+        return files.bytes();
+    }
+
+    @Override
+    public Dataset<Row> read(SparkSession spark) {
+        StructType stored = new StoredColumns(spark.sessionState().conf()).of(footers);
+        PartitionSpec partitions = PartitionSpecs.of(files, stored);
+        return spark.baseRelationToDataFrame(new HadoopFsRelation(
+                ListedFileIndex.of(spark, files, partitions),
+                partitions.partitionColumns(),
+                stored,
+                Option.empty(),
+                new VersionedParquet(versions),
+                new Map1<>("ignoreMissingFiles", "false"),
+                spark));
+    }
+
+    /** Refuses what Spark would read as other rows than the table has. */
+    private static void requirePlain(TableFiles table) throws IOException {
+        Path root = table.root();
+        if (table.files().get(0).getPath().equals(root)) {
+            if (!TableFiles.isVisible(root.getName())) {
+                throw new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        root + " has the name of a hidden file, which Spark would pass over.",
+                        "Rename it, so that it starts with neither a dot nor an underscore.");
+            }
+            return;
+        }
+        if (table.files().stream()
+                .anyMatch(file -> FileKind.NOTICE.matches(file.getPath().getName()))) {
+            throw new EvenJoinException(
+                    ErrorCode.MISSING_INPUT,
+                    root + " is a packed result, and no plain table.",
+                    "Query it with `evenjoin sql --result NAME=DIR`, or as docs/packed.md says.");
+        }
+        for (String log : TABLE_LOGS) {
+            if (table.fileSystem().exists(new Path(root, log))) {
+                throw new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        root + " is no plain folder of Parquet: only its " + log + " knows which files count.",
+                        "Export the table as plain Parquet, or join it in a Spark that can read it.");
+            }
+        }
+    }
+
+    private static Footer footer(
+            FileStatus file, FileVersions versions, Configuration hadoop, ParquetReadOptions options)
+            throws IOException {
+        try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options)) {
+            return new Footer(file.getPath(), reader.getFooter());
+        } catch (IOException | RuntimeException failure) {
+            if (JobFailures.mayComeOfChangedInput(failure)) {
+                versions.find(file.getPath()).orElseThrow().requireOf(file.getPath(), hadoop);
+            }
+            throw JobFailures.ofReading(file.getPath().toString(), failure);
+        }
+    }
+
+    private static List<Object> schemaOf(Footer footer) {
+        FileMetaData file = footer.getParquetMetadata().getFileMetaData();
+        return List.of(file.getSchema(), file.getKeyValueMetaData().getOrDefault(SPARK_SCHEMA, ""));
+    }
+}

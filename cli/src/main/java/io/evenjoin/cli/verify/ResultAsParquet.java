@@ -1,0 +1,53 @@
+package io.evenjoin.cli.verify;
+
+import io.evenjoin.cli.table.IcebergCatalog;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.table.TableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+
+/** A result and its inputs as DuckDB can read them. Each Iceberg table among them is a copy, by Iceberg's own reader. */
+record ResultAsParquet(Manifest manifest, TableFiles files) {
+    /** @param scratch for the copies, unless the readers are on other machines */
+    static ResultAsParquet open(Configuration hadoop, String location, Optional<Path> scratch) throws IOException {
+        ResultAsParquet result = IcebergCatalog.holds(location)
+                ? ofTable(hadoop, IcebergCatalog.of(hadoop).pin(location), scratch)
+                : new ResultAsParquet(
+                        Manifest.read(hadoop, TableFiles.qualified(hadoop, location)),
+                        TableFiles.list(hadoop, location));
+        Input left = plain(hadoop, result.manifest.left(), scratch);
+        Input right = plain(hadoop, result.manifest.right(), scratch);
+        return new ResultAsParquet(result.manifest.withInputs(left, right), result.files);
+    }
+
+    private static ResultAsParquet ofTable(Configuration hadoop, String snapshot, Optional<Path> scratch)
+            throws IOException {
+        Manifest manifest = IcebergCatalog.of(hadoop).manifest(snapshot);
+        TableFiles copy = copy(hadoop, snapshot, scratch);
+        List<DataFile> copied = copy.files().stream()
+                .map(file -> new DataFile(file.getPath().getName(), 0, file.getLen()))
+                .toList();
+        return new ResultAsParquet(manifest.withFiles(copied), copy);
+    }
+
+    private static Input plain(Configuration hadoop, Input input, Optional<Path> scratch) throws IOException {
+        if (!IcebergCatalog.holds(input.path())) {
+            return input;
+        }
+        TableFiles copy = copy(hadoop, input.path(), scratch);
+        return Input.of(copy.root().toString(), copy.files(), copy.versions());
+    }
+
+    private static TableFiles copy(Configuration hadoop, String table, Optional<Path> scratch) throws IOException {
+        Path folder = scratch.orElseThrow(() -> new EvenJoinException(
+                ErrorCode.BAD_OPTION, "--on-workers cannot read the Iceberg table " + table + ".", "Leave it out."));
+        return IcebergCatalog.of(hadoop).copy(table, folder);
+    }
+}

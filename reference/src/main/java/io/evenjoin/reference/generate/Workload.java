@@ -1,0 +1,131 @@
+package io.evenjoin.reference.generate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.error.Suggestions;
+import io.evenjoin.reference.duckdb.DuckDb;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Serializable;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.io.file.PathUtils;
+
+/** A DuckDB script that writes two Parquet tables, {@code left} and {@code right}. See workloads/README.md. */
+public record Workload(String name, String script) implements Serializable {
+    public static final List<String> TABLES = List.of("left", "right");
+    public static final List<String> BUILT_IN = List.of(
+            "nightly",
+            "uniform",
+            "three-percent",
+            "attribution",
+            "composite",
+            "lopsided",
+            "mid-keys",
+            "mid-products",
+            "nested",
+            "placeholder",
+            "time-sorted",
+            "wide",
+            "zipf");
+    private static final Pattern JOIN_OPTION =
+            Pattern.compile("^-- (on|left-on|right-on|how|where|select): (.+)$", Pattern.MULTILINE);
+    private static final Pattern SIZE = Pattern.compile("SET VARIABLE (clicks|impressions) = .+;");
+    private static final Pattern RIGHT_SIZE = Pattern.compile("(?<=SET VARIABLE impressions = ).+(?=;)");
+    private static final Pattern ROW_NUMBERS = Pattern.compile("range(getvariable('clicks'))", Pattern.LITERAL);
+
+    /** The numbers below {@code left} make the left table's rows, and those below {@code right} the right one's too. */
+    public record Rows(long left, long right) implements Serializable {}
+
+    /** Finds a built-in workload by its name, or any other by the path of its script. */
+    public static Workload named(String name) throws IOException {
+        if (BUILT_IN.contains(name)) {
+            try (InputStream script = Workload.class.getResourceAsStream("/workloads/" + name + ".sql")) {
+                return new Workload(name, new String(script.readAllBytes(), UTF_8));
+            }
+        }
+        if (Files.isRegularFile(Path.of(name))) {
+            return new Workload(name, Files.readString(Path.of(name)));
+        }
+        throw new EvenJoinException(
+                ErrorCode.BAD_OPTION,
+                "'" + name + "' is neither a workload nor a .sql file.",
+                Suggestions.remedy(name, BUILT_IN));
+    }
+
+    public static EvenJoinException alreadyExists(Object table) {
+        return new EvenJoinException(
+                ErrorCode.OUTPUT_EXISTS, table + " already exists.", "Delete it, or choose another --out.");
+    }
+
+    /** How the script's first lines say to join its tables: options of {@code join}, without their dashes. */
+    public Map<String, String> joinOptions() {
+        Map<String, String> options = new LinkedHashMap<>();
+        JOIN_OPTION.matcher(script).results().forEach(line -> options.put(line.group(1), line.group(2)));
+        return options;
+    }
+
+    public Workload withRightRows(long rows) {
+        return replacing(RIGHT_SIZE, rows + "::BIGINT");
+    }
+
+    public Rows rows(BigDecimal scale) throws IOException, SQLException {
+        try (DuckDb duckDb = new DuckDb(PathUtils.getTempDirectory())) {
+            for (MatchResult size : require(SIZE).reset().results().toList()) {
+                duckDb.execute(size.group().replace("${SCALE}", scale.toPlainString()));
+            }
+            return new Rows(
+                    duckDb.queryLong("SELECT getvariable('clicks')"),
+                    duckDb.queryLong("SELECT getvariable('impressions')"));
+        }
+    }
+
+    /** One of {@code count} workloads whose tables add up to this one's. Each gets an equal share of both tables. */
+    Workload slice(int index, int count, Rows rows) {
+        return replacing(
+                ROW_NUMBERS,
+                "(FROM %s UNION ALL FROM %s)"
+                        .formatted(
+                                share(0, rows.right(), index, count), share(rows.right(), rows.left(), index, count)));
+    }
+
+    /** Writes in DuckDB's scratch folder, so that a table appears in {@code folder} only when it is whole. */
+    public List<Path> write(DuckDb duckDb, Path folder, BigDecimal scale, long seed) throws IOException, SQLException {
+        duckDb.execute(script.replace(
+                        "${DIR}", duckDb.scratch().toAbsolutePath().toString().replace("'", "''"))
+                .replace("${SCALE}", scale.toPlainString())
+                .replace("${SEED}", Long.toString(seed)));
+        return List.of(
+                Files.move(duckDb.scratch().resolve("left"), folder.resolve("left")),
+                Files.move(duckDb.scratch().resolve("right"), folder.resolve("right")));
+    }
+
+    private static String share(long from, long to, int index, int count) {
+        return "range(%d, %d)".formatted(from + (to - from) * index / count, from + (to - from) * (index + 1) / count);
+    }
+
+    private Workload replacing(Pattern part, String replacement) {
+        return new Workload(name, require(part).replaceAll(Matcher.quoteReplacement(replacement)));
+    }
+
+    private Matcher require(Pattern part) {
+        Matcher matcher = part.matcher(script);
+        if (!matcher.find()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    name + " does not number its rows as the built-in workloads do.",
+                    "Follow workloads/uniform.sql, or leave out --cluster and --right-rows.");
+        }
+        return matcher;
+    }
+}

@@ -1,0 +1,75 @@
+package io.evenjoin.reference.verify;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.reference.duckdb.DuckDb;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.text.StringEscapeUtils;
+
+/** The rest of an ON clause, in DuckDB's SQL, over the tables "left" and "right". */
+record DuckDbCondition(String sql) {
+    private static final Pattern SPARK_TOKEN = Pattern.compile(
+            "'(?:[^'\\\\]|\\\\.|'')*'|\"(?:[^\"\\\\]|\\\\.)*\"|`(?:[^`]|``)*`|<=>|!=|!|[\\w.]*\\d(?:L|BD|D)\\b|\\w+",
+            Pattern.CASE_INSENSITIVE);
+    private static final Pattern QUALIFIER =
+            Pattern.compile("'[^']*'|\"[^\"]*\"|\\b(left|right)(?=\\s*\\.)", Pattern.CASE_INSENSITIVE);
+    private static final Map<String, String> OPERATORS =
+            Map.of("<=>", " IS NOT DISTINCT FROM ", "!", " NOT ", "div", "//", "timestamp_ntz", "TIMESTAMP");
+
+    /** Translates word by word, which suffices for comparisons, arithmetic, intervals and the usual functions. */
+    static DuckDbCondition ofSpark(String condition) {
+        String sql =
+                SPARK_TOKEN.matcher(condition).replaceAll(token -> Matcher.quoteReplacement(translated(token.group())));
+        // It comes from a manifest, which anyone may have written, and a second statement could write files.
+        if (sql.contains(";")) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "The manifest's condition has a semicolon outside its strings: " + condition,
+                    "If you trust it, restate it in DuckDB's SQL with `verify --where`.");
+        }
+        return ofDuckDb(sql);
+    }
+
+    /** DuckDB reserves the words left and right, so they get quotes. */
+    static DuckDbCondition ofDuckDb(String condition) {
+        return new DuckDbCondition(QUALIFIER.matcher(condition).replaceAll(DuckDbCondition::quotedQualifier));
+    }
+
+    /** At least those of the columns that the condition reads. */
+    List<String> mentioned(Collection<String> columns) {
+        return columns.stream()
+                .filter(column -> Pattern.compile(
+                                "(?<!\\w)" + Pattern.quote(column.replace("\"", "\"\"")) + "(?!\\w)",
+                                Pattern.CASE_INSENSITIVE)
+                        .matcher(sql)
+                        .find())
+                .toList();
+    }
+
+    private static String translated(String token) {
+        String inner = token.length() < 2 ? "" : token.substring(1, token.length() - 1);
+        return switch (token.charAt(0)) {
+            case '\'' -> literal(inner.replace("''", "\\'"));
+            case '"' -> literal(inner);
+            case '`' -> DuckDb.identifier(inner.replace("``", "`"));
+            default ->
+                OPERATORS.getOrDefault(
+                        token.toLowerCase(Locale.ROOT), token.replaceAll("(?i)^([\\d.]+)(L|BD|D)$", "$1"));
+        };
+    }
+
+    private static String literal(String escaped) {
+        String literal = DuckDb.literal(StringEscapeUtils.unescapeEcmaScript(escaped));
+        return literal.contains(";") ? "(" + literal.replace(";", "' || chr(59) || '") + ")" : literal;
+    }
+
+    private static String quotedQualifier(MatchResult match) {
+        return Matcher.quoteReplacement(match.group(1) == null ? match.group() : DuckDb.identifier(match.group()));
+    }
+}

@@ -1,0 +1,89 @@
+package io.evenjoin.reference.verify;
+
+import static io.evenjoin.reference.duckdb.DuckDb.identifier;
+import static io.evenjoin.reference.duckdb.DuckDb.literal;
+
+import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.definition.ColumnNames;
+import io.evenjoin.storage.store.Concurrently;
+import io.evenjoin.storage.table.PartitionColumn;
+import io.evenjoin.storage.table.PartitionType;
+import io.evenjoin.storage.table.TableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.hadoop.fs.FileStatus;
+
+/** Some files of a table, where DuckDB can read them: in place, or copied from HDFS. */
+record DuckDbScan(TableFiles table, List<Path> paths) {
+    static DuckDbScan of(TableFiles table, List<FileStatus> files, Path scratch) throws IOException {
+        if (table.isLocal()) {
+            return new DuckDbScan(
+                    table,
+                    files.stream()
+                            .map(file -> Path.of(file.getPath().toUri().getPath()))
+                            .toList());
+        }
+        Path copies = Files.createTempDirectory(scratch, "copies");
+        return new DuckDbScan(table, Concurrently.map(files, file -> copy(table, file, copies)));
+    }
+
+    /** The columns in the files themselves. */
+    String stored() {
+        return "read_parquet(" + pathList() + ", union_by_name = true, hive_partitioning = false)";
+    }
+
+    /** Those, and the columns in folder names. */
+    String partitioned(DuckDb duckDb) throws SQLException {
+        List<PartitionColumn> columns = table.partitionColumns();
+        if (columns.isEmpty()) {
+            return stored();
+        }
+        Map<String, String> storedTypes = duckDb.describe("FROM " + stored());
+        String names = columns.stream()
+                .map(column -> identifier(column.escapedName()) + " AS " + identifier(column.name()))
+                .collect(Collectors.joining(", "));
+        String types = columns.stream()
+                .map(column -> literal(column.escapedName()) + ": " + literal(typeOf(column, storedTypes)))
+                .collect(Collectors.joining(", "));
+        return "(SELECT * RENAME (%s) FROM read_parquet(%s, union_by_name = true, hive_types = {%s}))"
+                .formatted(names, pathList(), types);
+    }
+
+    void deleteCopies() throws IOException {
+        if (!table.isLocal()) {
+            for (Path copy : paths) {
+                Files.delete(copy);
+            }
+        }
+    }
+
+    private String pathList() {
+        return paths.stream()
+                .map(path -> literal(path.toString().replaceAll("[*?\\[]", "[$0]")))
+                .collect(Collectors.joining(", ", "[", "]"));
+    }
+
+    private static String typeOf(PartitionColumn column, Map<String, String> storedTypes) {
+        return ColumnNames.find(column.name(), storedTypes.keySet())
+                .map(storedTypes::get)
+                .orElse(
+                        column.type() == PartitionType.TIMESTAMP
+                                ? "TIMESTAMPTZ"
+                                : column.type().name());
+    }
+
+    private static Path copy(TableFiles table, FileStatus file, Path copies) throws IOException {
+        Path folder = Files.createDirectories(copies.resolve(String.join("/", table.foldersOf(file))));
+        Path copy = folder.resolve(file.getPath().getName());
+        try (InputStream bytes = table.fileSystem().open(file.getPath())) {
+            Files.copy(bytes, copy);
+        }
+        return copy;
+    }
+}

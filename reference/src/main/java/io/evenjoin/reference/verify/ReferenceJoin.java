@@ -1,0 +1,180 @@
+package io.evenjoin.reference.verify;
+
+import static io.evenjoin.reference.verify.Fingerprint.firstHalf;
+import static io.evenjoin.reference.verify.Fingerprint.secondHalf;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.definition.ColumnNames;
+import io.evenjoin.storage.definition.JoinDefinition;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The fingerprint of the true result, by DuckDB's own join. Rows that agree on all that the ON clause reads have the
+ * same partners, so each side is first folded into groups, and the groups are joined:
+ *
+ * <pre>
+ *   left    key  rows  sum h         right   key  rows  sum g          rows   sum h * g
+ *           a    3     h1+h2+h3              a    2     g1+g2    -->   3 * 2  (h1+h2+h3) * (g1+g2)
+ *           b    1     h4                                        -->   1 * 1  h4 * g(nulls)
+ * </pre>
+ *
+ * Large inputs go in slices, by the hash of the key, so that the groups of one slice fit in memory.
+ */
+record ReferenceJoin(
+        DuckDb duckDb,
+        JoinDefinition definition,
+        Optional<DuckDbCondition> condition,
+        Map<Side, ReferenceSide> sides,
+        Map<Side, RowHash> hashes,
+        IndicatorColumn indicator) {
+    private static final long BYTES_PER_GROUP = 200;
+
+    Fingerprint fingerprint(DoubleConsumer progress) throws SQLException {
+        List<String> keyTypes = keyTypes();
+        long slices = slices();
+        Fingerprint total = Fingerprint.EMPTY;
+        for (long slice = 0; slice < slices; slice++) {
+            progress.accept((double) slice / slices);
+            String inSlice = slices == 1 ? "true" : groupJoin().keyHash() + " % " + slices + " = " + slice;
+            Both<String> groups =
+                    Both.of(side -> groups(side, keyTypes, sides.get(side).view(), inSlice));
+            total = total.plus(groupJoin().fingerprint(duckDb, groups.left(), groups.right()));
+        }
+        return total;
+    }
+
+    /** Groups each file by itself, which the identity allows as well. */
+    CompletableFuture<Fingerprint> fingerprint(DistributedDuckDb workers, long inputRows, String setUp)
+            throws IOException, SQLException {
+        List<String> keyTypes = keyTypes();
+        Optional<RangeBins> window = condition.isEmpty()
+                ? Optional.empty()
+                : RangeBins.find(duckDb, condition.get(), definition.how(), sides);
+        Map<Side, Map<String, String>> types = new EnumMap<>(Side.class);
+        for (ReferenceSide side : sides.values()) {
+            types.put(side.side(), duckDb.describe(groupsOfFile(side.side(), keyTypes, side.view(), window)));
+        }
+        GroupShuffle shuffle = new GroupShuffle(
+                Both.of(side -> groupsOfFile(side, keyTypes, DistributedDuckDb.PORTION, window)),
+                Both.of(types::get),
+                setUp,
+                window.isPresent() ? groupJoin().inCells() : groupJoin());
+        return workers.join(Both.of(side -> sides.get(side).table()), inputRows, shuffle);
+    }
+
+    /** All that the fingerprint depends on: DuckDB's version, the queries, and each file's size and time. */
+    String recipe() throws SQLException {
+        List<Object> parts = new ArrayList<>(List.of(duckDb.query("SELECT version()"), groupJoin()));
+        for (ReferenceSide side : sides.values()) {
+            parts.add(groups(side.side(), keyTypes(), side.view(), "true"));
+            side.table().files().stream().map(side.table().versions()::describe).forEach(parts::add);
+        }
+        return parts.toString();
+    }
+
+    /** One file's sums fit 64 bits, which are cheaper to send. */
+    private String groupsOfFile(Side side, List<String> keyTypes, String rows, Optional<RangeBins> window) {
+        String groups = """
+                SELECT * REPLACE ("#first"::BIGINT AS "#first", "#second"::BIGINT AS "#second") FROM (%s)""".formatted(groups(side, keyTypes, rows, "true"));
+        return window.map(cells -> cells.inCells(side, groups)).orElse(groups);
+    }
+
+    private long slices() throws SQLException {
+        long rows = 0;
+        for (ReferenceSide side : sides.values()) {
+            rows += duckDb.queryLong("SELECT count(*) FROM " + side.view());
+        }
+        return 1
+                + rows
+                        * BYTES_PER_GROUP
+                        / duckDb.queryLong("SELECT parse_formatted_bytes(current_setting('memory_limit'))");
+    }
+
+    /** Equal keys must fall in the same slice, and so must have the same type. */
+    private List<String> keyTypes() throws SQLException {
+        List<String> selects = new ArrayList<>();
+        for (ReferenceSide side : sides.values()) {
+            List<String> keys = definition.keys(side.side());
+            selects.add(
+                    "SELECT " + eachKey(", ", i -> side.key(keys.get(i)) + " AS " + key(i)) + " FROM " + side.view());
+        }
+        return List.copyOf(duckDb.describe(String.join(" UNION ALL ", selects)).values());
+    }
+
+    private String groups(Side which, List<String> keyTypes, String rows, String wanted) {
+        ReferenceSide side = sides.get(which);
+        List<String> keys = definition.keys(which);
+        String tested = condition.stream()
+                .flatMap(where -> where.mentioned(side.columns()).stream())
+                .map(column -> ", " + DuckDb.identifier(column))
+                .collect(Collectors.joining());
+        return """
+                SELECT %s%s, count(*) AS "#rows", sum(%s) AS "#first", sum(%s) AS "#second"
+                FROM (SELECT %s, %s AS "#matchable"%s, %s AS "#hash" FROM %s)
+                WHERE %s GROUP BY ALL""".formatted(
+                keyList(),
+                tested,
+                firstHalf("\"#hash\""),
+                secondHalf("\"#hash\""),
+                eachKey(", ", i -> "CAST(" + side.key(keys.get(i)) + " AS " + keyTypes.get(i) + ") AS " + key(i)),
+                side.matchable(keys, definition.neverMatch()),
+                tested,
+                hashes.get(which).ofInputRow(),
+                rows,
+                wanted);
+    }
+
+    private GroupJoin groupJoin() {
+        List<String> signs = List.of("", indicator.signInReference(Side.LEFT), indicator.signInReference(Side.RIGHT));
+        String sums = IntStream.range(0, 3)
+                .mapToObj(i -> "sum(" + factors(Side.LEFT).get(i) + " * "
+                        + factors(Side.RIGHT).get(i) + signs.get(i) + ")")
+                .collect(Collectors.joining(", "));
+        return new GroupJoin(
+                definition.how().toString(),
+                IntStream.range(0, definition.leftKeys().size())
+                        .mapToObj(ReferenceJoin::key)
+                        .toList(),
+                definition.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ",
+                condition.map(DuckDbCondition::sql).orElse(""),
+                sums);
+    }
+
+    /** What one side contributes to each of the three sums. A missing side counts as one row of nulls. */
+    private List<String> factors(Side side) {
+        String padding = hashes.get(side).ofPadding();
+        if (side == Side.RIGHT && !definition.how().hasRightColumns()) {
+            return List.of("1", firstHalf(padding), secondHalf(padding));
+        }
+        String table = DuckDb.identifier(ColumnNames.qualifier(side));
+        return List.of(
+                "coalesce(" + table + ".\"#rows\", 1)::HUGEINT",
+                "coalesce(" + table + ".\"#first\", " + firstHalf(padding) + ")::HUGEINT",
+                "coalesce(" + table + ".\"#second\", " + secondHalf(padding) + ")::HUGEINT");
+    }
+
+    private String keyList() {
+        return eachKey(", ", ReferenceJoin::key) + ", " + GroupJoin.MATCHABLE;
+    }
+
+    private String eachKey(String separator, IntFunction<String> sql) {
+        return IntStream.range(0, definition.leftKeys().size()).mapToObj(sql).collect(Collectors.joining(separator));
+    }
+
+    private static String key(int position) {
+        return "\"#key" + position + "\"";
+    }
+}

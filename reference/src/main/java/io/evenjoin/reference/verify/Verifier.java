@@ -1,0 +1,232 @@
+package io.evenjoin.reference.verify;
+
+import static io.evenjoin.reference.duckdb.DuckDb.identifier;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.Units;
+import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.definition.OutputColumn;
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.table.TableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+
+/**
+ * Compares a result, as a reader would find it in its folder, with DuckDB's join of the inputs that its manifest names.
+ * Every value of every row on both sides goes into a {@link Fingerprint}. Neither Spark nor the engine takes part.
+ */
+public final class Verifier {
+    private final DuckDb duckDb;
+    private final Configuration hadoop;
+    private final Manifest manifest;
+    private final JoinDefinition definition;
+    private final IndicatorColumn indicator;
+    private final Optional<DistributedDuckDb> workers;
+    private final Optional<FingerprintCache> references;
+    private final JoinProgress progress;
+    private final List<String> changedInputs = new ArrayList<>();
+
+    /** @param workers if present they do the reading, and this machine only looks at one file of each table */
+    public Verifier(
+            DuckDb duckDb,
+            Configuration hadoop,
+            Manifest manifest,
+            Optional<DistributedDuckDb> workers,
+            Optional<FingerprintCache> references,
+            JoinProgress progress) {
+        this.references = references;
+        this.workers = workers;
+        this.duckDb = duckDb;
+        this.hadoop = hadoop;
+        this.manifest = manifest;
+        this.definition =
+                JoinDefinition.of(manifest.left().path(), manifest.right().path(), manifest.options());
+        this.indicator =
+                new IndicatorColumn(Optional.ofNullable(manifest.options().get(JoinDefinition.INDICATOR)));
+        this.progress = progress;
+    }
+
+    /** @param restated the join's condition in DuckDB's SQL, where a translation will not do */
+    public VerificationResult verify(TableFiles visible, Optional<String> restated) throws IOException, SQLException {
+        Map<Side, ReferenceSide> sides =
+                new EnumMap<>(Map.of(Side.LEFT, input(Side.LEFT), Side.RIGHT, input(Side.RIGHT)));
+        Optional<DuckDbCondition> condition = restated.map(DuckDbCondition::ofDuckDb)
+                .or(() -> definition.where().map(DuckDbCondition::ofSpark));
+        if (condition.isPresent()) {
+            prepare(condition.get());
+        }
+        List<OutputColumn> columns = OutputColumn.of(
+                definition,
+                sides.get(Side.LEFT).columns(),
+                sides.get(Side.RIGHT).columns());
+        TableFiles flat = manifest.packed() ? ProductScan.files(visible, FileKind.FLAT) : visible;
+        ResultScan scan = ResultScan.open(duckDb, flat, indicator);
+        requireColumns(columns, scan.columns());
+        Map<Side, RowHash> hashes = new EnumMap<>(Side.class);
+        for (ReferenceSide side : sides.values()) {
+            hashes.put(side.side(), rowHash(side, columns));
+        }
+        CompletableFuture<Fingerprint> expected =
+                expected(new ReferenceJoin(duckDb, definition, condition, sides, hashes, indicator));
+        if (!manifest.packed()) {
+            return judge(Stream.of(visible), found(scan, hashes), expected.join());
+        }
+        ProductScan products = ProductScan.open(duckDb, visible);
+        CompletableFuture<Fingerprint> packed = workers.isEmpty()
+                ? completedFuture(products.fingerprint(hashes))
+                : products.fingerprint(hashes, workers.get());
+        return judge(
+                Stream.of(
+                        visible,
+                        flat,
+                        products.chunks().left(),
+                        products.chunks().right()),
+                found(scan, hashes).plus(packed.join()),
+                expected.join());
+    }
+
+    private CompletableFuture<Fingerprint> expected(ReferenceJoin reference) throws IOException, SQLException {
+        if (references.isEmpty()) {
+            return join(reference);
+        }
+        String recipe = setUp() + reference.recipe();
+        Optional<Fingerprint> kept = references.get().find(recipe);
+        return kept.isPresent()
+                ? completedFuture(kept.get())
+                : join(reference).thenApply(fingerprint -> references.get().keep(recipe, fingerprint));
+    }
+
+    private CompletableFuture<Fingerprint> join(ReferenceJoin reference) throws IOException, SQLException {
+        DoubleConsumer report = done -> progress.update("joining the inputs in DuckDB", inputShare() * done);
+        report.accept(0);
+        return workers.isEmpty()
+                ? completedFuture(reference.fingerprint(report))
+                : reference.fingerprint(
+                        workers.get(), inputRows(), reference.condition().isPresent() ? setUp() : "SELECT 1");
+    }
+
+    private Fingerprint found(ResultScan scan, Map<Side, RowHash> hashes) throws IOException, SQLException {
+        DoubleConsumer report = done -> progress.update("reading the result", inputShare() + (1 - inputShare()) * done);
+        report.accept(0);
+        return workers.isEmpty()
+                ? scan.fingerprint(hashes, report)
+                : scan.fingerprint(hashes, workers.get(), manifest.files());
+    }
+
+    private long inputRows() {
+        return manifest.report().counts().left() + manifest.report().counts().right();
+    }
+
+    private VerificationResult judge(Stream<TableFiles> tables, Fingerprint found, Fingerprint expected) {
+        List<String> discrepancies = new ArrayList<>();
+        if (!found.rows().equals(expected.rows())) {
+            discrepancies.add("The result has %s rows, and DuckDB's join has %s."
+                    .formatted(Units.count(found.rows()), Units.count(expected.rows())));
+        } else if (!found.equals(expected)) {
+            discrepancies.add("The result has the right number of rows, but not the rows of DuckDB's join.");
+        }
+        if (!discrepancies.isEmpty()) {
+            discrepancies.addAll(changedInputs);
+        }
+        if (!found.rows().equals(manifest.rows())) {
+            discrepancies.add("The manifest promises " + Units.count(manifest.rows()) + " rows.");
+        }
+        Set<String> listed = manifest.files().stream().map(DataFile::name).collect(Collectors.toSet());
+        Set<String> present = tables.flatMap(table -> table.files().stream())
+                .map(file -> file.getPath().getName())
+                .collect(Collectors.toSet());
+        if (!present.equals(listed)) {
+            discrepancies.add("The folder's files are not those that the manifest lists.");
+        }
+        return new VerificationResult(found.rows(), expected.rows(), discrepancies);
+    }
+
+    private ReferenceSide input(Side side) throws IOException, SQLException {
+        Input recorded = side.of(manifest.left(), manifest.right());
+        TableFiles table = TableFiles.list(hadoop, recorded.path());
+        if (!Input.of(recorded.path(), table.files(), table.versions()).equals(recorded)) {
+            changedInputs.add("The files of " + recorded.path() + " have changed since the commit.");
+        }
+        List<FileStatus> readHere =
+                workers.isEmpty() ? table.files() : table.files().subList(0, 1);
+        return ReferenceSide.create(duckDb, side, DuckDbScan.of(table, readHere, duckDb.scratch()));
+    }
+
+    /** Of the time. An input row, which is grouped and joined, takes about as long as ten result rows. */
+    private double inputShare() {
+        double inputCost = 10.0 * inputRows();
+        return inputCost / (inputCost + manifest.storedRows() + 1);
+    }
+
+    /** What a condition needs of any DuckDB that evaluates it. */
+    private String setUp() throws IOException {
+        String zone = manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC");
+        try (InputStream functions = Verifier.class.getResourceAsStream("spark-functions.sql")) {
+            return "SET TimeZone = " + DuckDb.literal(zone) + ";\n" + new String(functions.readAllBytes(), UTF_8);
+        }
+    }
+
+    private void prepare(DuckDbCondition condition) throws IOException, SQLException {
+        duckDb.execute(setUp());
+        try {
+            duckDb.describe("FROM left_input \"left\" JOIN right_input \"right\" ON " + condition.sql());
+        } catch (SQLException rejection) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "DuckDB does not understand the condition " + condition.sql() + ": " + DuckDb.reason(rejection),
+                    "Restate it in DuckDB's SQL with `verify --where`.",
+                    rejection);
+        }
+    }
+
+    private void requireColumns(List<OutputColumn> columns, List<String> found) {
+        List<String> expected = Stream.concat(columns.stream().map(OutputColumn::name), indicator.column().stream())
+                .toList();
+        if (!expected.equals(found)) {
+            throw new EvenJoinException(
+                    ErrorCode.UNKNOWN_COLUMN,
+                    "The result has the columns " + found + ", but a join of its inputs has " + expected + ".",
+                    "Unless the inputs have changed since the commit, the result is wrong.");
+        }
+    }
+
+    /** Input and result may spell a type differently, as with unsigned numbers. Both are widened, never narrowed. */
+    private RowHash rowHash(ReferenceSide side, List<OutputColumn> columns) throws SQLException {
+        Map<OutputColumn, String> types = new LinkedHashMap<>();
+        for (OutputColumn column : columns) {
+            if (column.side() == side.side()) {
+                String both = "SELECT %s AS value FROM %s UNION ALL SELECT %s FROM %s"
+                        .formatted(
+                                identifier(column.source()),
+                                side.view(),
+                                identifier(column.name()),
+                                ResultScan.FIRST_FILE);
+                types.put(column, duckDb.describe(both).get("value"));
+            }
+        }
+        return new RowHash(side.side(), types);
+    }
+}

@@ -1,0 +1,57 @@
+package io.evenjoin.storage.table;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Collection;
+import java.util.stream.Stream;
+
+/**
+ * The types that folder names can have, narrowest first and named as in SQL. A column gets the first that would print all
+ * its values as they are. Spark's own guess would make one key of {@code zip=007} and {@code zip=7}, and a number of
+ * {@code shard=1f}.
+ */
+public enum PartitionType {
+    INT,
+    BIGINT,
+    DOUBLE,
+    DATE,
+    TIMESTAMP,
+    STRING;
+
+    private static final DateTimeFormatter SECONDS = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss");
+
+    static PartitionType of(Collection<String> values) {
+        if (values.isEmpty()) {
+            return STRING;
+        }
+        // Months, days and hours are padded only so that they sort.
+        if (values.stream().allMatch(value -> value.matches("\\d\\d"))) {
+            return INT;
+        }
+        return Stream.of(values())
+                .filter(type -> values.stream().allMatch(type::keeps))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private boolean keeps(String value) {
+        try {
+            return value.equals(reprinted(value));
+        } catch (NumberFormatException | DateTimeException otherType) {
+            return false;
+        }
+    }
+
+    private String reprinted(String value) {
+        return switch (this) {
+            case INT -> Integer.valueOf(value).toString();
+            case BIGINT -> Long.valueOf(value).toString();
+            case DOUBLE -> Double.valueOf(value).toString();
+            case DATE -> LocalDate.parse(value).toString();
+            case TIMESTAMP -> LocalDateTime.parse(value, SECONDS).format(SECONDS);
+            case STRING -> value;
+        };
+    }
+}
