@@ -49,8 +49,8 @@ keep their schedules. The two share the testbed, readers, history and checker.
 
 ## The runs
 
-Each is `harness/run faults sql --seed N --episodes E` with these options. Starting takes 30 to 40 s. An episode took 70 to 170 s
-at a load average of 20 to 115 on 32 cores, and 20 to 35 s if it replaced an input.
+Each is `harness/run faults sql --seed N --episodes E` with these options. Starting takes 30 to 40 s. An episode took 45 to 170 s
+at a load average of 20 to 115 on 32 cores, and 15 to 35 s if it replaced an input.
 
 | commit | N | E | options | found |
 | --- | --- | --- | --- | --- |
@@ -59,6 +59,12 @@ at a load average of 20 to 115 on 32 cores, and 20 to 35 s if it replaced an inp
 | `0662e3a` | 101 | 8 | none; an earlier schedule, with the hint | the mix and the partial reads, whose fixes came later |
 | `0662e3a` | 102 | 8 | `--scenarios LOST_EXECUTORS,SHRINKING,SQL_COMMAND,DECOMMISSIONING --sides DISTINCT,GROUPED,SUMMED,REPARTITIONED,NUMBERED,RANKED` | nothing |
 | `848c0e1` | 2090 | 5 | those of `.ci/faults` | nothing |
+| `5c04528` | 103 | 10 | none | a report's join was left to Spark for a sum of doubles that our rewrite had added |
+| `5c04528` | 104 | 8 | `--scenarios LOST_EXECUTORS,SHRINKING,EXCLUSION,ALL_EXECUTORS,CHANGING_INPUT,DYNAMIC_ALLOCATION --sides NUMBERED,SUMMED,REPARTITIONED,GROUPED --sinks WRITE,INSERT_OVERWRITE` | nothing |
+| `5c04528` | 105 | 8 | `--scenarios CHANGING_INPUT` | nothing: all eight said `INPUT_CHANGED` |
+
+No time is promised with only the jar, but one difference stood out. With an executor excluded, we took 56, 64 and 75 s at `5c04528`, and the control 28, 28 and 33.
+The log of one shows pauses of about 7 s in each stage, probably for tasks that still prefer that executor.
 
 **Wrong guesses.**
 
