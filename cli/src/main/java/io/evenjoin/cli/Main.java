@@ -15,7 +15,7 @@ import io.evenjoin.cli.session.ClassPreloader;
 import io.evenjoin.cli.sql.SqlCommand;
 import io.evenjoin.cli.verify.VerifyCommand;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Set;

@@ -18,8 +18,8 @@ import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.commit.IfExists;
-import io.evenjoin.storage.commit.Input;
-import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.commit.InputDescription;
+import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.parquet.NewFile;
@@ -129,10 +129,11 @@ abstract class TableCommitContract {
     void aZombieAttemptLeavesNoFile() throws IOException {
         TableOutput output =
                 new TableOutput(warehouse.tables(), RESULT, join("full").schema());
-        Input input = new Input("table", 1, 1, "digest");
+        InputDescription input = new InputDescription("table", 1, 1, "digest");
         StagingArea staging;
         NewFile open;
-        try (PendingCommit commit = (PendingCommit) output.admit(new Job(input, input, Map.of()), IfExists.KEEP)) {
+        try (PendingCommit commit =
+                (PendingCommit) output.admit(new JobDescription(input, input, Map.of()), IfExists.KEEP)) {
             staging = commit.staging();
             open = staging.filesOf(FileKind.PLAIN, "early").create();
             open.stream().write(1);

@@ -7,7 +7,7 @@ import io.evenjoin.resilience.detector.Heartbeat;
 import io.evenjoin.resilience.hdfs.DataNodeExclusion;
 import io.evenjoin.resilience.shim.ResilientShuffleManager;
 import io.evenjoin.resilience.shim.SchedulerControl;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -27,7 +27,7 @@ final class DriverAgent implements DriverPlugin {
     private static final Logger LOG = LoggerFactory.getLogger(DriverAgent.class);
 
     private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-failure-detector"));
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("evenjoin-failure-detector"));
     private final HealthCoordinator coordinator = new HealthCoordinator();
     private SparkContext spark;
     private Set<String> excluded = Set.of();

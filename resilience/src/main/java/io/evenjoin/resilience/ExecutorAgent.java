@@ -12,7 +12,7 @@ import io.evenjoin.resilience.disk.Idleness;
 import io.evenjoin.resilience.hdfs.DataNodeExclusion;
 import io.evenjoin.resilience.shim.ExecutorServices;
 import io.evenjoin.storage.commit.StorageFailure;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +32,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     private static final int IDLE_POLLS_UNTIL_HUNG = 12;
 
     private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-heartbeat"));
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("evenjoin-heartbeat"));
     private final AtomicBoolean diskFull = new AtomicBoolean();
     private final Idleness idleness = new Idleness();
     /** Null under a local master, which has no other machine to turn to. */

@@ -1,8 +1,8 @@
 package io.evenjoin.spark
 
-import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, FoldStrategy}
+import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, AggregatingJoinStrategy}
 import io.evenjoin.spark.operator.{EarlyStops, RandomSplits}
-import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinFirst, ResolvePreferences, VersionInputs}
+import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinFirst, ResolveHints, VersionInputs}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
 import org.apache.spark.sql.SparkSessionExtensions
@@ -10,13 +10,13 @@ import org.apache.spark.sql.SparkSessionExtensions
 /** The class to name in `spark.sql.extensions`. */
 class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
-    extensions.injectResolutionRule(_ => ResolvePreferences)
+    extensions.injectResolutionRule(_ => ResolveHints)
     extensions.injectPreCBORule(_ => RandomSplits)
     extensions.injectPreCBORule(_ => EarlyStops)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPreCBORule(_ => VersionInputs)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
-    extensions.injectPlannerStrategy(_ => FoldStrategy)
+    extensions.injectPlannerStrategy(_ => AggregatingJoinStrategy)
     extensions.injectColumnar(_ => JoinFirst)
     // Spark spends seconds on one core before a session's first join. On a cluster, the tasks run elsewhere.
     if (Option(SparkEnv.get).exists(_.conf.get("spark.master", "").matches("local\\[.*"))) WarmUp.begin()

@@ -9,7 +9,7 @@ import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.LocalTime;

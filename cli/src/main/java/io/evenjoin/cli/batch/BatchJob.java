@@ -5,7 +5,7 @@ import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.join.JoinSummary;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.write.WriteRequest;
 import java.util.Optional;
 

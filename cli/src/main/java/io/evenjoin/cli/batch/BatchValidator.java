@@ -6,7 +6,7 @@ import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.IOException;
 import java.util.ArrayList;

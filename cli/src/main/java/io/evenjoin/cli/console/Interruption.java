@@ -3,7 +3,7 @@ package io.evenjoin.cli.console;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;

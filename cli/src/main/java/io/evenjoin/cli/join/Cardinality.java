@@ -6,7 +6,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
-import io.evenjoin.spark.watch.Watchdog;
+import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.storage.definition.ColumnNames;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +40,7 @@ record Cardinality(String text) {
                 .count()
                 .where("count > 1")
                 .orderBy(col("count").desc());
-        List<Row> repeated = Watchdog.watchReading(keys.sparkSession(), () -> duplicates.takeAsList(1));
+        List<Row> repeated = JobMonitor.watchReading(keys.sparkSession(), () -> duplicates.takeAsList(1));
         if (!repeated.isEmpty()) {
             Row worst = repeated.get(0);
             String key = IntStream.range(0, names.length)

@@ -5,11 +5,11 @@ import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.ProgressDisplay;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
-import io.evenjoin.core.size.Ceiling;
+import io.evenjoin.core.size.ResultLimit;
+import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
-import io.evenjoin.spark.watch.Watchdog;
 import io.evenjoin.spark.write.SizeLimit;
-import io.evenjoin.storage.commit.Destination;
+import io.evenjoin.storage.commit.FolderOutput;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -76,14 +76,14 @@ public final class ExplainCommand implements Callable<Integer> {
             return new Explanation(
                     inputs,
                     planned.schema(),
-                    Watchdog.watchReading(session.spark(), () -> stored.predict(progress)),
+                    JobMonitor.watchReading(session.spark(), () -> stored.predict(progress)),
                     size.isPacked() ? Optional.empty() : Optional.of(ceiling(session)));
         }
     }
 
-    private Ceiling ceiling(Session session) {
+    private ResultLimit ceiling(Session session) {
         SizeLimit given = size.limit(join.definition());
-        return out.map(folder -> given.at(Destination.of(session.hadoop(), folder)))
-                .orElseGet(() -> Ceiling.ofRows(given.maxRows().orElse(Long.MAX_VALUE)));
+        return out.map(folder -> given.at(FolderOutput.of(session.hadoop(), folder)))
+                .orElseGet(() -> ResultLimit.ofRows(given.maxRows().orElse(Long.MAX_VALUE)));
     }
 }

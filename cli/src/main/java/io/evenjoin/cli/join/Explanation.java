@@ -8,8 +8,8 @@ import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.report.Units;
-import io.evenjoin.core.size.Ceiling;
-import io.evenjoin.core.size.Prediction;
+import io.evenjoin.core.size.ResultLimit;
+import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.storage.definition.JoinDefinition;
 import java.math.BigDecimal;
 import java.util.Locale;
@@ -17,7 +17,7 @@ import java.util.Optional;
 import org.apache.spark.sql.types.StructType;
 
 /** A prediction, for people and for programs. */
-record Explanation(InputTables inputs, StructType schema, Prediction prediction, Optional<Ceiling> ceiling) {
+record Explanation(InputTables inputs, StructType schema, SizeForecast prediction, Optional<ResultLimit> ceiling) {
     private static final int MAX_KEYS_IN_JSON = 100;
 
     String text() {

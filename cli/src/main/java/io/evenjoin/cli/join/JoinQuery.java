@@ -8,7 +8,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.Suggestions;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.write.FixedCondition;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;

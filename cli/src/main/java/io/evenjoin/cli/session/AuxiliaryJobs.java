@@ -1,9 +1,9 @@
 package io.evenjoin.cli.session;
 
 import io.evenjoin.reference.JobRunner;
+import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.run.TaskResults;
-import io.evenjoin.spark.watch.Watchdog;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,8 +44,8 @@ public final class AuxiliaryJobs implements JobRunner {
     public <T> CompletableFuture<List<T>> start(JavaRDD<T> tasks) {
         Errand<T> errand = new Errand<>(tasks);
         return CompletableFuture.supplyAsync(
-                () -> Watchdog.watchReading(spark, errand::await),
-                work -> Daemons.named("errand").newThread(work).start());
+                () -> JobMonitor.watchReading(spark, errand::await),
+                work -> DaemonThreads.named("errand").newThread(work).start());
     }
 
     private static final class Errand<T> {

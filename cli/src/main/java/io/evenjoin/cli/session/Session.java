@@ -2,7 +2,7 @@ package io.evenjoin.cli.session;
 
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.layout.Patience;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -31,7 +31,7 @@ public final class Session implements AutoCloseable {
     private final Configuration hadoop;
     private final Optional<ClusterClient> cluster;
     private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(Daemons.named("watch-master"));
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("watch-master"));
 
     public Session(SparkSettings settings) {
         spark = CompletableFuture.supplyAsync(settings::start, task -> new Thread(task, "start-spark").start());
@@ -104,7 +104,9 @@ public final class Session implements AutoCloseable {
         timer.shutdown();
         CompletableFuture<Void> stopped = spark.thenAcceptAsync(
                         SparkSession::stop,
-                        task -> Daemons.named("stop-spark").newThread(task).start())
+                        task -> DaemonThreads.named("stop-spark")
+                                .newThread(task)
+                                .start())
                 .exceptionally(neverStarted -> null);
         if (cluster.isPresent()) {
             stopped.completeOnTimeout(null, LONGEST_WAIT_TO_STOP_SECONDS, TimeUnit.SECONDS);

@@ -13,8 +13,8 @@ import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.EvenJoinExtensions;
-import io.evenjoin.spark.watch.JobFailures;
-import io.evenjoin.spark.watch.Watchdog;
+import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.failure.JobMonitor;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +86,7 @@ public final class SqlCommand implements Callable<Integer> {
             // A failed attempt is repeated, which a statement that writes might not survive.
             spark.sessionState().sqlParser().parseQuery(query);
             session.awaitWorkers(console::tell);
-            return Watchdog.watchReading(spark, () -> csv(spark.sql(query)));
+            return JobMonitor.watchReading(spark, () -> csv(spark.sql(query)));
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             EvenJoinException error = JobFailures.of(failure);
             Throwable cause = failure instanceof AnalysisException ? failure : error.getCause();

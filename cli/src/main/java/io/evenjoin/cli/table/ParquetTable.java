@@ -4,8 +4,8 @@ import static org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.scan.VersionedParquet;
-import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;

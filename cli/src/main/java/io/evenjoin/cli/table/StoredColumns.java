@@ -2,7 +2,7 @@ package io.evenjoin.cli.table;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.storage.definition.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.evenjoin.cli.verify;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.InputDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.table.TableFiles;
@@ -22,8 +22,8 @@ record ResultAsParquet(Manifest manifest, TableFiles files) {
                 : new ResultAsParquet(
                         Manifest.read(hadoop, TableFiles.qualified(hadoop, location)),
                         TableFiles.list(hadoop, location));
-        Input left = plain(hadoop, result.manifest.left(), scratch);
-        Input right = plain(hadoop, result.manifest.right(), scratch);
+        InputDescription left = plain(hadoop, result.manifest.left(), scratch);
+        InputDescription right = plain(hadoop, result.manifest.right(), scratch);
         return new ResultAsParquet(result.manifest.withInputs(left, right), result.files);
     }
 
@@ -37,12 +37,13 @@ record ResultAsParquet(Manifest manifest, TableFiles files) {
         return new ResultAsParquet(manifest.withFiles(copied), copy);
     }
 
-    private static Input plain(Configuration hadoop, Input input, Optional<Path> scratch) throws IOException {
+    private static InputDescription plain(Configuration hadoop, InputDescription input, Optional<Path> scratch)
+            throws IOException {
         if (!IcebergCatalog.holds(input.path())) {
             return input;
         }
         TableFiles copy = copy(hadoop, input.path(), scratch);
-        return Input.of(copy.root().toString(), copy.files(), copy.versions());
+        return InputDescription.of(copy.root().toString(), copy.files(), copy.versions());
     }
 
     private static TableFiles copy(Configuration hadoop, String table, Optional<Path> scratch) throws IOException {

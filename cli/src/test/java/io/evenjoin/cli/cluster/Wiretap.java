@@ -2,7 +2,7 @@ package io.evenjoin.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -75,6 +75,6 @@ final class Wiretap implements AutoCloseable {
 
     /** Until a socket closes under it. */
     private static void inBackground(Callable<Long> work) {
-        Daemons.named("wiretap").newThread(new FutureTask<>(work)).start();
+        DaemonThreads.named("wiretap").newThread(new FutureTask<>(work)).start();
     }
 }

@@ -10,7 +10,7 @@ import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

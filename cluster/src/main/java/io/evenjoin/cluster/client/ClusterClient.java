@@ -6,8 +6,8 @@ import io.evenjoin.cluster.layout.Leaders.Worker;
 import io.evenjoin.cluster.layout.Patience;
 import io.evenjoin.cluster.layout.Settings;
 import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.spark.watch.JobFailures;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -61,7 +61,7 @@ public final class ClusterClient {
     /** Runs work that reads from the cluster on a thread of its own, and leaves it behind if too few machines are left. */
     public <T> T read(Callable<T> work) throws InterruptedException {
         FutureTask<T> task = new FutureTask<>(() -> patiently(work));
-        Daemons.named("read-cluster").newThread(task).start();
+        DaemonThreads.named("read-cluster").newThread(task).start();
         try {
             for (int seconds = 1; ; seconds++) {
                 try {

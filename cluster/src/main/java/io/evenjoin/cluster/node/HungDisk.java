@@ -4,7 +4,7 @@ import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.resilience.disk.DiskProbe;
 import io.evenjoin.resilience.disk.DiskProbe.Health;
 import io.evenjoin.resilience.disk.Idleness;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +30,7 @@ final class HungDisk {
 
     @SuppressWarnings("FutureReturnValueIgnored") // It lasts as long as the node.
     static void watchFor(NodeFolder folder, Consumer<String> log) {
-        Executors.newSingleThreadScheduledExecutor(Daemons.named("watch-disk"))
+        Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("watch-disk"))
                 .scheduleWithFixedDelay(new HungDisk(folder, log)::look, 1, 1, TimeUnit.SECONDS);
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 /** Some rows of one side, a column at a time. */
 public record Batch(int rows, List<Column> columns) {
     /** Its columns share their arrays, so a wide one costs no more than a narrow one. */
-    public static Batch ofNulls(List<Shape> shapes, int rows) {
+    public static Batch ofNulls(List<ColumnType> shapes, int rows) {
         boolean[] nulls = new boolean[rows];
         Arrays.fill(nulls, true);
         Column longs = new LongColumn(new long[rows], nulls);
@@ -14,7 +14,7 @@ public record Batch(int rows, List<Column> columns) {
         return new Batch(
                 rows,
                 shapes.stream()
-                        .map(shape -> shape == Shape.LONG ? longs : bytes)
+                        .map(shape -> shape == ColumnType.LONG ? longs : bytes)
                         .toList());
     }
 

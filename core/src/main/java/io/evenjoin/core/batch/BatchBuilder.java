@@ -6,7 +6,7 @@ import java.util.List;
 public final class BatchBuilder {
     private final ColumnBuilder[] columns;
 
-    public BatchBuilder(List<Shape> shapes, int expectedRows) {
+    public BatchBuilder(List<ColumnType> shapes, int expectedRows) {
         columns = new ColumnBuilder[shapes.size()];
         for (int i = 0; i < columns.length; i++) {
             columns[i] = switch (shapes.get(i)) {
@@ -50,9 +50,9 @@ public final class BatchBuilder {
         }
     }
 
-    /** Appends the rows that {@link Packer} packed. */
+    /** Appends the rows that {@link BatchSerializer} packed. */
     public void unpack(byte[] packed, int rows) {
-        Unpacker input = new Unpacker(packed);
+        BatchDeserializer input = new BatchDeserializer(packed);
         for (ColumnBuilder column : columns) {
             column.reserve(rows);
             if (input.hasNulls()) {

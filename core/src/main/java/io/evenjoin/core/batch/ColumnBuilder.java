@@ -25,8 +25,8 @@ public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColum
     /** Fills an empty builder with the source's row {@code i} at {@code targets[i]}, which must be a permutation. */
     abstract void scatter(Column source, int[] targets, int count);
 
-    /** Appends the values, but not the nulls, that {@link Packer} wrote. */
-    abstract void unpack(Unpacker input, int count);
+    /** Appends the values, but not the nulls, that {@link BatchSerializer} wrote. */
+    abstract void unpack(BatchDeserializer input, int count);
 
     abstract long sizeBytes();
 

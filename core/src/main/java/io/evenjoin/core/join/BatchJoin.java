@@ -3,7 +3,7 @@ package io.evenjoin.core.join;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.key.KeyGroups;
-import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.BitSet;
 
@@ -12,19 +12,19 @@ public final class BatchJoin {
     private BatchJoin() {}
 
     /** @param matched gets the rows that find a match, on the sides that the join's type tracks */
-    public static Pieces pairs(JoinSpec spec, PairFilter filter, Both<Batch> batches, Both<BitSet> matched) {
-        Both<Loaded> sides = Both.of(side -> new Loaded(batches.on(side), matched.on(side), 0));
+    public static OutputBatches pairs(JoinSpec spec, PairFilter filter, Both<Batch> batches, Both<BitSet> matched) {
+        Both<LoadedSlice> sides = Both.of(side -> new LoadedSlice(batches.on(side), matched.on(side), 0));
         KeyGroups groups = KeyGroups.of(batches, spec.keys(), spec.hash());
-        PairBalance balance = new PairBalance(
+        PairAccounting balance = new PairAccounting(
                 spec, (long) batches.left().rows() * batches.right().rows());
         balance.grouped(batches, groups);
-        Workspace none = new Workspace(
+        TaskResources none = new TaskResources(
                 0,
                 () -> {
                     throw new IllegalStateException("The kernel spills nothing");
                 },
                 () -> {});
-        Windows windows = spec.band().exists() ? new Windows(spec, batches, groups) : null;
-        return balance.checking(new Pairing(spec, filter, sides, groups, windows, balance, none));
+        BandWindows windows = spec.band().exists() ? new BandWindows(spec, batches, groups) : null;
+        return balance.checking(new PairEnumerator(spec, filter, sides, groups, windows, balance, none));
     }
 }

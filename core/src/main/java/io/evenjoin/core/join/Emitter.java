@@ -7,13 +7,13 @@ import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.TileOutcome.Rest;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
-import io.evenjoin.core.report.PackedRows;
+import io.evenjoin.core.report.PackedRowCounts;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.PackedChunk;
 import io.evenjoin.core.result.PackedTile;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.Pieces;
 import io.evenjoin.core.result.Tile;
-import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.spec.JoinSpec;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -28,12 +28,12 @@ final class Emitter {
     private final JoinSpec spec;
     private final TilePlan tile;
     private final Both<RowCounter> counters = Both.of(side -> new RowCounter());
-    private final Map<Parcel.Id, RoaringBitmap> matched = new HashMap<>();
+    private final Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
     private List<KeyCount> passedOn = List.of();
     private Rest rest = Rest.NONE;
     private long pairs;
     private double bytesEmitted;
-    private PackedRows packed = PackedRows.NONE;
+    private PackedRowCounts packed = PackedRowCounts.NONE;
 
     static final class RowCounter {
         long received;
@@ -49,7 +49,7 @@ final class Emitter {
     }
 
     /** The same pieces, whose bytes are counted as they pass. */
-    Pieces measuring(Pieces pieces) {
+    OutputBatches measuring(OutputBatches pieces) {
         return counting(pieces, piece -> bytesEmitted += piece.bytes());
     }
 
@@ -80,58 +80,58 @@ final class Emitter {
                 rest);
     }
 
-    void received(Both<Spool> received) {
+    void received(Both<SpillableBuffer> received) {
         for (Side side : Side.values()) {
             counters.on(side).received += received.on(side).rows();
         }
     }
 
-    Pieces emit(SpoolJoin join, Both<Spool> spools) {
+    OutputBatches emit(BufferJoin join, Both<SpillableBuffer> spools) {
         for (Side side : Side.values()) {
             counters.on(side).joined += spools.on(side).rows();
         }
-        Pieces matching = join.pairs();
-        Pieces stored = () -> packOrCount(matching.next());
+        OutputBatches matching = join.pairs();
+        OutputBatches stored = () -> packOrCount(matching.next());
         return stored.then(() -> settle(join, Side.LEFT))
                 .then(() -> settle(join, Side.RIGHT))
                 .thenRun(spools.left()::discard)
                 .thenRun(spools.right()::discard);
     }
 
-    private Piece packOrCount(Piece piece) {
+    private OutputBatch packOrCount(OutputBatch piece) {
         if (piece instanceof Tile whole
                 && spec.packs(whole.left().rows(), whole.right().rows())) {
             PackedTile chunks = new PackedTile(whole);
-            packed = packed.plus(new PackedRows(chunks.rows(), BigInteger.valueOf(whole.rows())));
+            packed = packed.plus(new PackedRowCounts(chunks.rows(), BigInteger.valueOf(whole.rows())));
             return chunks;
         }
         pairs += piece == null ? 0 : piece.rows();
         return piece;
     }
 
-    Pieces store(long product, Side side, Spool spool) {
+    OutputBatches store(long product, Side side, SpillableBuffer spool) {
         Iterator<Batch> batches = spool.batches();
         return counting(() -> batches.hasNext() ? new PackedChunk(product, side, batches.next()) : null, chunk -> {
-            packed = packed.plus(new PackedRows(chunk.rows(), BigInteger.ZERO));
+            packed = packed.plus(new PackedRowCounts(chunk.rows(), BigInteger.ZERO));
             counters.on(side).settled += chunk.rows();
         });
     }
 
-    private Pieces settle(SpoolJoin join, Side side) {
+    private OutputBatches settle(BufferJoin join, Side side) {
         if (!spec.type().tracksMatches(side)) {
-            return Pieces.NONE;
+            return OutputBatches.NONE;
         }
         if (!tile.owns(side)) {
             matched.putAll(join.matches(side).byParcel());
-            return Pieces.NONE;
+            return OutputBatches.NONE;
         }
         counters.on(side).settled += join.settledRows(side);
         return counting(join.alone(side), piece -> counters.on(side).alone += piece.rows());
     }
 
-    private static Pieces counting(Pieces pieces, Consumer<Piece> counter) {
+    private static OutputBatches counting(OutputBatches pieces, Consumer<OutputBatch> counter) {
         return () -> {
-            Piece piece = pieces.next();
+            OutputBatch piece = pieces.next();
             if (piece != null) {
                 counter.accept(piece);
             }

@@ -19,7 +19,7 @@ record HeavyKeys(JoinSpec spec, Budget budget) {
     private static final int MAX_KEYS = 16;
 
     /** Exact where the rows fit in memory. Where they do not, a few keys fill the spools, and a sample finds them. */
-    List<KeyCount> in(SpoolJoin join, Both<Spool> spools) {
+    List<KeyCount> in(BufferJoin join, Both<SpillableBuffer> spools) {
         if (!spec.visitsPairs()
                 || budget.equals(Budget.UNLIMITED)
                 || spools.left().rows() == 0
@@ -33,7 +33,7 @@ record HeavyKeys(JoinSpec spec, Budget budget) {
                 .toList();
     }
 
-    private List<KeyCount> counted(SpoolJoin join) {
+    private List<KeyCount> counted(BufferJoin join) {
         KeyGroups groups = join.wholeGroups();
         OutputEstimator estimator = join.wholeEstimator();
         KeyGroups.Members left = groups.members().left();
@@ -54,7 +54,7 @@ record HeavyKeys(JoinSpec spec, Budget budget) {
                         && estimator.of(group, budget.keyOutput()).exceeds(budget.keyOutput()));
     }
 
-    private long routingHash(SpoolJoin join, int leftRow) {
+    private long routingHash(BufferJoin join, int leftRow) {
         BatchBuilder row = new BatchBuilder(spec.shapes().left(), 1);
         row.gather(join.wholeBatch(Side.LEFT), new int[] {leftRow}, 0, 1);
         long[] hash = new long[1];
@@ -62,7 +62,7 @@ record HeavyKeys(JoinSpec spec, Budget budget) {
         return hash[0];
     }
 
-    private List<KeyCount> sampled(Both<Spool> spools) {
+    private List<KeyCount> sampled(Both<SpillableBuffer> spools) {
         List<Profile> profiles = new ArrayList<>();
         for (Side side : Side.values()) {
             KeySampler sampler = new KeySampler(side, spec.keys().on(side), spec.hash(), 1);

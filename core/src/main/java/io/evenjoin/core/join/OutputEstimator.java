@@ -6,9 +6,9 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.KeyGroups;
 import io.evenjoin.core.key.KeyGroups.Members;
+import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.PackedTile;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.SplittableRandom;
@@ -30,7 +30,7 @@ final class OutputEstimator {
     private final PairFilter filter;
     private final Both<Batch> batches;
     private final KeyGroups groups;
-    private final Windows windows;
+    private final BandWindows windows;
     private final Side outerSide;
     private final double maxPairBytes;
     private final SplittableRandom random;
@@ -38,13 +38,13 @@ final class OutputEstimator {
     private int sampled;
 
     /** @param windows null if there is no band */
-    OutputEstimator(JoinSpec spec, PairFilter filter, Both<Batch> batches, KeyGroups groups, Windows windows) {
+    OutputEstimator(JoinSpec spec, PairFilter filter, Both<Batch> batches, KeyGroups groups, BandWindows windows) {
         this.spec = spec;
         this.filter = filter;
         this.batches = batches;
         this.groups = groups;
         this.windows = windows;
-        outerSide = Windows.outerSide(spec);
+        outerSide = BandWindows.outerSide(spec);
         maxPairBytes = (double) (batches.left().maxRowBytes() + batches.right().maxRowBytes());
         random = new SplittableRandom(spec.hash().seed());
     }
@@ -79,7 +79,7 @@ final class OutputEstimator {
         Both<Tile.Chunk> chunks =
                 Both.of(side -> Tile.Chunk.of(batches.on(side), groups.members().on(side), group));
         Tile tile = new Tile(chunks.left(), chunks.right());
-        Piece piece = spec.packs(tile.left().rows(), tile.right().rows()) ? new PackedTile(tile) : tile;
+        OutputBatch piece = spec.packs(tile.left().rows(), tile.right().rows()) ? new PackedTile(tile) : tile;
         return new Volume((double) piece.rows(), piece.bytes());
     }
 
@@ -125,12 +125,12 @@ final class OutputEstimator {
         if (sampled == 0) {
             return Volume.NONE;
         }
-        Pairs passed = pairs(filter.retain(pairs(sampled)));
+        RowPairs passed = pairs(filter.retain(pairs(sampled)));
         sampled = 0;
         return new Volume(passed.count(), passed.bytes());
     }
 
-    private Pairs pairs(int count) {
-        return new Pairs(batches.left(), sample.left(), batches.right(), sample.right(), count);
+    private RowPairs pairs(int count) {
+        return new RowPairs(batches.left(), sample.left(), batches.right(), sample.right(), count);
     }
 }

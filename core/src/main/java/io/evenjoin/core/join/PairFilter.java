@@ -1,10 +1,10 @@
 package io.evenjoin.core.join;
 
-import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.RowPairs;
 
 /** The part of the ON clause that is not an equality of keys. */
 @FunctionalInterface
 public interface PairFilter {
     /** Moves the pairs that pass to the front of the two arrays, and returns their number. */
-    int retain(Pairs candidates);
+    int retain(RowPairs candidates);
 }

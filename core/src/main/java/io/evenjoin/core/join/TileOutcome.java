@@ -4,9 +4,9 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
-import io.evenjoin.core.report.PackedRows;
+import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.shuffle.KeyOrder;
-import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -19,25 +19,25 @@ import org.roaringbitmap.RoaringBitmap;
  * @param pairs the pairs emitted, apart from packed ones
  * @param matched for a side that this tile does not own, the rows that found a match here
  * @param passedOn the keys left for the next round
- * @param bytesEmitted the sum of its pieces' {@link io.evenjoin.core.result.Piece#bytes}
+ * @param bytesEmitted the sum of its pieces' {@link io.evenjoin.core.result.OutputBatch#bytes}
  */
 public record TileOutcome(
         long pairs,
         Both<Rows> rows,
-        Map<Parcel.Id, RoaringBitmap> matched,
+        Map<ShuffleBlock.Id, RoaringBitmap> matched,
         List<KeyCount> passedOn,
         long spilledBytes,
-        PackedRows packed,
+        PackedRowCounts packed,
         double bytesEmitted,
         Rest rest)
         implements Serializable {
     public TileOutcome(
             long pairs,
             Both<Rows> rows,
-            Map<Parcel.Id, RoaringBitmap> matched,
+            Map<ShuffleBlock.Id, RoaringBitmap> matched,
             List<KeyCount> passedOn,
             long spilledBytes) {
-        this(pairs, rows, matched, passedOn, spilledBytes, PackedRows.NONE, 0, Rest.NONE);
+        this(pairs, rows, matched, passedOn, spilledBytes, PackedRowCounts.NONE, 0, Rest.NONE);
     }
 
     /**

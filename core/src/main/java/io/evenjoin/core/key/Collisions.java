@@ -21,7 +21,7 @@ final class Collisions {
     record Candidates(List<Column> own, List<Column> first, int[] firstRows) {
         boolean agree() {
             for (int part = 0; part < own.size(); part++) {
-                if (!Agreement.holds(own.get(part), first.get(part), firstRows)) {
+                if (!KeyEquality.holds(own.get(part), first.get(part), firstRows)) {
                     return false;
                 }
             }

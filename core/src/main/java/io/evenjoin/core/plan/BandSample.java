@@ -2,7 +2,7 @@ package io.evenjoin.core.plan;
 
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.SortedLongs;
-import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.Band;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** An even sample of some parcels' rows along a band, indexed by bound. Each sampled row stands for as many rows. */
 record BandSample(Band band, Side side, long[][] values, double rowsEach) {
-    static BandSample of(Band band, Side side, List<Parcel> parcels, int maxSize) {
+    static BandSample of(Band band, Side side, List<ShuffleBlock> parcels, int maxSize) {
         long rows = ShuffleCounts.total(parcels).rows();
         long available = parcels.stream()
                 .mapToLong(parcel -> parcel.spread().sample()[0].length)
@@ -21,7 +21,7 @@ record BandSample(Band band, Side side, long[][] values, double rowsEach) {
         long[][] values = new long[band.bounds().size()][size];
         long rowsSoFar = 0;
         int taken = 0;
-        for (Parcel parcel : parcels) {
+        for (ShuffleBlock parcel : parcels) {
             rowsSoFar += parcel.rows();
             long[][] sample = parcel.spread().sample();
             for (int i = 0; taken < Math.round((double) rowsSoFar / (double) rows * size); i++, taken++) {
@@ -41,7 +41,7 @@ record BandSample(Band band, Side side, long[][] values, double rowsEach) {
      * Values that divide this side into lanes of about equal load. A value with more than one lane's load repeats, and so
      * gets several.
      */
-    long[] cuts(BandSample other, Limits limits, int lanesPerTask, int maxLanes) {
+    long[] cuts(BandSample other, TaskLimits limits, int lanesPerTask, int maxLanes) {
         double[] tasks = Arrays.stream(partners(other))
                 .map(partners -> rowsEach * (1.0 / (double) limits.taskRows() + partners / limits.taskPairs()))
                 .toArray();

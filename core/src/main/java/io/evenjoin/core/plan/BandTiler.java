@@ -8,7 +8,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
-import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
@@ -49,17 +49,17 @@ final class BandTiler {
 
     private final JoinSpec spec;
     private final Band band;
-    private final Limits limits;
+    private final TaskLimits limits;
     private final ShuffleCounts counts;
     private final List<Tile> tiles = new ArrayList<>();
     private BigInteger prunedPairs = BigInteger.ZERO;
     private double rowsAffordable;
     private boolean tooCoarse;
 
-    private record Tile(Both<List<Parcel>> parcels, double pairs) {}
+    private record Tile(Both<List<ShuffleBlock>> parcels, double pairs) {}
 
     /** For one key. */
-    BandTiler(JoinSpec spec, Limits limits, ShuffleCounts counts) {
+    BandTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts) {
         this.spec = spec;
         this.limits = limits;
         this.counts = counts;
@@ -67,7 +67,7 @@ final class BandTiler {
     }
 
     /** An estimate, from the parcels' samples. */
-    static double pairs(JoinSpec spec, Both<List<Parcel>> parcels) {
+    static double pairs(JoinSpec spec, Both<List<ShuffleBlock>> parcels) {
         if (!spec.visitsPairs() || parcels.left().isEmpty() || parcels.right().isEmpty()) {
             return 0;
         }
@@ -75,9 +75,9 @@ final class BandTiler {
         return samples.left().pairs(samples.right());
     }
 
-    Tiling tile(KeyCount key, Both<List<Parcel>> unsorted) {
+    Tiling tile(KeyCount key, Both<List<ShuffleBlock>> unsorted) {
         // Lanes by range are in order already, and within each the mappers' order lets a part be fetched in one span.
-        Both<List<Parcel>> parcels = counts.routes().cutsByRange(key.hash())
+        Both<List<ShuffleBlock>> parcels = counts.routes().cutsByRange(key.hash())
                 ? unsorted
                 : unsorted.map(each -> each.stream()
                         .sorted(Comparator.comparingLong(
@@ -122,8 +122,8 @@ final class BandTiler {
         return (tooCoarse || rowsAffordable < 0) && counts.routes().round() < LAST_ROUND;
     }
 
-    private void halve(Both<List<Parcel>> all) {
-        Both<List<Parcel>> parcels = Both.of(side -> canMatch(side, all));
+    private void halve(Both<List<ShuffleBlock>> all) {
+        Both<List<ShuffleBlock>> parcels = Both.of(side -> canMatch(side, all));
         prunedPairs = prunedPairs.add(area(all).subtract(area(parcels)));
         if (parcels.left().isEmpty() || parcels.right().isEmpty() || givesUp()) {
             return;
@@ -141,14 +141,14 @@ final class BandTiler {
                 return;
             }
         }
-        for (List<Parcel> half : Chunking.halves(parcels.on(larger))) {
+        for (List<ShuffleBlock> half : Chunking.halves(parcels.on(larger))) {
             halve(Both.of(side -> side == larger ? half : parcels.on(side)));
         }
     }
 
     /** The side's parcels whose best value in each bound passes against the other side's best. */
-    private List<Parcel> canMatch(Side side, Both<List<Parcel>> parcels) {
-        List<Parcel> kept = new ArrayList<>(parcels.on(side));
+    private List<ShuffleBlock> canMatch(Side side, Both<List<ShuffleBlock>> parcels) {
+        List<ShuffleBlock> kept = new ArrayList<>(parcels.on(side));
         for (int i = 0; i < band.bounds().size(); i++) {
             int index = i;
             Band.Bound bound = band.bounds().get(index);
@@ -162,22 +162,22 @@ final class BandTiler {
         return kept;
     }
 
-    private static long best(Parcel parcel, int bound, boolean lesser) {
+    private static long best(ShuffleBlock parcel, int bound, boolean lesser) {
         return (lesser ? parcel.spread().least() : parcel.spread().greatest())[bound];
     }
 
-    private static Side largerDivisibleSide(Both<List<Parcel>> parcels) {
+    private static Side largerDivisibleSide(Both<List<ShuffleBlock>> parcels) {
         Both<Long> bytes = parcels.map(
                 each -> each.size() == 1 ? 0 : ShuffleCounts.total(each).bytes());
         return bytes.left() >= bytes.right() ? LEFT : RIGHT;
     }
 
-    private static long rows(Both<List<Parcel>> parcels) {
+    private static long rows(Both<List<ShuffleBlock>> parcels) {
         return ShuffleCounts.total(parcels.left()).rows()
                 + ShuffleCounts.total(parcels.right()).rows();
     }
 
-    private static BigInteger area(Both<List<Parcel>> parcels) {
+    private static BigInteger area(Both<List<ShuffleBlock>> parcels) {
         Both<BigInteger> rows =
                 parcels.map(each -> BigInteger.valueOf(ShuffleCounts.total(each).rows()));
         return rows.left().multiply(rows.right());

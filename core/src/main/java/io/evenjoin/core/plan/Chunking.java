@@ -1,7 +1,7 @@
 package io.evenjoin.core.plan;
 
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,16 +10,16 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** One side of a key, with its parcels grouped into chunks. No chunk is empty. */
-public record Chunking(List<List<Parcel>> chunks) {
+public record Chunking(List<List<ShuffleBlock>> chunks) {
     /** At most {@code count} chunks, as even in rows and in bytes as the parcels allow. */
-    public static Chunking even(List<Parcel> parcels, long count) {
+    public static Chunking even(List<ShuffleBlock> parcels, long count) {
         Volume total = ShuffleCounts.total(parcels).volume();
         double weight = parcels.stream()
                 .mapToDouble(parcel -> parcel.tally().volume().over(total))
                 .sum();
-        Map<Long, List<Parcel>> chunks = new TreeMap<>();
+        Map<Long, List<ShuffleBlock>> chunks = new TreeMap<>();
         double before = 0;
-        for (Parcel parcel : parcels) {
+        for (ShuffleBlock parcel : parcels) {
             double part = parcel.tally().volume().over(total) / weight;
             chunks.computeIfAbsent((long) ((before + part / 2) * count), any -> new ArrayList<>())
                     .add(parcel);
@@ -29,8 +29,8 @@ public record Chunking(List<List<Parcel>> chunks) {
     }
 
     /** Chunks of about {@code rows} rows or fewer, each of them on one worker's disk. */
-    public static Chunking inPlace(List<Parcel> parcels, long rows, ShuffleCounts counts) {
-        List<List<Parcel>> chunks = new ArrayList<>();
+    public static Chunking inPlace(List<ShuffleBlock> parcels, long rows, ShuffleCounts counts) {
+        List<List<ShuffleBlock>> chunks = new ArrayList<>();
         parcels.stream()
                 .collect(Collectors.groupingBy(counts::holder, TreeMap::new, Collectors.toList()))
                 .values()
@@ -40,7 +40,7 @@ public record Chunking(List<List<Parcel>> chunks) {
     }
 
     /** Two parts of two or more parcels. It cuts between lanes where it can, since a whole lane is one fetch. */
-    static List<List<Parcel>> halves(List<Parcel> parcels) {
+    static List<List<ShuffleBlock>> halves(List<ShuffleBlock> parcels) {
         double total = (double) ShuffleCounts.total(parcels).rows();
         int best = 1;
         double leastCost = Double.MAX_VALUE;

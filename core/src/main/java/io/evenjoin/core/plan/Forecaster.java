@@ -2,7 +2,7 @@ package io.evenjoin.core.plan;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.profile.KeyCensus;
+import io.evenjoin.core.profile.ExactKeyCounts;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.Forecast;
@@ -21,17 +21,17 @@ public record Forecaster(Planner planner, Profile profile) {
     private static final int MAX_COUNTED_KEYS = 1 << 14;
 
     /** What the second pass must count. */
-    public KeyCensus.Request request() {
-        return new KeyCensus.Request(planner.spec().hash(), frequentKeys(), oneIn());
+    public ExactKeyCounts.Request request() {
+        return new ExactKeyCounts.Request(planner.spec().hash(), frequentKeys(), oneIn());
     }
 
-    public Forecast forecast(KeyCensus census, int workers) {
+    public Forecast forecast(ExactKeyCounts census, int workers) {
         JoinSpec spec = planner.spec();
         Routes routes = planner.firstRound(profile);
         long rows = profile.rows().left() + profile.rows().right();
         double pairs =
                 census.chosen().values().stream().mapToDouble(planner::pairs).sum();
-        Limits limits = Limits.of(spec.tuning(), routes.buckets(), rows, pairs);
+        TaskLimits limits = TaskLimits.of(spec.tuning(), routes.buckets(), rows, pairs);
         List<HotKey> hotKeys = census.chosen().values().stream()
                 .filter(key -> limits.isHot((double) (key.leftRows() + key.rightRows()), planner.pairs(key)))
                 .map(key -> describe(key, census.labels().get(key.hash()), limits))
@@ -73,7 +73,7 @@ public record Forecaster(Planner planner, Profile profile) {
                 .toArray();
     }
 
-    private HotKey describe(KeyCount key, String label, Limits limits) {
+    private HotKey describe(KeyCount key, String label, TaskLimits limits) {
         Grid grid = planner.grid(key, limits);
         KeyPath path = Tiler.pathOf(key, grid);
         return new HotKey(

@@ -20,7 +20,7 @@ public record Grid(int leftChunks, int rightChunks) {
     /** One side of a key. */
     public record Size(long rows, double bytes) {}
 
-    public static Grid of(Size left, Size right, double pairs, Limits limits) {
+    public static Grid of(Size left, Size right, double pairs, TaskLimits limits) {
         double tiles = Math.ceil(
                 Math.max(pairs / limits.taskPairs(), (double) (left.rows() + right.rows()) / limits.taskRows()));
         boolean leftIsLarger = left.bytes() >= right.bytes();

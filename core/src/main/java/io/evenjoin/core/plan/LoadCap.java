@@ -34,14 +34,14 @@ public final class LoadCap {
     private static final double TIE = 1.05;
 
     /** The cap holds for each of these, since a guess at the output may be right for some tasks and not for others. */
-    private static final List<ToDoubleFunction<Demand>> MEASURES = List.of(
-            Demand::rows,
-            Demand::load,
+    private static final List<ToDoubleFunction<TaskCost>> MEASURES = List.of(
+            TaskCost::rows,
+            TaskCost::load,
             task -> task.certain().rows(),
-            Demand::bytes,
+            TaskCost::bytes,
             task -> task.certain().bytes());
 
-    private final List<Demand> tasks;
+    private final List<TaskCost> tasks;
     private final List<Worker> preferred;
     private final Worker[] owners;
     private final int placedWorkers;
@@ -55,11 +55,11 @@ public final class LoadCap {
      * @param workers at least one
      * @param earlierLoads by worker name, from the job's earlier stages
      */
-    public LoadCap(List<Demand> tasks, List<Worker> workers, int coresPerWorker, Map<String, Volume> earlierLoads) {
+    public LoadCap(List<TaskCost> tasks, List<Worker> workers, int coresPerWorker, Map<String, Volume> earlierLoads) {
         this.tasks = tasks;
         this.coresPerWorker = coresPerWorker;
         placedWorkers = workers.size();
-        allStageRows = tasks.stream().mapToDouble(Demand::rows).sum();
+        allStageRows = tasks.stream().mapToDouble(TaskCost::rows).sum();
         preferred = Placement.of(tasks, workers, earlierLoads);
         owners = preferred.toArray(Worker[]::new);
         for (Worker worker : workers) {

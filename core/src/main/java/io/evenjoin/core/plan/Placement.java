@@ -29,13 +29,13 @@ final class Placement {
     /** A worker gets less than the others only if it would else end above this many times the average. That costs time. */
     private static final double TOLERATED_EXCESS = 1.25;
 
-    private final List<Demand> tasks;
+    private final List<TaskCost> tasks;
     private final List<Worker> workers;
     private final Volume[] totalLoads;
     private final int[] homes;
     private final Map<String, List<Integer>> workersByName = new HashMap<>();
 
-    private Placement(List<Demand> tasks, List<Worker> workers, Map<String, Volume> earlierLoads) {
+    private Placement(List<TaskCost> tasks, List<Worker> workers, Map<String, Volume> earlierLoads) {
         this.tasks = tasks;
         this.workers = workers;
         homes = new int[tasks.size()];
@@ -56,7 +56,7 @@ final class Placement {
      * @param workers at least one
      * @param earlierLoads by worker name, from the job's earlier stages
      */
-    static List<Worker> of(List<Demand> tasks, List<Worker> workers, Map<String, Volume> earlierLoads) {
+    static List<Worker> of(List<TaskCost> tasks, List<Worker> workers, Map<String, Volume> earlierLoads) {
         Placement placement = new Placement(tasks, workers, earlierLoads);
         int[] products = IntStream.range(0, tasks.size())
                 .filter(task -> tasks.get(task).isProduct())

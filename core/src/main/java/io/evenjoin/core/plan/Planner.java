@@ -43,12 +43,12 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     public Routes firstRound(Profile profile) {
         int buckets = buckets(profile);
         double pairs = profile.keys().stream().mapToDouble(this::pairs).sum();
-        Limits limits = Limits.of(
+        TaskLimits limits = TaskLimits.of(
                 spec.tuning(), buckets, profile.rows().left() + profile.rows().right(), pairs);
         return routes(
                 1,
                 buckets,
-                new Shortlist(this, limits, profile.unseenRows()).of(profile.keys()),
+                new HotKeySelector(this, limits, profile.unseenRows()).of(profile.keys()),
                 Map.of(),
                 new long[0],
                 limits);
@@ -61,7 +61,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
      * @param joinedBelow see {@link Routes}
      */
     public Routes laterRound(
-            int round, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, long[] joinedBelow, Limits limits) {
+            int round, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, long[] joinedBelow, TaskLimits limits) {
         int buckets = Math.max(
                 joinedBelow.length,
                 Math.min(
@@ -75,7 +75,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
      *
      * @param passingPairs those that the join's condition lets through
      */
-    public Both<Double> tileRows(KeyCount key, double passingPairs, Limits limits) {
+    public Both<Double> tileRows(KeyCount key, double passingPairs, TaskLimits limits) {
         Both<Grid.Size> sizes = sizes(key);
         Grid grid = Grid.of(sizes.left(), sizes.right(), (double) key.leftRows() * (double) key.rightRows(), limits);
         double alongBand = Math.max(
@@ -86,7 +86,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     }
 
     /** The most rows that a parcel of this side of the key should have. */
-    public long parcelRows(KeyCount key, Side side, Limits limits) {
+    public long parcelRows(KeyCount key, Side side, TaskLimits limits) {
         return Math.max(1, key.rows(side) / grid(key, limits).chunks(side) / PARCELS_PER_CHUNK);
     }
 
@@ -94,7 +94,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
      * The limits of these keys' tiles. Tiles four times as large copy half as many bytes, and are harder to spread evenly;
      * so they grow only if that keeps the job within 1.5 times the bytes of a plain hash shuffle.
      */
-    public Limits sparingBytes(Limits limits, Collection<KeyCount> keys, double inputBytes) {
+    public TaskLimits sparingBytes(TaskLimits limits, Collection<KeyCount> keys, double inputBytes) {
         return TILE_SIZES.stream()
                 .map(limits::withPairsTimes)
                 .filter(grown -> keys.stream()
@@ -105,7 +105,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
                 .orElse(limits);
     }
 
-    private double copiedBytes(KeyCount key, Limits limits) {
+    private double copiedBytes(KeyCount key, TaskLimits limits) {
         Grid grid = grid(key, limits);
         return spec.packing().storesChunks() && spec.packs(key.leftRows(), key.rightRows())
                 ? 0
@@ -114,7 +114,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
                         .sum();
     }
 
-    Grid grid(KeyCount key, Limits limits) {
+    Grid grid(KeyCount key, TaskLimits limits) {
         if (spec.packs(key.leftRows(), key.rightRows())) {
             Both<Integer> chunks = Both.of(side -> (int) ((key.rows(side) - 1) / limits.taskRows() + 1));
             return new Grid(chunks.left(), chunks.right());
@@ -133,7 +133,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
             List<KeyCount> keys,
             Map<Long, Both<long[]>> cuts,
             long[] joinedBelow,
-            Limits limits) {
+            TaskLimits limits) {
         List<HotRoute> hotRoutes = new ArrayList<>();
         int slots = Routes.firstHotSlot(buckets);
         for (KeyCount key : keys) {
@@ -145,7 +145,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         return new Routes(round, buckets, hotRoutes, slots, joinedBelow);
     }
 
-    private Lanes lanes(KeyCount key, Side side, int firstSlot, Map<Long, Both<long[]>> cuts, Limits limits) {
+    private Lanes lanes(KeyCount key, Side side, int firstSlot, Map<Long, Both<long[]>> cuts, TaskLimits limits) {
         if (cuts.containsKey(key.hash())) {
             return new Routes.ByRange(firstSlot, cuts.get(key.hash()).on(side));
         }

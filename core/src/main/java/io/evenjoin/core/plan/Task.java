@@ -2,7 +2,7 @@ package io.evenjoin.core.plan;
 
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.shuffle.Fetch;
-import io.evenjoin.core.shuffle.Tally;
+import io.evenjoin.core.shuffle.RowStats;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -11,32 +11,32 @@ import java.util.List;
 import java.util.Map;
 
 /** Tiles that one worker joins one after another. */
-public record Task(List<TilePlan> tiles, Demand demand) {
+public record Task(List<TilePlan> tiles, TaskCost demand) {
     /** A parcel from another machine takes about a millisecond, however few rows it has. */
     private static final int MAX_PACKED_PARCELS = 1024;
 
     public static Task of(TilePlan tile, double pairs, List<String> holders) {
-        return of(tile, Tally.output(tile.fetch().expected(), pairs), holders);
+        return of(tile, RowStats.output(tile.fetch().expected(), pairs), holders);
     }
 
     public static Task of(TilePlan tile, Volume output, List<String> holders) {
         Fetch fetch = tile.fetch();
         return new Task(
                 List.of(tile),
-                new Demand(fetch.rows(), output.rows(), (double) fetch.bytes() + output.bytes(), holders));
+                new TaskCost(fetch.rows(), output.rows(), (double) fetch.bytes() + output.bytes(), holders));
     }
 
     /** For a tile that may emit nothing of this. */
     static Task ofGuessed(TilePlan tile, Volume output, List<String> holders) {
-        Demand guess = of(tile, output, holders).demand();
+        TaskCost guess = of(tile, output, holders).demand();
         return new Task(
                 List.of(tile),
-                new Demand(
+                new TaskCost(
                         guess.rows(), guess.pairs(), guess.bytes(), tile.fetch().volume(), holders));
     }
 
     /** Merges light tasks that want the same worker, since each task costs a launch and a file. */
-    public static List<Task> pack(List<Task> tasks, Limits limits) {
+    public static List<Task> pack(List<Task> tasks, TaskLimits limits) {
         List<Task> packed = new ArrayList<>();
         Map<List<String>, Task> open = new LinkedHashMap<>();
         for (Task task : tasks.stream()
@@ -47,7 +47,7 @@ public record Task(List<TilePlan> tiles, Demand demand) {
             boolean fits = merged.demand.rows() <= limits.taskRows()
                     && merged.demand.pairs() <= limits.taskPairs()
                     && merged.demand.bytes()
-                            <= Limits.TOLERATED_WIDTH * limits.taskLoad().bytes()
+                            <= TaskLimits.TOLERATED_WIDTH * limits.taskLoad().bytes()
                     && merged.parcels() <= MAX_PACKED_PARCELS;
             if (earlier != null && !fits) {
                 packed.add(earlier);

@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.plan.TilePlan.Chunks;
 import io.evenjoin.core.shuffle.Fetch;
-import io.evenjoin.core.shuffle.Tally;
+import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,22 +18,22 @@ import java.util.stream.IntStream;
  *   a condition     it gets a budget --&gt; it finds more, and emits nothing  ----+
  * </pre>
  */
-public record TileBudgets(JoinSpec spec, Limits limits) {
+public record TileBudgets(JoinSpec spec, TaskLimits limits) {
     private static final int TOLERATED_OVERLOAD = 2;
 
     /** An estimate from the parcels' samples may be this much too low without costing a stage. */
     private static final double TOLERATED_ERROR = 1.5;
 
     /** The output that so many candidate pairs of these rows are sure to make, or under a band are estimated to. */
-    public static Volume expectedOutput(JoinSpec spec, Both<Tally> rows, double pairs) {
+    public static Volume expectedOutput(JoinSpec spec, Both<RowStats> rows, double pairs) {
         if (spec.filtered() || !spec.type().emitsPairs()) {
             return Volume.NONE;
         }
-        return isPacked(spec, rows) ? rows.left().plus(rows.right()).volume() : Tally.output(rows, pairs);
+        return isPacked(spec, rows) ? rows.left().plus(rows.right()).volume() : RowStats.output(rows, pairs);
     }
 
     /** The tasks that stand for one tile. */
-    public List<Task> plan(Chunks tile, Demand demand) {
+    public List<Task> plan(Chunks tile, TaskCost demand) {
         Volume expected = expectedOutput(spec, tile.fetch().expected(), demand.pairs());
         if (!spec.conditional() && !isPacked(spec, tile.fetch().expected())) {
             return spread(tile, expected, demand.holders());
@@ -56,7 +56,11 @@ public record TileBudgets(JoinSpec spec, Limits limits) {
         int count = (int) Math.ceil(overload);
         return IntStream.range(0, count)
                 .mapToObj(index -> new Chunks(
-                        tile.fetch(), tile.path(), Both.of(side -> true), new Share(index, count), Volume.UNLIMITED))
+                        tile.fetch(),
+                        tile.path(),
+                        Both.of(side -> true),
+                        new TileShare(index, count),
+                        Volume.UNLIMITED))
                 .map(share -> Task.of(share, output.times(1.0 / count), List.of()))
                 .toList();
     }
@@ -65,7 +69,7 @@ public record TileBudgets(JoinSpec spec, Limits limits) {
      * The room beyond the expected grows with the tile, so that a worker with many small tiles has no more of it. A tile
      * that is expected to be too heavy finds out by how much.
      */
-    private Volume budget(Demand demand, Fetch fetch, Volume expected) {
+    private Volume budget(TaskCost demand, Fetch fetch, Volume expected) {
         double part =
                 Math.max((double) demand.rows() / (double) limits.taskRows(), demand.pairs() / limits.taskPairs());
         return expected.times(TOLERATED_ERROR)
@@ -74,7 +78,7 @@ public record TileBudgets(JoinSpec spec, Limits limits) {
                 .atLeast(fetch.volume());
     }
 
-    private static boolean isPacked(JoinSpec spec, Both<Tally> rows) {
+    private static boolean isPacked(JoinSpec spec, Both<RowStats> rows) {
         return spec.packs(rows.left().rows(), rows.right().rows());
     }
 }

@@ -6,7 +6,7 @@ import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.KeyOrder;
-import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -43,9 +43,9 @@ public sealed interface TilePlan extends Serializable {
      * @param shared whether a side's rows are in other tiles too; then this one reports their matches and pads nothing
      * @param budget if it finds that it would emit more, it emits nothing and reports how much
      */
-    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, Share share, Volume budget) implements TilePlan {
+    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, TileShare share, Volume budget) implements TilePlan {
         public Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared) {
-            this(fetch, path, shared, Share.WHOLE, Volume.UNLIMITED);
+            this(fetch, path, shared, TileShare.WHOLE, Volume.UNLIMITED);
         }
 
         public Chunks withBudget(Volume output) {
@@ -58,7 +58,7 @@ public sealed interface TilePlan extends Serializable {
      *
      * @param matched each parcel's rows that found a match
      */
-    record Padding(Fetch fetch, Map<Parcel.Id, RoaringBitmap> matched) implements TilePlan {}
+    record Padding(Fetch fetch, Map<ShuffleBlock.Id, RoaringBitmap> matched) implements TilePlan {}
 
     /** One chunk of a giant key, to be stored as it is. All its rows have partners. */
     record Packed(Fetch fetch, long product) implements TilePlan {}

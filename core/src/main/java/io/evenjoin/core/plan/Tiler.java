@@ -9,7 +9,7 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Fetch;
-import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import java.math.BigInteger;
@@ -29,18 +29,18 @@ import java.util.stream.Stream;
  *      L2  | t3 | t4 |                    worker 3:  its own L x all R
  *
  *   Parcels too coarse for the grid       Only R travels, to every holder.       Both travel, to few workers.
- *   are cut again in the next round.      {@link Broadcasts} chooses between these two.
+ *   are cut again in the next round.      {@link BroadcastPolicy} chooses between these two.
  * </pre>
  */
-public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadcasts broadcasts) {
+public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts) {
     /** A side with this many times fewer rows, that needs no cutting, is "a few partners". */
     private static final int FEW_PARTNERS_RATIO = 32;
 
     private static final int TOLERATED_OVERLOAD = 2;
 
     /** The key has rows on both sides. */
-    public Tiling tile(KeyCount key, Both<List<Parcel>> parcels) {
-        Limits ofKey = limits.forKey(ShuffleCounts.total(parcels.left())
+    public Tiling tile(KeyCount key, Both<List<ShuffleBlock>> parcels) {
+        TaskLimits ofKey = limits.forKey(ShuffleCounts.total(parcels.left())
                 .plus(ShuffleCounts.total(parcels.right()))
                 .volume());
         if (planner.spec().band().exists()) {
@@ -53,14 +53,14 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
         return tile(key, parcels, planner.grid(key, ofKey));
     }
 
-    private Tiling tile(KeyCount key, Both<List<Parcel>> parcels, Grid grid) {
+    private Tiling tile(KeyCount key, Both<List<ShuffleBlock>> parcels, Grid grid) {
         Both<Chunking> chunks = chunks(parcels, grid);
         Side hot = key.leftRows() >= key.rightRows() ? LEFT : RIGHT;
         KeyPath path = pathOf(key, grid);
         if (planner.spec().packing().storesChunks()
                 && planner.spec().packs(key.leftRows(), key.rightRows())
                 && counts.isOneKey(key.hash())) {
-            return new KeyPacker(limits, counts).pack(key, path, parcels);
+            return new PackedKeyPlanner(limits, counts).pack(key, path, parcels);
         }
         if (path == KeyPath.HOT_IN_ONE) {
             Chunking inPlace = Chunking.inPlace(parcels.on(hot), idealRows(key, grid, hot), counts);
@@ -73,7 +73,7 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
     }
 
     /** How many pairs a key's tiles will look at. */
-    public static double pairs(JoinSpec spec, KeyCount key, Both<List<Parcel>> parcels) {
+    public static double pairs(JoinSpec spec, KeyCount key, Both<List<ShuffleBlock>> parcels) {
         return spec.band().exists() ? BandTiler.pairs(spec, parcels) : spec.pairs(key.leftRows(), key.rightRows());
     }
 
@@ -86,8 +86,8 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
     private Tiling tiling(KeyCount key, KeyPath path, Both<Chunking> chunks, Optional<Side> stays) {
         Both<Boolean> shared = Both.of(side -> chunks.on(side.other()).count() > 1);
         List<Task> tiles = new ArrayList<>();
-        for (List<Parcel> left : chunks.left().chunks()) {
-            for (List<Parcel> right : chunks.right().chunks()) {
+        for (List<ShuffleBlock> left : chunks.left().chunks()) {
+            for (List<ShuffleBlock> right : chunks.right().chunks()) {
                 Fetch fetch = counts.fetch(new Both<>(left, right));
                 double pairs = planner.spec()
                         .pairs(
@@ -113,7 +113,7 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
     }
 
     /** A key that a bucket passed on lies on one worker, and need not travel again. */
-    private List<String> onlyHolder(List<Parcel> left, List<Parcel> right) {
+    private List<String> onlyHolder(List<ShuffleBlock> left, List<ShuffleBlock> right) {
         int mapper = left.get(0).id().mapper();
         boolean together = Stream.concat(left.stream(), right.stream())
                 .allMatch(each -> each.id().mapper() == mapper);
@@ -128,7 +128,7 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
     }
 
     /** Each round shrinks the parcels towards the planner's size, so this is what ends the tree. */
-    private boolean canBeCutFiner(KeyCount key, Grid grid, Both<List<Parcel>> parcels) {
+    private boolean canBeCutFiner(KeyCount key, Grid grid, Both<List<ShuffleBlock>> parcels) {
         for (Side side : Side.values()) {
             long wanted = planner.parcelRows(key, side, limits);
             if (grid.chunks(side) > 1 && parcels.on(side).stream().anyMatch(each -> each.rows() > 2 * wanted)) {
@@ -138,7 +138,7 @@ public record Tiler(Planner planner, Limits limits, ShuffleCounts counts, Broadc
         return false;
     }
 
-    private static Both<Chunking> chunks(Both<List<Parcel>> parcels, Grid grid) {
+    private static Both<Chunking> chunks(Both<List<ShuffleBlock>> parcels, Grid grid) {
         return Both.of(side -> Chunking.even(parcels.on(side), grid.chunks(side)));
     }
 

@@ -7,9 +7,9 @@ import java.math.BigInteger;
  * packed products as packed.
  */
 public record RowCounts(
-        long left, long right, long hotInBoth, long hotInOne, long cold, long padding, PackedRows packed) {
+        long left, long right, long hotInBoth, long hotInOne, long cold, long padding, PackedRowCounts packed) {
     public RowCounts(long left, long right, long hotInBoth, long hotInOne, long cold, long padding) {
-        this(left, right, hotInBoth, hotInOne, cold, padding, PackedRows.NONE);
+        this(left, right, hotInBoth, hotInOne, cold, padding, PackedRowCounts.NONE);
     }
 
     /** The rows of the join. */

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param product a positive number that stands for the key
  */
-public record PackedChunk(long product, Side side, Batch batch) implements Piece {
+public record PackedChunk(long product, Side side, Batch batch) implements OutputBatch {
     @Override
     public Batch batch(Side wanted) {
         return wanted == side ? batch : new Batch(0, List.of());

@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Side;
 
 /** A tile that is to be stored as its two chunks, and as a product of its own. */
-public record PackedTile(Tile tile) implements Piece {
+public record PackedTile(Tile tile) implements OutputBatch {
     @Override
     public Batch batch(Side side) {
         return tile.batch(side);

@@ -3,10 +3,10 @@ package io.evenjoin.core.round;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.plan.Chunking;
-import io.evenjoin.core.plan.Limits;
 import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TaskLimits;
 import io.evenjoin.core.plan.TilePlan;
-import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinType;
 import java.util.ArrayList;
@@ -30,25 +30,25 @@ import org.roaringbitmap.RoaringBitmap;
 final class PaddingPlan {
     private final JoinType type;
     private final ShuffleCounts counts;
-    private final Limits limits;
-    private final Ledger ledger;
-    private final Both<List<Parcel>> parcels = Both.of(side -> new ArrayList<>());
-    private final Map<Parcel.Id, RoaringBitmap> matched = new HashMap<>();
+    private final TaskLimits limits;
+    private final RowAccounting ledger;
+    private final Both<List<ShuffleBlock>> parcels = Both.of(side -> new ArrayList<>());
+    private final Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
 
-    PaddingPlan(JoinType type, ShuffleCounts counts, Limits limits, Ledger ledger) {
+    PaddingPlan(JoinType type, ShuffleCounts counts, TaskLimits limits, RowAccounting ledger) {
         this.type = type;
         this.counts = counts;
         this.limits = limits;
         this.ledger = ledger;
     }
 
-    void add(Side side, List<Parcel> more) {
+    void add(Side side, List<ShuffleBlock> more) {
         if (type.tracksMatches(side)) {
             parcels.on(side).addAll(more);
         }
     }
 
-    void addMatches(Map<Parcel.Id, RoaringBitmap> ofTile) {
+    void addMatches(Map<ShuffleBlock.Id, RoaringBitmap> ofTile) {
         ofTile.forEach((id, rows) ->
                 matched.computeIfAbsent(id, any -> new RoaringBitmap()).or(rows));
     }
@@ -57,8 +57,8 @@ final class PaddingPlan {
     List<Task> tasks() {
         List<Task> tasks = new ArrayList<>();
         for (Side side : Side.values()) {
-            List<Parcel> unsettled = new ArrayList<>();
-            for (Parcel parcel : parcels.on(side)) {
+            List<ShuffleBlock> unsettled = new ArrayList<>();
+            for (ShuffleBlock parcel : parcels.on(side)) {
                 if (aloneRows(side, parcel) > 0) {
                     unsettled.add(parcel);
                 } else {
@@ -72,9 +72,12 @@ final class PaddingPlan {
         return tasks;
     }
 
-    private Task task(Side side, List<Parcel> chunk) {
-        Map<Parcel.Id, RoaringBitmap> ofChunk = new HashMap<>();
-        chunk.stream().map(Parcel::id).filter(matched::containsKey).forEach(id -> ofChunk.put(id, matched.get(id)));
+    private Task task(Side side, List<ShuffleBlock> chunk) {
+        Map<ShuffleBlock.Id, RoaringBitmap> ofChunk = new HashMap<>();
+        chunk.stream()
+                .map(ShuffleBlock::id)
+                .filter(matched::containsKey)
+                .forEach(id -> ofChunk.put(id, matched.get(id)));
         long rows = chunk.stream().mapToLong(parcel -> aloneRows(side, parcel)).sum();
         return Task.of(
                 new TilePlan.Padding(counts.fetch(side, chunk), ofChunk),
@@ -82,7 +85,7 @@ final class PaddingPlan {
                 List.of(counts.holder(chunk.get(0))));
     }
 
-    private long aloneRows(Side side, Parcel parcel) {
+    private long aloneRows(Side side, ShuffleBlock parcel) {
         RoaringBitmap rows = matched.get(parcel.id());
         long matchedRows = rows == null ? 0 : rows.getLongCardinality();
         return type.keepsUnmatched(side) ? parcel.rows() - matchedRows : matchedRows;

@@ -4,11 +4,11 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.Broadcasts;
-import io.evenjoin.core.plan.Buckets;
-import io.evenjoin.core.plan.Limits;
+import io.evenjoin.core.plan.BroadcastPolicy;
+import io.evenjoin.core.plan.BucketTasks;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TaskLimits;
 import io.evenjoin.core.plan.TileBudgets;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.plan.Tiler;
@@ -17,7 +17,7 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.round.Stages.Finished;
-import io.evenjoin.core.shuffle.Parcel;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -30,44 +30,44 @@ import java.util.stream.Stream;
 /** Everything that follows one routing: its tiles, their padding, and what is passed on. */
 final class Round {
     private final Planner planner;
-    private final Workload workload;
+    private final JobSize workload;
     private final ShuffleCounts counts;
-    private final Ledger ledger;
-    private final Map<KeyCount, Both<List<Parcel>>> hotKeys = new LinkedHashMap<>();
-    private final Limits limits;
+    private final RowAccounting ledger;
+    private final Map<KeyCount, Both<List<ShuffleBlock>>> hotKeys = new LinkedHashMap<>();
+    private final TaskLimits limits;
     private final Tiler tiler;
     private final PaddingPlan withoutPartners;
     private final PaddingPlan afterTiles;
     private final TileBudgets budgets;
-    private final Leftovers leftovers;
+    private final DeferredWork leftovers;
     private final List<Declined> declined = new ArrayList<>();
 
     /** A tile that emitted nothing, since it found that it would emit this much. */
     private record Declined(TilePlan.Chunks tile, Volume output) {}
 
-    Round(Planner planner, Workload workload, ShuffleCounts counts, Ledger ledger) {
+    Round(Planner planner, JobSize workload, ShuffleCounts counts, RowAccounting ledger) {
         this.planner = planner;
         this.workload = workload;
         this.counts = counts;
         this.ledger = ledger;
         counts.routes().hotRoutes().forEach(route -> {
-            Both<List<Parcel>> parcels = route.lanes().map(counts::parcels);
+            Both<List<ShuffleBlock>> parcels = route.lanes().map(counts::parcels);
             Both<Long> rows = parcels.map(each -> ShuffleCounts.total(each).rows());
             hotKeys.put(new KeyCount(route.hash(), rows.left(), rows.right()), parcels);
         });
         limits = workload.limits(hotKeys.entrySet().stream()
                 .map(key -> learn(key.getKey(), key.getValue()))
                 .reduce(Volume.NONE, Volume::plus));
-        Limits ofTiles =
+        TaskLimits ofTiles =
                 counts.isOnOneWorker() ? limits : planner.sparingBytes(limits, hotKeys.keySet(), workload.inputBytes());
-        tiler = new Tiler(planner, ofTiles, counts, new Broadcasts(counts));
+        tiler = new Tiler(planner, ofTiles, counts, new BroadcastPolicy(counts));
         budgets = new TileBudgets(planner.spec(), ofTiles);
-        leftovers = new Leftovers(planner, workload, counts, ledger);
+        leftovers = new DeferredWork(planner, workload, counts, ledger);
         withoutPartners = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
         afterTiles = new PaddingPlan(planner.spec().type(), counts, limits, ledger);
     }
 
-    Leftovers run(Stages stages) {
+    DeferredWork run(Stages stages) {
         List<Task> tiles = new ArrayList<>();
         hotKeys.forEach((key, parcels) -> tiles.addAll(tilesOf(key, parcels)));
         for (Side side : Side.values()) {
@@ -92,14 +92,14 @@ final class Round {
     }
 
     /** Returns the key's expected output. */
-    private Volume learn(KeyCount key, Both<List<Parcel>> parcels) {
+    private Volume learn(KeyCount key, Both<List<ShuffleBlock>> parcels) {
         double pairs = Tiler.pairs(planner.spec(), key, parcels);
         workload.learn(key.hash(), pairs);
         return TileBudgets.expectedOutput(planner.spec(), parcels.map(ShuffleCounts::total), pairs);
     }
 
     private List<Task> bucketTasks() {
-        Buckets buckets = new Buckets(planner.spec(), limits, counts);
+        BucketTasks buckets = new BucketTasks(planner.spec(), limits, counts);
         buckets.tooHeavy().forEach(bucket -> leftovers.addBucket(bucket, limits));
         List<Task> tasks = buckets.tasks();
         tasks.forEach(bucket -> ledger.bucketed(bucket.demand().rows()));
@@ -107,7 +107,8 @@ final class Round {
     }
 
     private List<Task> sharesOfDeclined() {
-        Limits known = workload.limits(declined.stream().map(Declined::output).reduce(Volume.NONE, Volume::plus));
+        TaskLimits known =
+                workload.limits(declined.stream().map(Declined::output).reduce(Volume.NONE, Volume::plus));
         TileBudgets wider = new TileBudgets(planner.spec(), known);
         List<Task> tasks = new ArrayList<>();
         declined.forEach(
@@ -125,7 +126,7 @@ final class Round {
         return shares;
     }
 
-    private List<Task> tilesOf(KeyCount key, Both<List<Parcel>> parcels) {
+    private List<Task> tilesOf(KeyCount key, Both<List<ShuffleBlock>> parcels) {
         if (key.leftRows() == 0 || key.rightRows() == 0) {
             withoutPartners.add(Side.LEFT, parcels.left());
             withoutPartners.add(Side.RIGHT, parcels.right());

@@ -24,15 +24,15 @@ public final class Rounds {
 
     private Rounds() {}
 
-    public static void run(Planner fromEstimates, Profile profile, Stages stages, Ledger ledger) {
+    public static void run(Planner fromEstimates, Profile profile, Stages stages, RowAccounting ledger) {
         ShuffleCounts counts = stages.routeInput(fromEstimates.firstRound(profile));
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
-        Workload workload = new Workload(planner.spec(), counts);
+        JobSize workload = new JobSize(planner.spec(), counts);
         while (counts.routes().round() <= MAX_ROUNDS) {
             ledger.open(counts);
             Round round = new Round(planner, workload, counts, ledger);
             stages.expect(workload.pairs());
-            Leftovers leftovers = round.run(stages);
+            DeferredWork leftovers = round.run(stages);
             ledger.close();
             if (leftovers.sources().isEmpty()) {
                 return;

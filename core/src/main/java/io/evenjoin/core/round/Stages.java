@@ -1,8 +1,8 @@
 package io.evenjoin.core.round;
 
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
@@ -12,7 +12,7 @@ import java.util.List;
 /** The cluster, as the rounds see it. Each call runs one stage to its end, through whatever fails on the way. */
 public interface Stages {
     /** Rows of an earlier round that one mapper routes again. */
-    record Source(Fetch fetch, Demand demand) {}
+    record Source(Fetch fetch, TaskCost demand) {}
 
     /** The winning attempt of a task, with an outcome for each of its tiles. */
     record Finished(String worker, List<TileOutcome> outcomes) implements Serializable {}

@@ -26,7 +26,7 @@ public final class BucketCounts {
     private final Routes routes;
     private final int mappers;
     private final int rangeMappers;
-    private final Both<Tally[]> totals;
+    private final Both<RowStats[]> totals;
     /** By range, then as {@link MapReport.Sent} has them, by bucket; null for a range that has not read that side. */
     private final Both<long[][]> byRange;
 
@@ -37,11 +37,11 @@ public final class BucketCounts {
         this.mappers = mappers;
         rangeMappers = (int) ((long) mappers * routes.buckets() / MAX_TALLIES + 1);
         totals = Both.of(
-                side -> Collections.nCopies(routes.buckets(), Tally.NONE).toArray(Tally[]::new));
+                side -> Collections.nCopies(routes.buckets(), RowStats.NONE).toArray(RowStats[]::new));
         byRange = Both.of(side -> new long[mappers / rangeMappers + 1][]);
     }
 
-    void add(Side side, int mapper, int bucket, Tally tally) {
+    void add(Side side, int mapper, int bucket, RowStats tally) {
         totals.on(side)[bucket] = totals.on(side)[bucket].plus(tally);
         int range = mapper / rangeMappers;
         if (byRange.on(side)[range] == null) {
@@ -88,19 +88,19 @@ public final class BucketCounts {
     }
 
     private Fetch range(int bucket, int fromMapper) {
-        Both<Tally> tallies = byRange.map(ranges -> ranges[fromMapper / rangeMappers])
-                .map(words -> words == null ? Tally.NONE : Tally.in(words, bucket));
+        Both<RowStats> tallies = byRange.map(ranges -> ranges[fromMapper / rangeMappers])
+                .map(words -> words == null ? RowStats.NONE : RowStats.in(words, bucket));
         return fetch(bucket, fromMapper, Math.min(mappers, fromMapper + rangeMappers), tallies);
     }
 
     private Fetch joined(Fetch first, Fetch second) {
         Span from = first.spans().get(0);
-        Both<Tally> tallies =
+        Both<RowStats> tallies =
                 Both.of(side -> first.expected().on(side).plus(second.expected().on(side)));
         return fetch(from.slot(), from.fromMapper(), second.spans().get(0).toMapper(), tallies);
     }
 
-    private Fetch fetch(int bucket, int fromMapper, int toMapper, Both<Tally> expected) {
+    private Fetch fetch(int bucket, int fromMapper, int toMapper, Both<RowStats> expected) {
         return new Fetch(
                 routes.round(), List.of(new Span(bucket, fromMapper, toMapper)), toMapper - fromMapper, expected);
     }

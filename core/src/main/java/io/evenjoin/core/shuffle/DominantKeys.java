@@ -23,7 +23,7 @@ final class DominantKeys {
 
     void add(Batch batch, long[] hashes, int[] slots) {
         for (int row = 0; row < batch.rows() && leads.length > 0; row++) {
-            if (slots[row] != SlotBuffer.DROP && slots[row] < leads.length) {
+            if (slots[row] != PartitionBuffer.DROP && slots[row] < leads.length) {
                 vote(slots[row], hashes[row], batch.sizeBytes(row, row + 1));
             }
         }

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Some parcels of one round's shuffle, and what they must add up to on each side. */
-public record Fetch(int round, List<Span> spans, int parcels, Both<Tally> expected) implements Serializable {
+public record Fetch(int round, List<Span> spans, int parcels, Both<RowStats> expected) implements Serializable {
     /** The parcels that mappers {@code [fromMapper, toMapper)} put in a slot. */
     public record Span(int slot, int fromMapper, int toMapper) implements Serializable {}
 
@@ -30,10 +30,10 @@ public record Fetch(int round, List<Span> spans, int parcels, Both<Tally> expect
     }
 
     /** Hands over every block, and then throws unless they add up to what the mappers first reported. */
-    public void receive(Iterator<Block> blocks, Consumer<Block> taker) {
-        Map<Side, Tally> received = new EnumMap<>(Map.of(Side.LEFT, Tally.NONE, Side.RIGHT, Tally.NONE));
+    public void receive(Iterator<Frame> blocks, Consumer<Frame> taker) {
+        Map<Side, RowStats> received = new EnumMap<>(Map.of(Side.LEFT, RowStats.NONE, Side.RIGHT, RowStats.NONE));
         blocks.forEachRemaining(block -> {
-            received.merge(block.header().side(), block.header().tally(), Tally::plus);
+            received.merge(block.header().side(), block.header().tally(), RowStats::plus);
             taker.accept(block);
         });
         received.forEach((side, tally) -> {

@@ -12,17 +12,17 @@ import java.util.Map;
  * @param dominantKeys the bytes that the heaviest keys of its buckets have at least, by hash
  */
 public record MapReport(
-        int mapper, long bytesRead, Both<Sent> sent, Map<Long, Sighting> sightings, Map<Long, Long> dominantKeys)
+        int mapper, long bytesRead, Both<Sent> sent, Map<Long, HotKeyValue> sightings, Map<Long, Long> dominantKeys)
         implements Serializable {
     /** One side's rows. Arrays, not objects: a large job reports millions of these counts. */
-    public record Sent(long rowsRead, long rowsDropped, int[] slots, long[] tallies, Map<Integer, Spread> spreads)
+    public record Sent(long rowsRead, long rowsDropped, int[] slots, long[] tallies, Map<Integer, BandStats> spreads)
             implements Serializable {
         static final int TALLY_WORDS = 3;
         static final Sent NOTHING = new Sent(0, 0, new int[0], new long[0], Map.of());
 
         /** The tally of {@code slots[index]}. */
-        public Tally tally(int index) {
-            return Tally.in(tallies, index);
+        public RowStats tally(int index) {
+            return RowStats.in(tallies, index);
         }
     }
 

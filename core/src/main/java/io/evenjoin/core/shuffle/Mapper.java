@@ -21,16 +21,16 @@ import java.util.stream.IntStream;
  * Turns one task's batches of one side into blocks. Where a block ends depends on the rows and the plan, never on the
  * memory that happens to be free, so a rerun over the same rows makes the same blocks with the same fingerprints.
  */
-public final class Mapper implements Iterator<Block> {
+public final class Mapper implements Iterator<Frame> {
     private static final long BYTES_PER_SLOT = 12 << 10;
     private static final long MIN_BUFFER_BYTES = 4 << 20;
 
     private final Input input;
     private final int mapper;
     private final Router router;
-    private final SlotBuffer buffer;
-    private final Queue<Block> ready = new ArrayDeque<>();
-    private final Tally[] sent;
+    private final PartitionBuffer buffer;
+    private final Queue<Frame> ready = new ArrayDeque<>();
+    private final RowStats[] sent;
     private long rowsRead;
     private long bytesRead;
     private long rowsDropped;
@@ -42,26 +42,26 @@ public final class Mapper implements Iterator<Block> {
         this.input = input;
         this.mapper = mapper;
         router = new Router(spec, routes, input.side(), input.labels());
-        buffer = new SlotBuffer(
+        buffer = new PartitionBuffer(
                 spec.shapes().on(input.side()),
                 routes.slots(),
-                memoryBytes(spec, routes) / SlotBuffer.COPIES,
+                memoryBytes(spec, routes) / PartitionBuffer.COPIES,
                 spec.tuning().batchRows());
-        sent = new Tally[routes.slots()];
-        Arrays.fill(sent, Tally.NONE);
+        sent = new RowStats[routes.slots()];
+        Arrays.fill(sent, RowStats.NONE);
     }
 
     /** Enough for blocks of a few hundred rows; more would only leave the cache. */
     public static long memoryBytes(JoinSpec spec, Routes routes) {
-        long wanted = SlotBuffer.COPIES * Math.max(MIN_BUFFER_BYTES, routes.buckets() * BYTES_PER_SLOT);
+        long wanted = PartitionBuffer.COPIES * Math.max(MIN_BUFFER_BYTES, routes.buckets() * BYTES_PER_SLOT);
         return Math.min(wanted, spec.tuning().taskMemoryBytes() / 3);
     }
 
     /** Reports on a task's mappers, at most one for each side, once they are exhausted. */
     public static MapReport report(int mapper, List<Mapper> mappers) {
-        Map<Long, Sighting> sightings = new HashMap<>();
+        Map<Long, HotKeyValue> sightings = new HashMap<>();
         mappers.forEach(
-                each -> each.router.sightings().forEach((hash, seen) -> sightings.merge(hash, seen, Sighting::and)));
+                each -> each.router.sightings().forEach((hash, seen) -> sightings.merge(hash, seen, HotKeyValue::and)));
         Both<Sent> sent = Both.of(side -> mappers.stream()
                 .filter(each -> each.input.side() == side)
                 .map(Mapper::sent)
@@ -86,7 +86,7 @@ public final class Mapper implements Iterator<Block> {
     }
 
     @Override
-    public Block next() {
+    public Frame next() {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
@@ -96,7 +96,7 @@ public final class Mapper implements Iterator<Block> {
     private void add(Batch batch) {
         int[] slots = router.route(batch);
         for (int row = 0; row < batch.rows(); row++) {
-            if (slots[row] == SlotBuffer.DROP) {
+            if (slots[row] == PartitionBuffer.DROP) {
                 rowsDropped++;
             }
         }
@@ -108,10 +108,10 @@ public final class Mapper implements Iterator<Block> {
     /** The fingerprint covers every byte and its position, so that a rerun with any other value is noticed. */
     private void send(int slot, int rows, long bytes, byte[] packed) {
         long firstRow = sent[slot].rows();
-        long fingerprint = Key.mix(firstRow << Integer.SIZE ^ Block.checksum(packed));
-        Tally tally = new Tally(rows, bytes, fingerprint);
+        long fingerprint = Key.mix(firstRow << Integer.SIZE ^ Frame.checksum(packed));
+        RowStats tally = new RowStats(rows, bytes, fingerprint);
         sent[slot] = sent[slot].plus(tally);
-        ready.add(new Block(new Block.Header(input.side(), slot, mapper, firstRow, tally), packed));
+        ready.add(new Frame(new Frame.Header(input.side(), slot, mapper, firstRow, tally), packed));
     }
 
     private Sent sent() {

@@ -22,8 +22,8 @@ final class Router {
     private final KeyLabels labeller;
     private final KeyIndex hotKeys;
     private final long[] hotRowsSeen;
-    private final Sighting[] sightings;
-    private final Map<Integer, Spread.Builder> spreads = new HashMap<>();
+    private final HotKeyValue[] sightings;
+    private final Map<Integer, BandStats.Builder> spreads = new HashMap<>();
     private final DominantKeys dominantKeys;
     private long[][] bandValues;
     private long[] hashes = new long[0];
@@ -37,7 +37,7 @@ final class Router {
         hotKeys = new KeyIndex(
                 routes.hotRoutes().stream().mapToLong(Routes.HotRoute::hash).toArray());
         hotRowsSeen = new long[routes.hotRoutes().size()];
-        sightings = new Sighting[routes.hotRoutes().size()];
+        sightings = new HotKeyValue[routes.hotRoutes().size()];
         dominantKeys = new DominantKeys(routes.round() == 1 ? 0 : routes.buckets());
     }
 
@@ -65,7 +65,7 @@ final class Router {
     }
 
     /** By hash. */
-    Map<Long, Sighting> sightings() {
+    Map<Long, HotKeyValue> sightings() {
         return IntStream.range(0, sightings.length)
                 .filter(hot -> sightings[hot] != null)
                 .boxed()
@@ -73,14 +73,14 @@ final class Router {
     }
 
     /** By slot. */
-    Map<Integer, Spread> spreads() {
-        Map<Integer, Spread> built = new HashMap<>();
+    Map<Integer, BandStats> spreads() {
+        Map<Integer, BandStats> built = new HashMap<>();
         spreads.forEach((slot, spread) -> built.put(slot, spread.build()));
         return built;
     }
 
     private void assignSlots(Batch batch, boolean[] unmatchable) {
-        int nullKeySlot = spec.type().keepsUnmatched(side) ? routes.nullKeySlot(side) : SlotBuffer.DROP;
+        int nullKeySlot = spec.type().keepsUnmatched(side) ? routes.nullKeySlot(side) : PartitionBuffer.DROP;
         for (int row = 0; row < batch.rows(); row++) {
             int hot = hotKeys.indexOf(hashes[row]);
             if (unmatchable != null && unmatchable[row]) {
@@ -100,7 +100,7 @@ final class Router {
             return lanes.firstSlot() + lanes.laneOf(hotRowsSeen[hot]++, 0);
         }
         int slot = lanes.firstSlot() + lanes.laneOf(hotRowsSeen[hot]++, bandValues[0][row]);
-        spreads.computeIfAbsent(slot, any -> new Spread.Builder(bandValues.length))
+        spreads.computeIfAbsent(slot, any -> new BandStats.Builder(bandValues.length))
                 .add(bandValues, row);
         return slot;
     }
@@ -110,8 +110,8 @@ final class Router {
         if (sightings[hot] == null) {
             String label = labeller.of(batch, row);
             sightings[hot] = spec.packing().storesChunks()
-                    ? Sighting.of(label, spec.keys().on(side), batch, row)
-                    : Sighting.ofLabel(label);
+                    ? HotKeyValue.of(label, spec.keys().on(side), batch, row)
+                    : HotKeyValue.ofLabel(label);
         } else if (sightings[hot].isOneKey()) {
             sightings[hot] = sightings[hot].and(spec.keys().on(side), batch, row);
         }
@@ -133,7 +133,7 @@ final class Router {
         KeyGroups.Members members = groups.members().left();
         for (int group = 0; group < groups.count(); group++) {
             for (int i = members.starts()[group] + 1; i < members.starts()[group + 1]; i++) {
-                slots[hotRows[members.positions()[i]]] = SlotBuffer.DROP;
+                slots[hotRows[members.positions()[i]]] = PartitionBuffer.DROP;
             }
         }
     }

@@ -66,13 +66,13 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int slots
         return buckets + 2;
     }
 
-    /** The bucket of a key that is not hot, or {@link SlotBuffer#DROP} if the round before has joined it. */
+    /** The bucket of a key that is not hot, or {@link PartitionBuffer#DROP} if the round before has joined it. */
     public int coldSlot(long hash) {
         boolean waits = round == 1
                 || (buckets > 0
                         && KeyOrder.of(round - 1).place(hash)
                                 >= joinedBelow[bucketOf(hash, round - 1, joinedBelow.length)]);
-        return waits ? bucketOf(hash, round, buckets) : SlotBuffer.DROP;
+        return waits ? bucketOf(hash, round, buckets) : PartitionBuffer.DROP;
     }
 
     /** Keys that shared a bucket in one round are unlikely to in the next. */

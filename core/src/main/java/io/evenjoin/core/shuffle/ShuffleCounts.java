@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 public final class ShuffleCounts {
     private final Routes routes;
     private final BucketCounts buckets;
-    private final Map<Integer, NavigableMap<Integer, Parcel>> parcelsBySlot = new HashMap<>();
-    private final Map<Long, Sighting> sightings = new HashMap<>();
+    private final Map<Integer, NavigableMap<Integer, ShuffleBlock>> parcelsBySlot = new HashMap<>();
+    private final Map<Long, HotKeyValue> sightings = new HashMap<>();
     private final Reading[] readings;
     private final long[] rowsRead = new long[2];
     private final long[] rowsDropped = new long[2];
@@ -41,7 +41,7 @@ public final class ShuffleCounts {
         boolean first = readings[report.mapper()] == null;
         readings[report.mapper()] = new Reading(worker, report.rowsRead(), report.bytesRead());
         if (first) {
-            report.sightings().forEach((hash, seen) -> sightings.merge(hash, seen, Sighting::and));
+            report.sightings().forEach((hash, seen) -> sightings.merge(hash, seen, HotKeyValue::and));
             report.dominantKeys().forEach(buckets::addDominantKey);
             for (Side side : Side.values()) {
                 add(side, report.mapper(), report.sent().on(side));
@@ -62,10 +62,10 @@ public final class ShuffleCounts {
                         .computeIfAbsent(slot, any -> new TreeMap<>())
                         .put(
                                 mapper,
-                                new Parcel(
-                                        new Parcel.Id(slot, mapper),
+                                new ShuffleBlock(
+                                        new ShuffleBlock.Id(slot, mapper),
                                         sent.tally(i),
-                                        sent.spreads().getOrDefault(slot, Spread.NONE)));
+                                        sent.spreads().getOrDefault(slot, BandStats.NONE)));
             }
         }
     }
@@ -82,7 +82,7 @@ public final class ShuffleCounts {
         return readings().stream().map(Reading::worker).distinct().count() == 1;
     }
 
-    public String holder(Parcel parcel) {
+    public String holder(ShuffleBlock parcel) {
         return holder(parcel.id().mapper());
     }
 
@@ -119,12 +119,12 @@ public final class ShuffleCounts {
         return buckets;
     }
 
-    public List<Parcel> parcels(int slot) {
+    public List<ShuffleBlock> parcels(int slot) {
         return parcels(new Span(slot, 0, readings.length));
     }
 
     /** None for a bucket, whose parcels are only summed up. */
-    public List<Parcel> parcels(Span span) {
+    public List<ShuffleBlock> parcels(Span span) {
         return List.copyOf(parcelsBySlot
                 .getOrDefault(span.slot(), Collections.emptyNavigableMap())
                 .subMap(span.fromMapper(), span.toMapper())
@@ -132,8 +132,8 @@ public final class ShuffleCounts {
     }
 
     /** The parcels that were given to {@link #fetch}, which puts the left side's first. */
-    public Both<List<Parcel>> parcels(Fetch fetch) {
-        List<Parcel> all =
+    public Both<List<ShuffleBlock>> parcels(Fetch fetch) {
+        List<ShuffleBlock> all =
                 fetch.spans().stream().flatMap(span -> parcels(span).stream()).toList();
         int left = 0;
         for (long rows = 0; rows < fetch.expected().left().rows(); left++) {
@@ -152,7 +152,7 @@ public final class ShuffleCounts {
                         .sum();
     }
 
-    public List<Parcel> parcels(Routes.Lanes lanes) {
+    public List<ShuffleBlock> parcels(Routes.Lanes lanes) {
         return IntStream.range(lanes.firstSlot(), lanes.firstSlot() + lanes.count())
                 .boxed()
                 .flatMap(slot -> parcels(slot).stream())
@@ -160,7 +160,7 @@ public final class ShuffleCounts {
     }
 
     /** Fetches exactly these parcels, in as few spans as can be. */
-    public Fetch fetch(Both<List<Parcel>> parcels) {
+    public Fetch fetch(Both<List<ShuffleBlock>> parcels) {
         List<Span> spans = new ArrayList<>(spans(parcels.left()));
         spans.addAll(spans(parcels.right()));
         return new Fetch(
@@ -170,23 +170,23 @@ public final class ShuffleCounts {
                 parcels.map(ShuffleCounts::total));
     }
 
-    public Fetch fetch(Side side, List<Parcel> parcels) {
+    public Fetch fetch(Side side, List<ShuffleBlock> parcels) {
         return fetch(Both.of(each -> each == side ? parcels : List.of()));
     }
 
-    public static Tally total(List<Parcel> parcels) {
-        Tally total = Tally.NONE;
-        for (Parcel parcel : parcels) {
+    public static RowStats total(List<ShuffleBlock> parcels) {
+        RowStats total = RowStats.NONE;
+        for (ShuffleBlock parcel : parcels) {
             total = total.plus(parcel.tally());
         }
         return total;
     }
 
-    private List<Span> spans(List<Parcel> parcels) {
+    private List<Span> spans(List<ShuffleBlock> parcels) {
         List<Span> spans = new ArrayList<>();
         parcels.stream()
-                .map(Parcel::id)
-                .sorted(Comparator.comparingInt(Parcel.Id::slot).thenComparingInt(Parcel.Id::mapper))
+                .map(ShuffleBlock::id)
+                .sorted(Comparator.comparingInt(ShuffleBlock.Id::slot).thenComparingInt(ShuffleBlock.Id::mapper))
                 .forEachOrdered(id -> {
                     int last = spans.size() - 1;
                     boolean adjacent = last >= 0

@@ -6,8 +6,8 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.SortedLongs;
 import io.evenjoin.core.join.PairFilter;
-import io.evenjoin.core.plan.Limits;
 import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.plan.TaskLimits;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.spec.JoinSpec;
 import java.io.Serializable;
@@ -42,8 +42,8 @@ record Block(Both<Draw> draws, Both<Integer> rows, Both<Double> tileRows, double
     record Rates(double likely, double least) implements Serializable {}
 
     /** @param pairs those of the key that pass */
-    record Shape(Planner planner, Limits limits, int blockRows, KeyCount key, double pairs) {
-        Block around(Both<Long> example, Both<Specimen> sample) {
+    record Shape(Planner planner, TaskLimits limits, int blockRows, KeyCount key, double pairs) {
+        Block around(Both<Long> example, Both<RowSample> sample) {
             Both<Double> tileRows = planner.tileRows(key, pairs, limits);
             Both<Integer> rows = Both.of(side -> (int) Math.ceil(Math.min(
                     planner.spec().conditional() ? Math.min(MAX_LISTED_ROWS, tileRows.on(side)) : blockRows,
@@ -52,7 +52,7 @@ record Block(Both<Draw> draws, Both<Integer> rows, Both<Double> tileRows, double
             return new Block(draws, rows, tileRows, limits.taskPairs());
         }
 
-        private Draw draw(Side side, long id, Specimen sample, int rows) {
+        private Draw draw(Side side, long id, RowSample sample, int rows) {
             JoinSpec spec = planner.spec();
             long[] places = places(spec, side, sample);
             long place = places[
@@ -78,7 +78,7 @@ record Block(Both<Draw> draws, Both<Integer> rows, Both<Double> tileRows, double
     }
 
     /** Both are zero if no pair of the block passes. */
-    Rates weigh(Trials trials, PairFilter filter, Both<Specimen> taken) {
+    Rates weigh(Trials trials, PairFilter filter, Both<RowSample> taken) {
         if (!trials.spec().conditional()) {
             Size likely = trials.block(
                     filter,
@@ -95,7 +95,7 @@ record Block(Both<Draw> draws, Both<Integer> rows, Both<Double> tileRows, double
      * Listed pairs repeat the rows of one side, and cost up to twenty times less once those are few enough for the writer
      * to see the repeats. A band's tiles are made by halving, so their size is known only within a factor of two.
      */
-    private Rates weighListed(Trials trials, PairFilter filter, Both<Specimen> taken) {
+    private Rates weighListed(Trials trials, PairFilter filter, Both<RowSample> taken) {
         JoinSpec spec = trials.spec();
         IntToDoubleFunction rate = shrink -> trials.block(filter, part(spec, taken, shrink, LANES), taskPairs)
                 .bytesPerRow();
@@ -113,7 +113,7 @@ record Block(Both<Draw> draws, Both<Integer> rows, Both<Double> tileRows, double
     }
 
     /** The middle rows. Under a band they come as after a cut by range: lane by lane, and in the table's order within each. */
-    private static Both<Batch> part(JoinSpec spec, Both<Specimen> taken, int shrink, int lanes) {
+    private static Both<Batch> part(JoinSpec spec, Both<RowSample> taken, int shrink, int lanes) {
         return Both.of(side -> {
             Batch all = taken.on(side).batch();
             long[] places = places(spec, side, taken.on(side));
@@ -134,7 +134,7 @@ record Block(Both<Draw> draws, Both<Integer> rows, Both<Double> tileRows, double
         });
     }
 
-    private static long[] places(JoinSpec spec, Side side, Specimen rows) {
+    private static long[] places(JoinSpec spec, Side side, RowSample rows) {
         return spec.band().exists() ? Sampler.bandValues(spec, side, rows.batch()) : rows.ids();
     }
 }

@@ -13,7 +13,7 @@ public interface Cluster {
     }
 
     /** Gives every scan task's rows to the sampler, and returns what each took. */
-    List<Map<Draw, Specimen>> scan(String stage, Sampler sampler);
+    List<Map<Draw, RowSample>> scan(String stage, Sampler sampler);
 
     /** Returns one result for each trial, in order. */
     <T> List<T> run(String stage, List<? extends Trial<T>> trials);

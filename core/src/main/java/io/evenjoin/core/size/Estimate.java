@@ -54,9 +54,9 @@ final class Estimate {
         }
     }
 
-    Prediction prediction() {
+    SizeForecast prediction() {
         BigInteger leastRows = forecast.leastRows().max(whole(leastPairs));
-        return new Prediction(
+        return new SizeForecast(
                 forecast,
                 leastRows,
                 spec.conditional() ? whole(likely.rows()).max(leastRows) : forecast.estimatedRows(),

@@ -84,7 +84,7 @@ record HeavyKey(KeyCount count, double share) implements Serializable {
         return Math.max(share, 1.0 / PICKS);
     }
 
-    Measured measure(Trials trials, PairFilter filter, Both<Specimen> sample) {
+    Measured measure(Trials trials, PairFilter filter, Both<RowSample> sample) {
         return new Measured(
                 this,
                 Selectivity.of(trials.spec(), filter, count, sample),

@@ -28,7 +28,7 @@ public record Sampler(JoinSpec spec, KeyIndex heavyKeys, List<Draw> draws, long 
     private static final int ROW_BITS = 40;
 
     /** Reads no further than it has to. */
-    public Map<Draw, Specimen> take(int task, Side side, Iterator<Batch> batches) {
+    public Map<Draw, RowSample> take(int task, Side side, Iterator<Batch> batches) {
         long position = (long) task << ROW_BITS;
         long end = position + (1L << ROW_BITS);
         List<Sample> samples = draws.stream()
@@ -45,7 +45,7 @@ public record Sampler(JoinSpec spec, KeyIndex heavyKeys, List<Draw> draws, long 
             }
             position += batch.rows();
         }
-        Map<Draw, Specimen> taken = new HashMap<>();
+        Map<Draw, RowSample> taken = new HashMap<>();
         samples.stream().filter(Sample::tellsAnything).forEach(sample -> taken.put(sample.draw, sample.specimen()));
         return taken;
     }
@@ -88,7 +88,7 @@ public record Sampler(JoinSpec spec, KeyIndex heavyKeys, List<Draw> draws, long 
     private static final class Sample {
         private final JoinSpec spec;
         private final Draw draw;
-        private final List<Specimen> parts = new ArrayList<>();
+        private final List<RowSample> parts = new ArrayList<>();
         private double rate;
         private long bytes;
 
@@ -100,18 +100,18 @@ public record Sampler(JoinSpec spec, KeyIndex heavyKeys, List<Draw> draws, long 
 
         void add(Batch batch, long[] ids, IntStream candidates) {
             int[] rows =
-                    candidates.filter(row -> Specimen.takes(rate, ids[row])).toArray();
+                    candidates.filter(row -> RowSample.takes(rate, ids[row])).toArray();
             if (rows.length > 0) {
                 BatchBuilder taken = new BatchBuilder(spec.shapes().on(draw.side()), rows.length);
                 taken.gather(batch, rows, 0, rows.length);
                 long[] takenIds = Arrays.stream(rows).mapToLong(row -> ids[row]).toArray();
-                keep(Specimen.of(spec.shapes().on(draw.side()), rate, takenIds, taken.build()));
+                keep(RowSample.of(spec.shapes().on(draw.side()), rate, takenIds, taken.build()));
             }
         }
 
         void halve() {
             rate /= 2;
-            Specimen half = specimen();
+            RowSample half = specimen();
             parts.clear();
             bytes = 0;
             keep(half);
@@ -129,11 +129,11 @@ public record Sampler(JoinSpec spec, KeyIndex heavyKeys, List<Draw> draws, long 
             return !parts.isEmpty();
         }
 
-        Specimen specimen() {
-            return Specimen.merge(spec.shapes().on(draw.side()), rate, parts);
+        RowSample specimen() {
+            return RowSample.merge(spec.shapes().on(draw.side()), rate, parts);
         }
 
-        private void keep(Specimen part) {
+        private void keep(RowSample part) {
             parts.add(part);
             bytes += part.rows() == 0 ? 0 : part.bytes();
         }

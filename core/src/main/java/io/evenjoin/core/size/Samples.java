@@ -17,7 +17,7 @@ final class Samples {
     private final JoinSpec spec;
     private final KeyIndex heavyKeys;
     private final Cluster cluster;
-    private final Map<Draw, Specimen> taken = new HashMap<>();
+    private final Map<Draw, RowSample> taken = new HashMap<>();
 
     Samples(JoinSpec spec, KeyIndex heavyKeys, Cluster cluster) {
         this.spec = spec;
@@ -30,18 +30,18 @@ final class Samples {
         List<Draw> draws = wanted.flatMap(both -> Stream.of(both.left(), both.right()))
                 .distinct()
                 .toList();
-        List<Map<Draw, Specimen>> byTask = cluster.scan(stage, new Sampler(spec, heavyKeys, draws, taskBytes));
+        List<Map<Draw, RowSample>> byTask = cluster.scan(stage, new Sampler(spec, heavyKeys, draws, taskBytes));
         for (Draw draw : draws) {
-            List<Specimen> parts = byTask.stream()
+            List<RowSample> parts = byTask.stream()
                     .map(task -> task.get(draw))
                     .filter(Objects::nonNull)
                     .toList();
-            double excess = (double) parts.stream().mapToLong(Specimen::bytes).sum() / (2 * SIDE_BYTES);
-            taken.put(draw, Specimen.merge(spec.shapes().on(draw.side()), draw.rate() / Math.max(1, excess), parts));
+            double excess = (double) parts.stream().mapToLong(RowSample::bytes).sum() / (2 * SIDE_BYTES);
+            taken.put(draw, RowSample.merge(spec.shapes().on(draw.side()), draw.rate() / Math.max(1, excess), parts));
         }
     }
 
-    Both<Specimen> of(Both<Draw> draws) {
+    Both<RowSample> of(Both<Draw> draws) {
         return draws.map(taken::get);
     }
 }

@@ -5,9 +5,9 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.BatchJoin;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.profile.KeyCount;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import java.io.Serializable;
@@ -37,7 +37,7 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
     /** One in a billion, shared among three bounds for each of up to 32 keys and five sizes of a sample. */
     private static final double LOG_OF_ODDS = Math.log(5e11);
 
-    static Selectivity of(JoinSpec spec, PairFilter filter, KeyCount key, Both<Specimen> sample) {
+    static Selectivity of(JoinSpec spec, PairFilter filter, KeyCount key, Both<RowSample> sample) {
         if (!spec.conditional()) {
             return ofAllPairs(key, sample);
         }
@@ -53,7 +53,7 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
         }
     }
 
-    private static Selectivity ofAllPairs(KeyCount key, Both<Specimen> sample) {
+    private static Selectivity ofAllPairs(KeyCount key, Both<RowSample> sample) {
         double pairs = (double) key.leftRows() * (double) key.rightRows();
         SplittableRandom random = new SplittableRandom(key.hash());
         List<Both<Long>> examples = new ArrayList<>();
@@ -66,14 +66,14 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
     }
 
     private static final class Tally {
-        private final Both<Specimen> sample;
+        private final Both<RowSample> sample;
         private final Both<int[]> partners;
         private final List<Both<Long>> examples = new ArrayList<>();
         private final SplittableRandom random = new SplittableRandom(0);
         private long tested;
         private long passed;
 
-        Tally(Both<Specimen> sample) {
+        Tally(Both<RowSample> sample) {
             this.sample = sample;
             partners = sample.map(side -> new int[side.rows()]);
         }
@@ -84,14 +84,14 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
                 tested += candidates.count();
                 return filter.retain(candidates);
             };
-            Pieces pieces = BatchJoin.pairs(
-                    spec.as(JoinType.INNER), counting, sample.map(Specimen::batch), Both.of(side -> new BitSet()));
-            for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
-                add((Pairs) piece);
+            OutputBatches pieces = BatchJoin.pairs(
+                    spec.as(JoinType.INNER), counting, sample.map(RowSample::batch), Both.of(side -> new BitSet()));
+            for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
+                add((RowPairs) piece);
             }
         }
 
-        private void add(Pairs pairs) {
+        private void add(RowPairs pairs) {
             passed += pairs.count();
             for (int pair = 0; pair < pairs.count(); pair++) {
                 partners.left()[pairs.leftRows()[pair]]++;

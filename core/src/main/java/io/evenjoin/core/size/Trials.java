@@ -6,9 +6,9 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.BatchJoin;
 import io.evenjoin.core.join.PairFilter;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType.Alone;
 import java.io.Serializable;
@@ -18,15 +18,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Joins sampled rows with the real kernel, and weighs what comes out. */
-record Trials(JoinSpec spec, Scale scale) implements Serializable {
+record Trials(JoinSpec spec, TileSizeEstimator scale) implements Serializable {
     /** Where hardly any pair passes, a block is given up after so many. */
     private static final long MAX_TESTED_PAIRS = 1 << 26;
 
     /** The whole result of some keys, from all their rows. */
     Size whole(PairFilter filter, Both<Batch> batches) {
         Both<BitSet> matched = Both.of(side -> new BitSet());
-        Pieces pairs = BatchJoin.pairs(spec, filter, batches, matched);
-        Pieces all = pairs.then(() -> Pieces.ofEach(List.of(Side.values()), side -> {
+        OutputBatches pairs = BatchJoin.pairs(spec, filter, batches, matched);
+        OutputBatches all = pairs.then(() -> OutputBatches.ofEach(List.of(Side.values()), side -> {
             boolean wanted = spec.type().alone(side) == Alone.MATCHED;
             IntStream rows = IntStream.range(
                     0, spec.type().tracksMatches(side) ? batches.on(side).rows() : 0);
@@ -52,20 +52,20 @@ record Trials(JoinSpec spec, Scale scale) implements Serializable {
         // The kernel returns only with pairs that pass, so at the limit some are let through, and dropped.
         PairFilter limited =
                 pairs -> (tested[0] += pairs.count()) > MAX_TESTED_PAIRS ? pairs.count() : filter.retain(pairs);
-        Pieces pairs = BatchJoin.pairs(spec, limited, batches, Both.of(side -> new BitSet()));
+        OutputBatches pairs = BatchJoin.pairs(spec, limited, batches, Both.of(side -> new BitSet()));
         return scale.weigh(
                 () -> {
-                    Piece piece = pairs.next();
+                    OutputBatch piece = pairs.next();
                     return tested[0] > MAX_TESTED_PAIRS ? null : piece;
                 },
                 taskRows);
     }
 
-    private Pieces alone(Side side, Batch batch, IntStream wanted) {
+    private OutputBatches alone(Side side, Batch batch, IntStream wanted) {
         int[] rows = wanted.toArray();
         Batch none = new BatchBuilder(spec.shapes().on(side.other()), 0).build();
         int[] padding = new int[spec.tuning().batchRows()];
-        Arrays.fill(padding, Pairs.PADDING);
+        Arrays.fill(padding, RowPairs.PADDING);
         var starts = IntStream.iterate(0, from -> from < rows.length, from -> from + padding.length)
                 .iterator();
         return () -> {
@@ -75,8 +75,8 @@ record Trials(JoinSpec spec, Scale scale) implements Serializable {
             int from = starts.nextInt();
             int[] some = Arrays.copyOfRange(rows, from, Math.min(rows.length, from + padding.length));
             return side.of(
-                    new Pairs(batch, some, none, padding, some.length),
-                    new Pairs(none, padding, batch, some, some.length));
+                    new RowPairs(batch, some, none, padding, some.length),
+                    new RowPairs(none, padding, batch, some, some.length));
         };
     }
 }

@@ -2,7 +2,7 @@ package io.evenjoin.core.spec;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
@@ -17,7 +17,7 @@ import java.util.List;
  */
 public record JoinSpec(
         JoinType type,
-        Both<List<Shape>> shapes,
+        Both<List<ColumnType>> shapes,
         Both<Key> keys,
         Band band,
         boolean filtered,

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
@@ -66,14 +66,14 @@ class BoundedWorkTest {
     @EnumSource(names = {"INNER", "SEMI", "ANTI"})
     void aConditionThatRejectsEveryPairStopsAtTheNextList(JoinType type) {
         JoinSpec spec = Kernel.spec(type, Band.NONE, true);
-        Workspace workspace = workspace(AMPLE);
+        TaskResources workspace = workspace(AMPLE);
         PairFilter killing = candidates -> {
             assertThat(killed).as("called after the kill").isFalse();
             killed = true;
             return 0;
         };
-        SpoolJoin join =
-                new SpoolJoin(spec, killing, Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace), workspace);
+        BufferJoin join =
+                new BufferJoin(spec, killing, Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace), workspace);
         assertThatThrownBy(join.pairs()::next).isInstanceOf(CancellationException.class);
     }
 
@@ -81,30 +81,31 @@ class BoundedWorkTest {
     @ValueSource(longs = {100_000, AMPLE})
     void splittingAndSlicingStop(long memoryBytes) {
         JoinSpec spec = Kernel.spec(JoinType.SEMI, Band.NONE, false);
-        try (Workspace workspace = workspace(memoryBytes)) {
-            Both<Spool> spools = Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace);
+        try (TaskResources workspace = workspace(memoryBytes)) {
+            Both<SpillableBuffer> spools = Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace);
             killed = true;
-            assertStops(spools, all -> new Splitter(spec, workspace).split(all, KeyOrder.of(1)));
-            assertStops(spools, all -> new Clusterer(spec, workspace, KeyOrder.of(1)).cluster(all));
+            assertStops(spools, all -> new GracePartitioner(spec, workspace).split(all, KeyOrder.of(1)));
+            assertStops(spools, all -> new RadixPartitioner(spec, workspace, KeyOrder.of(1)).cluster(all));
             assertStops(
                     spools,
-                    all -> new SpoolJoin(spec, null, all, workspace).pairs().next());
+                    all -> new BufferJoin(spec, null, all, workspace).pairs().next());
             assertStops(spools, all -> Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace));
         }
     }
 
-    private static void assertStops(Both<Spool> spools, Consumer<Both<Spool>> work) {
+    private static void assertStops(Both<SpillableBuffer> spools, Consumer<Both<SpillableBuffer>> work) {
         assertThatThrownBy(() -> work.accept(spools)).isInstanceOf(CancellationException.class);
     }
 
     private long overlaps(Band band, Both<Batch> rows) {
         JoinSpec spec = Kernel.spec(JoinType.INNER, band, false);
-        Workspace workspace = workspace(AMPLE);
-        return Kernel.count(new SpoolJoin(spec, Pairs::count, Kernel.spools(spec, rows, workspace), workspace).pairs());
+        TaskResources workspace = workspace(AMPLE);
+        return Kernel.count(
+                new BufferJoin(spec, RowPairs::count, Kernel.spools(spec, rows, workspace), workspace).pairs());
     }
 
-    private Workspace workspace(long memoryBytes) {
-        return new Workspace(memoryBytes, () -> spills.resolve("spill").toFile(), () -> {
+    private TaskResources workspace(long memoryBytes) {
+        return new TaskResources(memoryBytes, () -> spills.resolve("spill").toFile(), () -> {
             if (killed) {
                 throw new CancellationException();
             }

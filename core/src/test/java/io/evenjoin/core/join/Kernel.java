@@ -1,18 +1,18 @@
 package io.evenjoin.core.join;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.LongColumn;
-import io.evenjoin.core.batch.Packer;
-import io.evenjoin.core.batch.Shape;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.Pieces;
-import io.evenjoin.core.shuffle.Block;
-import io.evenjoin.core.shuffle.Tally;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
@@ -40,7 +40,7 @@ final class Kernel {
     static JoinSpec spec(JoinType type, Band band, boolean filtered) {
         return new JoinSpec(
                 type,
-                Both.of(side -> List.of(Shape.LONG, Shape.LONG, Shape.LONG)),
+                Both.of(side -> List.of(ColumnType.LONG, ColumnType.LONG, ColumnType.LONG)),
                 Both.of(side -> new Key(List.of(new Key.Part(0, false)))),
                 band,
                 filtered,
@@ -59,22 +59,23 @@ final class Kernel {
                         .toList());
     }
 
-    static Both<Spool> spools(JoinSpec spec, Both<Batch> rows, Workspace workspace) {
+    static Both<SpillableBuffer> spools(JoinSpec spec, Both<Batch> rows, TaskResources workspace) {
         return Both.of(side -> {
-            Spool spool = new Spool(spec, side, workspace);
+            SpillableBuffer spool = new SpillableBuffer(spec, side, workspace);
             Batch batch = rows.on(side);
             for (int from = 0; from < batch.rows(); from += BLOCK_ROWS) {
                 int to = Math.min(batch.rows(), from + BLOCK_ROWS);
-                Tally tally = new Tally(to - from, batch.sizeBytes(from, to), 0);
-                spool.add(new Block(new Block.Header(side, 0, 0, from, tally), new Packer().pack(batch, from, to)));
+                RowStats tally = new RowStats(to - from, batch.sizeBytes(from, to), 0);
+                spool.add(new Frame(
+                        new Frame.Header(side, 0, 0, from, tally), new BatchSerializer().pack(batch, from, to)));
             }
             return spool;
         });
     }
 
-    static long count(Pieces pieces) {
+    static long count(OutputBatches pieces) {
         long rows = 0;
-        for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
+        for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
             rows += piece.rows();
         }
         return rows;

@@ -3,8 +3,8 @@ package io.evenjoin.core.key;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BytesColumnBuilder;
+import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.LongColumn;
-import io.evenjoin.core.batch.Shape;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -28,7 +28,7 @@ final class Keys {
     static Batch binaries(List<byte[][]> rows) {
         BatchBuilder builder = new BatchBuilder(
                 IntStream.range(0, rows.get(0).length)
-                        .mapToObj(i -> Shape.BYTES)
+                        .mapToObj(i -> ColumnType.BYTES)
                         .toList(),
                 rows.size());
         for (byte[][] row : rows) {

@@ -66,6 +66,6 @@ class LoadCapTest {
 
     private static LoadCap equalTasks(int count, int coresPerWorker) {
         return new LoadCap(
-                Collections.nCopies(count, new Demand(100, 0, List.of())), WORKERS, coresPerWorker, Map.of());
+                Collections.nCopies(count, new TaskCost(100, 0, List.of())), WORKERS, coresPerWorker, Map.of());
     }
 }

@@ -8,7 +8,7 @@ import static io.evenjoin.core.simulation.Row.TIME;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
-import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.Band;
 import java.util.List;
 
@@ -58,7 +58,7 @@ enum Condition {
         return this == FILTER || this == FILTER_THAT_NONE_PASS || this == WINDOW_AND_FILTER || readsPlaces();
     }
 
-    int retain(Pairs pairs) {
+    int retain(RowPairs pairs) {
         int kept = 0;
         for (int i = 0; i < pairs.count(); i++) {
             int left = pairs.leftRows()[i];

@@ -9,20 +9,20 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.key.Key;
-import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
-import io.evenjoin.core.report.PackedRows;
-import io.evenjoin.core.round.Ledger;
+import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.round.Rounds;
+import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.shuffle.Fetch;
-import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.RowStats;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
-import io.evenjoin.core.shuffle.Tally;
 import io.evenjoin.core.spec.JoinSpec;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class CountingCluster implements Stages {
     private static final long MAX_MAPPER_ROWS = 16_000_000;
 
-    final Ledger ledger;
+    final RowAccounting ledger;
     final Traffic traffic = new Traffic();
     private final JoinSpec spec;
     private final Population tables;
@@ -56,7 +56,7 @@ final class CountingCluster implements Stages {
         this.spec = spec;
         this.tables = tables;
         int workers = spec.tuning().cores();
-        ledger = new Ledger(spec);
+        ledger = new RowAccounting(spec);
         mappers = tables.rows().map(rows -> (int) (1 + rows / workers / MAX_MAPPER_ROWS) * workers);
         scheduler =
                 new Scheduler(new Random(1).doubles(workers, 0.5, 1).toArray(), 1, /* urgent= */ false, ledger.loads());
@@ -84,10 +84,10 @@ final class CountingCluster implements Stages {
                 .toList();
         keysByBucket = cold.values().stream().collect(groupingBy(key -> Key.reduce(key.hash(), routes.buckets())));
         Both<long[]> bucketRows = Both.of(side -> bucketRows(side, routes.buckets()));
-        List<Demand> demands = new ArrayList<>();
+        List<TaskCost> demands = new ArrayList<>();
         for (Side side : Side.values()) {
             demands.addAll(Collections.nCopies(
-                    mappers.on(side), new Demand(tables.rows().on(side) / mappers.on(side), 0, List.of())));
+                    mappers.on(side), new TaskCost(tables.rows().on(side) / mappers.on(side), 0, List.of())));
         }
         counts = new ShuffleCounts(routes, demands.size());
         scheduler.run(demands, (index, worker) -> {
@@ -126,7 +126,7 @@ final class CountingCluster implements Stages {
                 traffic.add(worker, fetch.spans().size(), holders(fetch));
                 refetchedBytes += fetch.bytes();
             }
-            next.add(worker, mapper.report(fetch.expected().map(Tally::rows)));
+            next.add(worker, mapper.report(fetch.expected().map(RowStats::rows)));
             return (double) fetch.rows();
         });
         counts = next;
@@ -169,7 +169,7 @@ final class CountingCluster implements Stages {
                 .filter(key -> pairs(key) > bucket.budget().keyOutput().rows())
                 .toList();
         passedOnByBucket.put(slot, heavy);
-        Both<Long> received = bucket.fetch().expected().map(Tally::rows);
+        Both<Long> received = bucket.fetch().expected().map(RowStats::rows);
         double keptPairs = keys.stream()
                 .filter(key -> !heavy.contains(key))
                 .mapToDouble(this::pairs)
@@ -184,8 +184,8 @@ final class CountingCluster implements Stages {
     }
 
     private TileOutcome outcome(TilePlan tile) {
-        Both<Long> received = tile.fetch().expected().map(Tally::rows);
-        Map<Parcel.Id, RoaringBitmap> matched = new HashMap<>();
+        Both<Long> received = tile.fetch().expected().map(RowStats::rows);
+        Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
         if (!tile.owns(LEFT) || !tile.owns(RIGHT)) {
             Map<Long, RoaringBitmap> byRows = new HashMap<>();
             parcels(tile.fetch())
@@ -201,7 +201,8 @@ final class CountingCluster implements Stages {
                 matched,
                 List.of(),
                 0,
-                new PackedRows(tile instanceof TilePlan.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO),
+                new PackedRowCounts(
+                        tile instanceof TilePlan.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO),
                 0,
                 TileOutcome.Rest.NONE);
     }
@@ -211,7 +212,7 @@ final class CountingCluster implements Stages {
         if (slot < counts.routes().buckets()) {
             return passedOnByBucket.get(slot);
         }
-        Both<Long> rows = fetch.expected().map(Tally::rows);
+        Both<Long> rows = fetch.expected().map(RowStats::rows);
         return counts.routes().hotRoutes().stream()
                 .dropWhile(route -> route.lanes().right().firstSlot()
                                 + route.lanes().right().count()
@@ -227,7 +228,7 @@ final class CountingCluster implements Stages {
                 : parcels(fetch).stream().map(counts::holder).toList();
     }
 
-    private List<Parcel> parcels(Fetch fetch) {
+    private List<ShuffleBlock> parcels(Fetch fetch) {
         return fetch.spans().stream()
                 .flatMap(span -> counts.parcels(span).stream())
                 .toList();

@@ -2,12 +2,12 @@ package io.evenjoin.core.simulation;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.shuffle.BandStats;
+import io.evenjoin.core.shuffle.HotKeyValue;
 import io.evenjoin.core.shuffle.MapReport;
-import io.evenjoin.core.shuffle.Parcel;
 import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
-import io.evenjoin.core.shuffle.Sighting;
-import io.evenjoin.core.shuffle.Spread;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,14 +21,14 @@ final class CountingMapper {
 
     private static final long DAY = 86_400_000;
     private static final long WINDOW = 1000;
-    private static final Sighting ONE_KEY = new Sighting("", new byte[0][]);
+    private static final HotKeyValue ONE_KEY = new HotKeyValue("", new byte[0][]);
 
     private final int mapper;
     private final boolean banded;
     private final Random random;
     private final Both<Map<Integer, Long>> rowsBySlot = Both.of(side -> new TreeMap<>());
-    private final Both<Map<Integer, Spread>> spreads = Both.of(side -> new HashMap<>());
-    private final Map<Long, Sighting> sightings = new HashMap<>();
+    private final Both<Map<Integer, BandStats>> spreads = Both.of(side -> new HashMap<>());
+    private final Map<Long, HotKeyValue> sightings = new HashMap<>();
 
     CountingMapper(int mapper, boolean banded) {
         this.mapper = mapper;
@@ -67,12 +67,12 @@ final class CountingMapper {
     }
 
     /** Each side's rows lie evenly between their extremes, and pair where those overlap. Only right rows have a width. */
-    static long pairsInWindow(List<Parcel> parcels) {
+    static long pairsInWindow(List<ShuffleBlock> parcels) {
         double density = WINDOW;
         long start = 0;
         long end = DAY;
         for (long width : new long[] {0, WINDOW}) {
-            List<Parcel> ofSide = parcels.stream()
+            List<ShuffleBlock> ofSide = parcels.stream()
                     .filter(each -> each.spread().least()[1] - each.spread().least()[0] == width)
                     .toList();
             long least = ofSide.stream()
@@ -105,7 +105,7 @@ final class CountingMapper {
             spreads.on(side)
                     .put(
                             slot,
-                            new Spread(
+                            new BandStats(
                                     new long[] {least, least + width},
                                     new long[] {greatest, greatest + width},
                                     sample));

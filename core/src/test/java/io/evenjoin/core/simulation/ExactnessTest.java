@@ -7,10 +7,10 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.PackedChunk;
 import io.evenjoin.core.result.PackedTile;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
@@ -158,8 +158,8 @@ class ExactnessTest {
                 truth.rows().map(distort::applyAsLong), truth.unseenRows().map(distort::applyAsLong), keys);
     }
 
-    private static void expand(Piece piece, LongConsumer rows) {
-        if (piece instanceof Pairs pairs) {
+    private static void expand(OutputBatch piece, LongConsumer rows) {
+        if (piece instanceof RowPairs pairs) {
             for (int i = 0; i < pairs.count(); i++) {
                 rows.accept(resultRow(piece, pairs.leftRows()[i], pairs.rightRows()[i]));
             }
@@ -173,10 +173,10 @@ class ExactnessTest {
         }
     }
 
-    private static long resultRow(Piece piece, int left, int right) {
+    private static long resultRow(OutputBatch piece, int left, int right) {
         return Job.resultRow(
-                left == Pairs.PADDING ? Job.PADDING : Row.idAt(piece.batch(Side.LEFT), left),
-                right == Pairs.PADDING ? Job.PADDING : Row.idAt(piece.batch(Side.RIGHT), right));
+                left == RowPairs.PADDING ? Job.PADDING : Row.idAt(piece.batch(Side.LEFT), left),
+                right == RowPairs.PADDING ? Job.PADDING : Row.idAt(piece.batch(Side.RIGHT), right));
     }
 
     private static Set<Mark> pathsItLacks(JoinType type) {

@@ -3,7 +3,7 @@ package io.evenjoin.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.report.PackedRows;
+import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import java.math.BigInteger;
@@ -67,7 +67,7 @@ class FullScaleTest {
         CountingCluster cluster = run("packed", job(Condition.NONE, 400).packed(1 << 20), tables);
 
         assertThat(cluster.ledger.counts().packed())
-                .isEqualTo(new PackedRows(
+                .isEqualTo(new PackedRowCounts(
                         leftRows + rightRows, BigInteger.valueOf(leftRows).multiply(BigInteger.valueOf(rightRows))));
         assertThat(cluster.sentRatio()).isLessThanOrEqualTo(1);
         assertThat(cluster.loadRatio()).isLessThanOrEqualTo(1.25);

@@ -3,29 +3,29 @@ package io.evenjoin.core.simulation;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.join.Spool;
+import io.evenjoin.core.join.SpillableBuffer;
+import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.join.Workspace;
-import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.Pieces;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.Tile;
-import io.evenjoin.core.round.Ledger;
 import io.evenjoin.core.round.Rounds;
+import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.round.Stages;
-import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.shuffle.ShuffleCounts;
-import io.evenjoin.core.shuffle.Tally;
 import io.evenjoin.core.spec.JoinSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,23 +50,23 @@ final class MemoryCluster implements Stages {
     private final JoinSpec spec;
     private final Random random;
     private final Path spills;
-    private final Consumer<Piece> result;
-    private final Ledger ledger;
+    private final Consumer<OutputBatch> result;
+    private final RowAccounting ledger;
     private final Scheduler scheduler;
     /** By round, then by slot. */
-    private final List<Map<Integer, List<Block>>> shuffles = new ArrayList<>();
+    private final List<Map<Integer, List<Frame>>> shuffles = new ArrayList<>();
 
     private final Set<Mark> marks = EnumSet.noneOf(Mark.class);
     private boolean replays;
 
     /** @param speeds one for each worker */
-    MemoryCluster(Job job, double[] speeds, Random random, Path spills, Consumer<Piece> result) {
+    MemoryCluster(Job job, double[] speeds, Random random, Path spills, Consumer<OutputBatch> result) {
         this.job = job;
         this.random = random;
         this.spills = spills;
         this.result = result;
         spec = job.spec();
-        ledger = new Ledger(spec);
+        ledger = new RowAccounting(spec);
         scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, /* urgent= */ true, ledger.loads());
     }
 
@@ -112,11 +112,11 @@ final class MemoryCluster implements Stages {
 
     @Override
     public ShuffleCounts routeInput(Routes routes) {
-        List<Demand> demands = new ArrayList<>();
+        List<TaskCost> demands = new ArrayList<>();
         List<Supplier<List<Mapper.Input>>> inputs = new ArrayList<>();
         for (Side side : Side.values()) {
             for (List<Row> file : job.tables().on(side).files()) {
-                demands.add(new Demand(file.size(), 0, Table.bytes(file), List.of()));
+                demands.add(new TaskCost(file.size(), 0, Table.bytes(file), List.of()));
                 inputs.add(() ->
                         List.of(input(side, Table.batches(file, job.tuning().batchRows()))));
             }
@@ -131,13 +131,13 @@ final class MemoryCluster implements Stages {
                 routes.hotRoutes().stream().anyMatch(key -> key.lanes().left() instanceof Routes.ByRange));
         mark(Mark.HEAVY_BUCKET, Arrays.stream(routes.joinedBelow()).anyMatch(place -> place == 0));
         for (Source source : sources) {
-            Both<Long> rows = source.fetch().expected().map(Tally::rows);
+            Both<Long> rows = source.fetch().expected().map(RowStats::rows);
             boolean isChunk = rows.left() == 0 || rows.right() == 0;
             mark(source.demand().holders().isEmpty() ? Mark.GATHERED : Mark.CUT_AGAIN, isChunk);
         }
         return route(routes, sources.stream().map(Source::demand).toList(), (mapper, workspace) -> {
             Fetch fetch = sources.get(mapper).fetch();
-            Both<Spool> spools = Spool.receive(spec, fetch, read(fetch), workspace);
+            Both<SpillableBuffer> spools = SpillableBuffer.receive(spec, fetch, read(fetch), workspace);
             return List.of(
                     input(Side.LEFT, spools.left().batches()),
                     input(Side.RIGHT, spools.right().batches()));
@@ -168,11 +168,11 @@ final class MemoryCluster implements Stages {
         return outcome;
     }
 
-    private TileOutcome join(TilePlan tile, Consumer<Piece> sink) {
-        try (Workspace workspace = workspace()) {
+    private TileOutcome join(TilePlan tile, Consumer<OutputBatch> sink) {
+        try (TaskResources workspace = workspace()) {
             TileJoin join = new TileJoin(spec, job.condition()::retain, tile, workspace);
-            Pieces pieces = join.join(read(tile.fetch()));
-            for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
+            OutputBatches pieces = join.join(read(tile.fetch()));
+            for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
                 mark(Mark.UNEXPANDED_TILE, piece instanceof Tile);
                 sink.accept(piece);
             }
@@ -193,14 +193,14 @@ final class MemoryCluster implements Stages {
 
     /** The plan rests on the first run's report, and the tiles get the blocks of the last run. */
     private ShuffleCounts route(
-            Routes routes, List<Demand> demands, BiFunction<Integer, Workspace, List<Mapper.Input>> inputs) {
+            Routes routes, List<TaskCost> demands, BiFunction<Integer, TaskResources, List<Mapper.Input>> inputs) {
         ShuffleCounts counts = new ShuffleCounts(routes, demands.size());
-        Map<Integer, List<Block>> shuffle = new HashMap<>();
+        Map<Integer, List<Frame>> shuffle = new HashMap<>();
         scheduler.run(demands, (task, worker) -> {
-            List<Block> blocks = new ArrayList<>();
+            List<Frame> blocks = new ArrayList<>();
             do {
                 blocks.clear();
-                try (Workspace workspace = workspace()) {
+                try (TaskResources workspace = workspace()) {
                     List<Mapper> mappers = inputs.apply(task, workspace).stream()
                             .map(input -> new Mapper(spec, routes, task, input))
                             .toList();
@@ -216,8 +216,8 @@ final class MemoryCluster implements Stages {
         return counts;
     }
 
-    private Iterator<Block> read(Fetch fetch) {
-        List<Block> blocks = new ArrayList<>();
+    private Iterator<Frame> read(Fetch fetch) {
+        List<Frame> blocks = new ArrayList<>();
         for (Fetch.Span span : fetch.spans()) {
             shuffles.get(fetch.round() - 1).getOrDefault(span.slot(), List.of()).stream()
                     .filter(block -> block.header().mapper() >= span.fromMapper())
@@ -229,9 +229,9 @@ final class MemoryCluster implements Stages {
     }
 
     /** A memory manager grants what it happens to have. */
-    private Workspace workspace() {
+    private TaskResources workspace() {
         long bytes = job.tuning().taskMemoryBytes();
-        return new Workspace(
+        return new TaskResources(
                 random.nextLong(bytes / 3, bytes),
                 () -> spills.resolve("spill" + random.nextLong()).toFile(),
                 () -> {});

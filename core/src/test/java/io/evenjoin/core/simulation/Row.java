@@ -5,9 +5,9 @@ import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.BytesColumnBuilder;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.LongColumnBuilder;
-import io.evenjoin.core.batch.Shape;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
 import java.util.ArrayList;
@@ -24,16 +24,16 @@ import java.util.List;
  * @param width how many bytes of filler it has
  */
 record Row(Long key, long twin, int id, long time, long end, long place, int width) {
-    static final List<Shape> SHAPES = List.of(
-            Shape.LONG,
-            Shape.LONG,
-            Shape.BYTES,
-            Shape.LONG,
-            Shape.LONG,
-            Shape.LONG,
-            Shape.BYTES,
-            Shape.LONG,
-            Shape.BYTES);
+    static final List<ColumnType> SHAPES = List.of(
+            ColumnType.LONG,
+            ColumnType.LONG,
+            ColumnType.BYTES,
+            ColumnType.LONG,
+            ColumnType.LONG,
+            ColumnType.LONG,
+            ColumnType.BYTES,
+            ColumnType.LONG,
+            ColumnType.BYTES);
     /** Only adds a key's parts before it mixes them, so that keys can be made to collide. */
     static final KeyHash HASH = new KeyHash(1, 1, 1L << 40);
 

@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.LoadCap;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.plan.Worker;
-import io.evenjoin.core.round.Loads;
+import io.evenjoin.core.round.WorkerLoads;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashSet;
@@ -27,7 +27,7 @@ final class Scheduler {
     private final List<Worker> workers;
     private final int coresEach;
     private final double[] speeds;
-    private final Loads loads;
+    private final WorkerLoads loads;
     private final boolean urgent;
 
     private record Core(int worker, double freeAt) {}
@@ -38,7 +38,7 @@ final class Scheduler {
     }
 
     /** @param urgent whether every task counts as urgent, which is the worst case for the load */
-    Scheduler(double[] speeds, int coresEach, boolean urgent, Loads loads) {
+    Scheduler(double[] speeds, int coresEach, boolean urgent, WorkerLoads loads) {
         this.urgent = urgent;
         this.speeds = speeds.clone();
         this.coresEach = coresEach;
@@ -48,7 +48,7 @@ final class Scheduler {
                 .toList();
     }
 
-    void run(List<Demand> demands, Body body) {
+    void run(List<TaskCost> demands, Body body) {
         LoadCap loadCap = new LoadCap(demands, workers, coresEach, loads.volumes());
         Set<Worker> available = Set.copyOf(workers);
         Set<Integer> waiting = IntStream.range(0, demands.size()).boxed().collect(toCollection(LinkedHashSet::new));

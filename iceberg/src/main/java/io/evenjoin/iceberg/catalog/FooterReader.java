@@ -1,6 +1,6 @@
 package io.evenjoin.iceberg.catalog;
 
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class FooterReader {
 
     public static <F, R> List<R> map(
             List<F> files, Function<F, InputFile> open, BiFunction<F, ParquetMetadata, R> use) {
-        ExecutorService readers = Executors.newFixedThreadPool(THREADS, Daemons.named("evenjoin-footers"));
+        ExecutorService readers = Executors.newFixedThreadPool(THREADS, DaemonThreads.named("evenjoin-footers"));
         try {
             List<CompletableFuture<R>> results = files.stream()
                     .map(file -> CompletableFuture.supplyAsync(() -> use.apply(file, read(open.apply(file))), readers))

@@ -2,7 +2,7 @@ package io.evenjoin.iceberg.catalog;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;

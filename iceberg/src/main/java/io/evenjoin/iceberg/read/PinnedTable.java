@@ -3,7 +3,7 @@ package io.evenjoin.iceberg.read;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.iceberg.catalog.Tables;
-import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.InputDescription;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -64,8 +64,9 @@ public record PinnedTable(
     }
 
     /** The table's metadata counts as a file, since it shows even an empty table to be unchanged. */
-    Input version() {
-        return new Input(location, files.size() + 1, bytes(), table.uuid() + location.substring(location.indexOf('@')));
+    InputDescription version() {
+        return new InputDescription(
+                location, files.size() + 1, bytes(), table.uuid() + location.substring(location.indexOf('@')));
     }
 
     LiveRows rows() {

@@ -5,7 +5,7 @@ import static scala.jdk.javaapi.CollectionConverters.asScala;
 import io.evenjoin.iceberg.catalog.ColumnTypes;
 import io.evenjoin.iceberg.catalog.FooterReader;
 import io.evenjoin.spark.write.VersionedRelation;
-import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.InputDescription;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -75,7 +75,7 @@ final class PlainFiles implements FileIndex, VersionedRelation {
     }
 
     @Override
-    public Input version() {
+    public InputDescription version() {
         return table.version();
     }
 

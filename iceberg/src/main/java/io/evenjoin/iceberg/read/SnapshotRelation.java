@@ -2,7 +2,7 @@ package io.evenjoin.iceberg.read;
 
 import io.evenjoin.iceberg.catalog.ColumnTypes;
 import io.evenjoin.spark.write.VersionedRelation;
-import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.InputDescription;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ final class SnapshotRelation extends BaseRelation implements PrunedScan, Version
     }
 
     @Override
-    public Input version() {
+    public InputDescription version() {
         return table.version();
     }
 

@@ -1,6 +1,6 @@
 package io.evenjoin.iceberg.write;
 
-import io.evenjoin.storage.commit.Staging;
+import io.evenjoin.storage.commit.StagingFolder;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
@@ -13,9 +13,9 @@ import org.apache.hadoop.conf.Configuration;
  *
  * @param store rooted at the folder that holds both
  */
-record FileSystemFiles(Store store, String folder, Staging staging) implements JobFiles {
+record FileSystemFiles(Store store, String folder, StagingFolder staging) implements JobFiles {
     static FileSystemFiles begin(Store store, String folder, String jobId, Configuration hadoop) throws IOException {
-        Staging staging = Staging.of(store.root(), DataFile.baseName(folder) + ".attempts", jobId, hadoop);
+        StagingFolder staging = StagingFolder.of(store.root(), DataFile.baseName(folder) + ".attempts", jobId, hadoop);
         store.makeRoot();
         store.makeFolder(staging.folder());
         return new FileSystemFiles(store, folder, staging);

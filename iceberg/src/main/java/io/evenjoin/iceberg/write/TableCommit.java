@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.commit.CommitStep;
 import io.evenjoin.storage.commit.Committed;
-import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.commit.StagingArea;
@@ -51,7 +51,7 @@ final class TableCommit implements PendingCommit {
     private static final int ATTEMPTS = 5;
 
     private final TableOutput output;
-    private final Job job;
+    private final JobDescription job;
     private final String jobId = UUID.randomUUID().toString();
     private final Optional<Content> replaced;
     private final JobFiles folder;
@@ -70,7 +70,7 @@ final class TableCommit implements PendingCommit {
         }
     }
 
-    TableCommit(TableOutput output, Job job, Optional<Table> found) {
+    TableCommit(TableOutput output, JobDescription job, Optional<Table> found) {
         this.output = output;
         this.job = job;
         this.replaced = found.map(Content::of);

@@ -4,11 +4,11 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.iceberg.catalog.ColumnTypes;
 import io.evenjoin.iceberg.catalog.Tables;
-import io.evenjoin.storage.commit.Admission;
+import io.evenjoin.storage.commit.BeginResult;
 import io.evenjoin.storage.commit.Committed;
-import io.evenjoin.storage.commit.Destination;
+import io.evenjoin.storage.commit.FolderOutput;
 import io.evenjoin.storage.commit.IfExists;
-import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.commit.StorageFailure;
@@ -24,7 +24,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.hadoop.HadoopCatalog;
 import org.apache.spark.sql.types.StructType;
 
-/** An output table, and the rules on who may write it. They are those of a {@link Destination}. */
+/** An output table, and the rules on who may write it. They are those of a {@link FolderOutput}. */
 public final class TableOutput implements Output {
     private final Tables tables;
     private final TableIdentifier name;
@@ -47,14 +47,14 @@ public final class TableOutput implements Output {
     public void requireApartFrom(Collection<Path> inputs) {}
 
     @Override
-    public Optional<Committed> preview(Job job, IfExists ifExists) {
+    public Optional<Committed> preview(JobDescription job, IfExists ifExists) {
         return ifExists == IfExists.KEEP
                 ? find().map(table -> earlierResult(job, table, "already holds"))
                 : Optional.empty();
     }
 
     @Override
-    public Admission admit(Job job, IfExists ifExists) {
+    public BeginResult admit(JobDescription job, IfExists ifExists) {
         Optional<Table> found = find();
         return found.isPresent() && ifExists == IfExists.KEEP
                 ? earlierResult(job, found.get(), "already holds")
@@ -108,7 +108,7 @@ public final class TableOutput implements Output {
     }
 
     /** The table's rows, if they are just the result of the same job. */
-    Committed earlierResult(Job job, Table table, String holds) {
+    Committed earlierResult(JobDescription job, Table table, String holds) {
         Manifest manifest = Optional.ofNullable(table.currentSnapshot())
                 .filter(snapshot -> Integer.valueOf(table.schema().schemaId()).equals(snapshot.schemaId()))
                 .flatMap(snapshot -> SnapshotManifest.read(table, snapshot))

@@ -11,7 +11,7 @@ import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.storage.commit.FileKind;
-import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.InputDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.OutputColumn;
@@ -165,9 +165,10 @@ public final class Verifier {
     }
 
     private ReferenceSide input(Side side) throws IOException, SQLException {
-        Input recorded = side.of(manifest.left(), manifest.right());
+        InputDescription recorded = side.of(manifest.left(), manifest.right());
         TableFiles table = TableFiles.list(hadoop, recorded.path());
-        if (!Input.of(recorded.path(), table.files(), table.versions()).equals(recorded)) {
+        if (!InputDescription.of(recorded.path(), table.files(), table.versions())
+                .equals(recorded)) {
             changedInputs.add("The files of " + recorded.path() + " have changed since the commit.");
         }
         List<FileStatus> readHere =

@@ -1,6 +1,6 @@
 package io.evenjoin.resilience.disk;
 
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,7 +25,8 @@ public final class DiskProbe implements AutoCloseable {
         HUNG
     }
 
-    private final ExecutorService writer = Executors.newSingleThreadExecutor(Daemons.named("evenjoin-disk-probe"));
+    private final ExecutorService writer =
+            Executors.newSingleThreadExecutor(DaemonThreads.named("evenjoin-disk-probe"));
     private final List<Path> folders;
     private final int idlePollsUntilHung;
     private CompletableFuture<Health> probe;

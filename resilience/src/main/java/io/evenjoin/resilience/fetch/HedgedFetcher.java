@@ -1,6 +1,6 @@
 package io.evenjoin.resilience.fetch;
 
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -45,7 +45,7 @@ public final class HedgedFetcher {
     private static final Duration PREFERENCE_LASTS = Duration.ofSeconds(30);
 
     private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(Daemons.named("evenjoin-hedge"));
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("evenjoin-hedge"));
     private final String self;
     private final Map<String, Preference> preferences = new ConcurrentHashMap<>();
     private volatile FetchRoutes routes = FetchRoutes.NONE;

@@ -1,6 +1,6 @@
 package io.evenjoin.resilience.hdfs;
 
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
 import java.net.URI;
 import java.util.HashSet;
@@ -65,7 +65,7 @@ public final class ActiveNameNodeProvider extends ConfiguredFailoverProxyProvide
         for (NNProxyInfo<ClientProtocol> nameNode : proxies) {
             ClientProtocol calls = createProxyIfNeeded(nameNode).proxy;
             if (asked.add(nameNode)) {
-                Daemons.named("evenjoin-ask-name-node")
+                DaemonThreads.named("evenjoin-ask-name-node")
                         .newThread(() -> answers.add(new Answer(nameNode, stateOf(calls))))
                         .start();
             }

@@ -4,7 +4,7 @@ import io.evenjoin.resilience.detector.Peer;
 import io.evenjoin.resilience.fetch.FetchRoutes;
 import io.evenjoin.resilience.fetch.HedgedFetcher;
 import io.evenjoin.resilience.fetch.Proxy;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -19,7 +19,7 @@ import org.apache.spark.storage.BlockManagerId;
 /** What the plugin uses of its own executor, and what it adds there: a fetch proxy and a hedged fetcher. */
 public final class ExecutorServices {
     /** For calls that may block. Spark connects on the caller's thread, which a silent peer holds for seconds. */
-    final Executor threads = Executors.newCachedThreadPool(Daemons.named("evenjoin-fetch"));
+    final Executor threads = Executors.newCachedThreadPool(DaemonThreads.named("evenjoin-fetch"));
 
     final SparkEnv spark = SparkEnv.get();
     final BlockStoreClient client = spark.blockManager().blockStoreClient();

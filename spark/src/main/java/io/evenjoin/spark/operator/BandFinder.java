@@ -2,8 +2,8 @@ package io.evenjoin.spark.operator;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.spark.rows.Encoding;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.rows.ValueEncoding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -24,9 +24,9 @@ import scala.Option;
 
 /** Picks, among a join's conjuncts, the one or two inequalities between the sides that make its band. */
 public final class BandFinder {
-    private static final Set<Encoding> ORDERED_AS_LONGS =
-            EnumSet.of(Encoding.BYTE, Encoding.SHORT, Encoding.INT, Encoding.LONG, Encoding.DECIMAL);
-    private static final Set<Encoding> FLOATING = EnumSet.of(Encoding.FLOAT, Encoding.DOUBLE);
+    private static final Set<ValueEncoding> ORDERED_AS_LONGS = EnumSet.of(
+            ValueEncoding.BYTE, ValueEncoding.SHORT, ValueEncoding.INT, ValueEncoding.LONG, ValueEncoding.DECIMAL);
+    private static final Set<ValueEncoding> FLOATING = EnumSet.of(ValueEncoding.FLOAT, ValueEncoding.DOUBLE);
 
     /** @param values expressions whose order as longs is that of the conjunct's operands */
     record Inequality(Expression conjunct, Side lesser, Both<Expression> values, boolean strict) {}
@@ -63,7 +63,7 @@ public final class BandFinder {
         BinaryComparison comparison = (BinaryComparison) conjunct;
         Expression lesser = ascending ? comparison.left() : comparison.right();
         Expression greater = ascending ? comparison.right() : comparison.left();
-        Encoding encoding = Encoding.of(lesser.dataType());
+        ValueEncoding encoding = ValueEncoding.of(lesser.dataType());
         boolean strict = conjunct instanceof LessThan || conjunct instanceof GreaterThan;
         return sideOf.apply(lesser)
                 .filter(side -> sideOf.apply(greater).equals(Optional.of(side.other())))
@@ -89,7 +89,7 @@ public final class BandFinder {
     }
 
     private static Expression ranked(Expression value) {
-        if (!FLOATING.contains(Encoding.of(value.dataType()))) {
+        if (!FLOATING.contains(ValueEncoding.of(value.dataType()))) {
             return value;
         }
         return new StaticInvoke(

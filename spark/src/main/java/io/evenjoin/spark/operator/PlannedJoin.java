@@ -4,8 +4,8 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.result.ResultColumn;
-import io.evenjoin.core.size.Prediction;
-import io.evenjoin.core.size.Scale;
+import io.evenjoin.core.size.SizeForecast;
+import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.rows.SideLayout;
@@ -13,7 +13,7 @@ import io.evenjoin.spark.run.JoinOutcome;
 import io.evenjoin.spark.run.JoinRun;
 import io.evenjoin.spark.run.SinkFactory;
 import io.evenjoin.spark.settings.Setting;
-import io.evenjoin.storage.parquet.TrialScale;
+import io.evenjoin.storage.parquet.ParquetSizeEstimator;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -76,15 +76,15 @@ public final class PlannedJoin {
     }
 
     /** Counts the frequent keys, and joins and weighs a sample of the rows. */
-    public Prediction predict(JoinProgress progress) {
+    public SizeForecast predict(JoinProgress progress) {
         try (JoinRun run = newRun(progress)) {
             return run.predict(run.profile(), scale());
         }
     }
 
     /** Weighs tiles as Parquet. */
-    public Scale scale() {
-        return new TrialScale(ParquetLayouts.of(schema, columns()));
+    public TileSizeEstimator scale() {
+        return new ParquetSizeEstimator(ParquetLayouts.of(schema, columns()));
     }
 
     public JoinRun newRun(JoinProgress progress) {

@@ -18,16 +18,16 @@ import org.apache.spark.unsafe.types.UTF8String;
 final class ColumnFiller {
     private final int ordinal;
     private final DataType type;
-    private final Encoding encoding;
+    private final ValueEncoding encoding;
     private final ColumnBuilder column;
     private final UnsafeProjection asOpaque;
 
     ColumnFiller(int ordinal, DataType type, ColumnBuilder column) {
         this.ordinal = ordinal;
-        this.type = Encoding.stored(type);
+        this.type = ValueEncoding.stored(type);
         this.column = column;
-        encoding = Encoding.of(type);
-        asOpaque = encoding == Encoding.OPAQUE
+        encoding = ValueEncoding.of(type);
+        asOpaque = encoding == ValueEncoding.OPAQUE
                 ? Expressions.projection(List.of(new BoundReference(ordinal, this.type, true)))
                 : null;
     }

@@ -2,7 +2,7 @@ package io.evenjoin.spark.rows;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.join.PairFilter;
-import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.RowPairs;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.spark.TaskContext;
@@ -23,12 +23,12 @@ final class ConditionFilter implements PairFilter {
     }
 
     @Override
-    public int retain(Pairs candidates) {
+    public int retain(RowPairs candidates) {
         TaskContext task = TaskContext.get();
         int[] leftRows = candidates.leftRows();
         int[] rightRows = candidates.rightRows();
         int kept = 0;
-        int shown = Pairs.PADDING;
+        int shown = RowPairs.PADDING;
         for (int i = 0; i < candidates.count(); i++) {
             // A condition may call a slow function of the user's.
             task.killTaskIfInterrupted();

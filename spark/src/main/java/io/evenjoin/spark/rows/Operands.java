@@ -3,7 +3,7 @@ package io.evenjoin.spark.rows;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
-import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
@@ -43,7 +43,7 @@ public record Operands(
         return residual.stream()
                 .reduce(And::new)
                 .<PairFilter>map(condition -> new ConditionFilter(predicate(condition), condition, layouts))
-                .orElse(Pairs::count);
+                .orElse(RowPairs::count);
     }
 
     private Predicate<InternalRow> predicate(Expression condition) {

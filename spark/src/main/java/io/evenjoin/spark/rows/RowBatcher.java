@@ -19,7 +19,7 @@ public final class RowBatcher {
 
     public RowBatcher(List<BoundReference> fields, int batchRows) {
         this.batchRows = batchRows;
-        builder = new BatchBuilder(Encoding.shapes(fields), batchRows);
+        builder = new BatchBuilder(ValueEncoding.shapes(fields), batchRows);
         fillers = new ColumnFiller[fields.size()];
         for (int i = 0; i < fillers.length; i++) {
             fillers[i] = new ColumnFiller(fields.get(i).ordinal(), fields.get(i).dataType(), builder.column(i));

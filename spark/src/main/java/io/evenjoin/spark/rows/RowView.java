@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
-import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.RowPairs;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -33,16 +33,16 @@ import org.apache.spark.unsafe.types.UTF8String;
 /** Shows one row of a batch at a time to Spark's expressions. Only the wanted columns are read. */
 public final class RowView {
     private final DataType[] types;
-    private final Encoding[] encodings;
+    private final ValueEncoding[] encodings;
     private final int[] wanted;
     private final SpecificInternalRow row;
     private final UnsafeRow opaque = new UnsafeRow(1);
 
     public RowView(List<? extends Expression> columns, Predicate<Expression> isWanted) {
         types = columns.stream()
-                .map(column -> Encoding.stored(column.dataType()))
+                .map(column -> ValueEncoding.stored(column.dataType()))
                 .toArray(DataType[]::new);
-        encodings = Arrays.stream(types).map(Encoding::of).toArray(Encoding[]::new);
+        encodings = Arrays.stream(types).map(ValueEncoding::of).toArray(ValueEncoding[]::new);
         wanted = IntStream.range(0, types.length)
                 .filter(column -> isWanted.test(columns.get(column)))
                 .toArray();
@@ -50,11 +50,11 @@ public final class RowView {
                 Arrays.stream(encodings).map(RowView::cell).toArray(MutableValue[]::new));
     }
 
-    /** Always the same object, changed. {@link Pairs#PADDING} gives a row of nulls. */
+    /** Always the same object, changed. {@link RowPairs#PADDING} gives a row of nulls. */
     public InternalRow at(Batch batch, int position) {
         for (int ordinal : wanted) {
             Column column = batch.column(ordinal);
-            if (position == Pairs.PADDING || column.isNull(position)) {
+            if (position == RowPairs.PADDING || column.isNull(position)) {
                 row.setNullAt(ordinal);
             } else if (column instanceof LongColumn longs) {
                 setLong(ordinal, longs.values()[position]);
@@ -98,7 +98,7 @@ public final class RowView {
         };
     }
 
-    private static MutableValue cell(Encoding encoding) {
+    private static MutableValue cell(ValueEncoding encoding) {
         return switch (encoding) {
             case BOOLEAN -> new MutableBoolean();
             case BYTE -> new MutableByte();

@@ -3,7 +3,7 @@ package io.evenjoin.spark.rows;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Column;
-import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyLabels;
 import java.io.Serializable;
@@ -83,8 +83,8 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
         return columns;
     }
 
-    public List<Shape> shapes() {
-        return Encoding.shapes(columns());
+    public List<ColumnType> shapes() {
+        return ValueEncoding.shapes(columns());
     }
 
     /** The same key, with only the columns that it needs. */

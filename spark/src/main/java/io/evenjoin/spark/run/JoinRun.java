@@ -1,37 +1,37 @@
 package io.evenjoin.spark.run;
 
+import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.fold.Fold;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
-import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Forecaster;
 import io.evenjoin.core.plan.Planner;
-import io.evenjoin.core.profile.KeyCensus;
+import io.evenjoin.core.plan.TaskCost;
+import io.evenjoin.core.profile.ExactKeyCounts;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.PieceSink;
-import io.evenjoin.core.round.Ledger;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.round.Rounds;
+import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.size.Cluster;
 import io.evenjoin.core.size.Draw;
-import io.evenjoin.core.size.Prediction;
+import io.evenjoin.core.size.ResultSizeEstimator;
+import io.evenjoin.core.size.RowSample;
 import io.evenjoin.core.size.Sampler;
-import io.evenjoin.core.size.Scale;
-import io.evenjoin.core.size.Specimen;
-import io.evenjoin.core.size.Weigher;
+import io.evenjoin.core.size.SizeForecast;
+import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.spark.rows.Operands;
-import io.evenjoin.spark.rows.PieceRows;
+import io.evenjoin.spark.rows.OutputRows;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.spark.run.Table.Coverage;
+import io.evenjoin.spark.run.JoinInput.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;
 import io.evenjoin.spark.settings.Setting;
 import java.io.Serializable;
@@ -56,10 +56,10 @@ public final class JoinRun implements AutoCloseable {
 
     private final SparkContext spark;
     private final Operands operands;
-    private final Both<Table> tables;
+    private final Both<JoinInput> tables;
     private final LiveWorkers workers;
     private final JoinSpec spec;
-    private final Ledger ledger;
+    private final RowAccounting ledger;
     private final Timeline timeline;
     private final StageRunner runner;
     private final Runnable check;
@@ -75,7 +75,7 @@ public final class JoinRun implements AutoCloseable {
             SparkContext spark,
             SQLConf conf,
             Operands operands,
-            Both<Table> tables,
+            Both<JoinInput> tables,
             Packing packing,
             JoinProgress progress,
             Runnable check) {
@@ -87,7 +87,7 @@ public final class JoinRun implements AutoCloseable {
         long seed = Setting.SEED.number(conf);
         KeyHash hash = seed == 0 ? KeyHash.random() : KeyHash.of(seed);
         spec = operands.spec(Tunings.of(spark, conf, workers.now().size()), packing, hash);
-        ledger = new Ledger(spec);
+        ledger = new RowAccounting(spec);
         timeline = new Timeline(spark, spec, progress);
         runner = new StageRunner(spark, conf, workers, ledger.loads(), timeline);
     }
@@ -111,12 +111,13 @@ public final class JoinRun implements AutoCloseable {
         return Profile.merge(parts);
     }
 
-    public Prediction predict(Profile profile, Scale scale) {
-        List<KeyCensus> byTask = census(profile);
-        KeyCensus census = KeyCensus.merge(byTask);
+    public SizeForecast predict(Profile profile, TileSizeEstimator scale) {
+        List<ExactKeyCounts> byTask = census(profile);
+        ExactKeyCounts census = ExactKeyCounts.merge(byTask);
         Forecast forecast = new Forecaster(planner(profile), profile)
                 .forecast(census, workers.now().size());
-        return new Weigher(planner(profile), scale, new SampleStages(), forecast, census).weigh(byTask.size());
+        return new ResultSizeEstimator(planner(profile), scale, new SampleStages(), forecast, census)
+                .weigh(byTask.size());
     }
 
     /** The watcher is told after each routing how many pairs the heavy keys' tiles will visit in all. It may predict, and throw. */
@@ -126,7 +127,7 @@ public final class JoinRun implements AutoCloseable {
 
     /** Runs the join into sinks, one for each attempt of a task. */
     public <R extends Serializable> JoinOutcome<R> join(Profile profile, SinkFactory<R> sinks) {
-        SparkStages<R> stages = stages(new Sinks<>(sinks));
+        SparkStages<R> stages = stages(new SinkOutput<>(sinks));
         try {
             Rounds.run(planner(profile), profile, stages, ledger);
             check.run();
@@ -141,19 +142,19 @@ public final class JoinRun implements AutoCloseable {
      * only once the tiles have run; so they run once now, writing nothing, and the RDD runs them again.
      */
     public RDD<InternalRow> rows(List<Attribute> output, Consumer<JoinReport> reader) {
-        SparkStages<Boolean> stages = runAndClose(new Sinks<>((attempt, memoryBytes) -> new Discard()), reader);
+        SparkStages<Boolean> stages = runAndClose(new SinkOutput<>((attempt, memoryBytes) -> new Discard()), reader);
         TaskWork work = stages.work();
         return new MappedRdd<>(
                 stages.replay(),
-                (tiles, context) -> new PieceRows(
+                (tiles, context) -> new OutputRows(
                         work.join(tiles, outcome -> {}, context),
                         work.operands().layouts(),
                         output));
     }
 
     /** Runs the join, of {@link Packing#FOLDED}, and closes this run. A group may be in many of the folded rows. */
-    public RDD<InternalRow> folded(Fold fold, List<Attribute> output, Consumer<JoinReport> reader) {
-        Folds folds = new Folds(fold);
+    public RDD<InternalRow> folded(PartialAggregate fold, List<Attribute> output, Consumer<JoinReport> reader) {
+        PartialAggregateOutput folds = new PartialAggregateOutput(fold);
         runAndClose(folds, reader);
         return folds.rows(spark, output, spec.tuning().cores());
     }
@@ -173,7 +174,7 @@ public final class JoinRun implements AutoCloseable {
     }
 
     /** The shuffles stay, for as long as an RDD may need them. */
-    private SparkStages<Boolean> runAndClose(Outlet<Boolean> outlet, Consumer<JoinReport> reader) {
+    private SparkStages<Boolean> runAndClose(TaskOutput<Boolean> outlet, Consumer<JoinReport> reader) {
         try (this) {
             SparkStages<Boolean> stages = stages(outlet);
             Profile profile = profile();
@@ -184,12 +185,13 @@ public final class JoinRun implements AutoCloseable {
         }
     }
 
-    private List<KeyCensus> census(Profile profile) {
-        KeyCensus.Request request = new Forecaster(planner(profile), profile).request();
+    private List<ExactKeyCounts> census(Profile profile) {
+        ExactKeyCounts.Request request = new Forecaster(planner(profile), profile).request();
         return passOver(
                 "count",
                 operands.layouts().map(SideLayout::keysOnly),
-                (rows, layout) -> KeyCensus.take(request, rows.side(), layout.key(), layout.labels(), rows.batches()));
+                (rows, layout) ->
+                        ExactKeyCounts.take(request, rows.side(), layout.key(), layout.labels(), rows.batches()));
     }
 
     private <T> List<T> passOver(String stage, Both<SideLayout> layouts, Pass<T> pass) {
@@ -204,7 +206,7 @@ public final class JoinRun implements AutoCloseable {
         return runner.collect(stage, tasks, scans.demands(rowsByScanTask));
     }
 
-    private <R extends Serializable> SparkStages<R> stages(Outlet<R> outlet) {
+    private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> outlet) {
         Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning(), Coverage.ALL);
         return new SparkStages<>(
                 spark,
@@ -246,7 +248,7 @@ public final class JoinRun implements AutoCloseable {
 
     private final class SampleStages implements Cluster {
         @Override
-        public List<Map<Draw, Specimen>> scan(String stage, Sampler sampler) {
+        public List<Map<Draw, RowSample>> scan(String stage, Sampler sampler) {
             return passOver(
                     stage,
                     operands.layouts(),
@@ -269,13 +271,13 @@ public final class JoinRun implements AutoCloseable {
                                 }))
                                 .iterator();
                     });
-            return runner.collect(stage, tasks, Collections.nCopies(trials.size(), new Demand(1, 0, List.of())));
+            return runner.collect(stage, tasks, Collections.nCopies(trials.size(), new TaskCost(1, 0, List.of())));
         }
     }
 
-    private static final class Discard implements PieceSink<Boolean> {
+    private static final class Discard implements OutputSink<Boolean> {
         @Override
-        public void accept(Piece piece) {}
+        public void accept(OutputBatch piece) {}
 
         @Override
         public Boolean finish() {

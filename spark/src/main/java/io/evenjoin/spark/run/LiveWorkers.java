@@ -1,9 +1,9 @@
 package io.evenjoin.spark.run;
 
 import io.evenjoin.core.plan.Worker;
-import io.evenjoin.core.round.Attendance;
+import io.evenjoin.core.round.WorkerHistory;
+import io.evenjoin.spark.failure.ActiveExecutors;
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.watch.ActiveExecutors;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -14,11 +14,11 @@ import org.apache.spark.storage.BlockManagerId;
 /** The executors to which Spark gives tasks, now and over the course of a job. */
 final class LiveWorkers {
     private final SparkContext spark;
-    private final Attendance attendance;
+    private final WorkerHistory attendance;
 
     LiveWorkers(SparkContext spark) {
         this.spark = spark;
-        attendance = new Attendance(ask());
+        attendance = new WorkerHistory(ask());
     }
 
     /** The worker that this process is. */
@@ -32,7 +32,7 @@ final class LiveWorkers {
         return workers;
     }
 
-    Attendance attendance() {
+    WorkerHistory attendance() {
         now();
         return attendance;
     }

@@ -4,14 +4,14 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.plan.Demand;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.failure.MissingInputCheck;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.spark.run.Table.Coverage;
+import io.evenjoin.spark.run.JoinInput.Coverage;
 import io.evenjoin.spark.run.TaskWork.Rows;
-import io.evenjoin.spark.watch.MissingInput;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -26,7 +26,7 @@ import org.apache.spark.rdd.UnionRDD;
 /** Both tables as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
 record Scans(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
     static Scans of(
-            SparkContext spark, Both<Table> tables, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
+            SparkContext spark, Both<JoinInput> tables, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
         Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), tuning, coverage));
         List<Optional<Volume>> knownSizes = new ArrayList<>();
         for (Side side : Side.values()) {
@@ -49,15 +49,15 @@ record Scans(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
     }
 
     /** @param rows how many each partition has, if they have been counted */
-    List<Demand> demands(List<Long> rows) {
-        List<Demand> demands = new ArrayList<>();
+    List<TaskCost> demands(List<Long> rows) {
+        List<TaskCost> demands = new ArrayList<>();
         Partition[] all = partitions.partitions();
         for (Partition partition : all) {
             List<String> hosts = new ArrayList<>();
             Expressions.list(partitions.context().getPreferredLocs(partitions, partition.index()))
                     .forEach(location -> hosts.add(location.host()));
             int index = partition.index();
-            demands.add(new Demand(
+            demands.add(new TaskCost(
                     rows.size() == all.length
                             ? rows.get(index)
                             : knownRows(index).orElse(1L),
@@ -68,10 +68,10 @@ record Scans(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
         return demands;
     }
 
-    private static RDD<Rows> scan(Side side, Table table, SideLayout layout, Tuning tuning, Coverage coverage) {
+    private static RDD<Rows> scan(Side side, JoinInput table, SideLayout layout, Tuning tuning, Coverage coverage) {
         RDD<Batch> scanned = table.scan(layout.scanned(), tuning, coverage);
         return new MappedRdd<>(scanned, (batches, context) -> {
-            MissingInput.lingerOnFailure(context);
+            MissingInputCheck.lingerOnFailure(context);
             UnaryOperator<Batch> completer = layout.completer(tuning.batchRows());
             Iterator<Batch> completed = Iterators.map(batches, batch -> {
                 context.killTaskIfInterrupted();

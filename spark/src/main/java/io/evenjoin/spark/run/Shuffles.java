@@ -1,7 +1,7 @@
 package io.evenjoin.spark.run;
 
-import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Frame;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.List;
@@ -18,11 +18,11 @@ import scala.Tuple2;
 /** The shuffles of a join's rounds so far, as its tasks read them. A slot is a partition of Spark's. */
 record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
     /** A small integer hashes to itself. */
-    static ShuffleDependency<Integer, Block, Block> of(RDD<Product2<Integer, Block>> blocks, int slots) {
+    static ShuffleDependency<Integer, Frame, Frame> of(RDD<Product2<Integer, Frame>> blocks, int slots) {
         return new ShuffleDependency<>(
                 blocks,
                 new HashPartitioner(slots),
-                new BlockSerializer(),
+                new FrameSerializer(),
                 Option.empty(),
                 Option.empty(),
                 false,
@@ -32,15 +32,15 @@ record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
                 MappedRdd.anyTag());
     }
 
-    /** Spark counts a block as one record. Its other rows are added, here and in {@link ParcelReader}. */
-    static Product2<Integer, Block> record(Block block, TaskContext context) {
+    /** Spark counts a block as one record. Its other rows are added, here and in {@link ShuffleBlockReader}. */
+    static Product2<Integer, Frame> record(Frame block, TaskContext context) {
         context.taskMetrics()
                 .shuffleWriteMetrics()
                 .incRecordsWritten(block.header().rows() - 1L);
         return new Tuple2<>(block.header().slot(), block);
     }
 
-    Iterator<Block> read(Fetch fetch, TaskContext context) {
-        return ParcelReader.read(byRound.get(fetch.round() - 1), fetch.spans(), context);
+    Iterator<Frame> read(Fetch fetch, TaskContext context) {
+        return ShuffleBlockReader.read(byRound.get(fetch.round() - 1), fetch.spans(), context);
     }
 }

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.run;
 
-import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.OutputSink;
 import java.io.Serializable;
 
 /** Opens the sink of one attempt, inside its task. */
@@ -10,5 +10,5 @@ public interface SinkFactory<R> extends Serializable {
      * @param attemptName unique within the Spark application, and safe in a file name
      * @param memoryBytes the most that the sink may reserve without starving the join
      */
-    PieceSink<R> open(String attemptName, long memoryBytes);
+    OutputSink<R> open(String attemptName, long memoryBytes);
 }

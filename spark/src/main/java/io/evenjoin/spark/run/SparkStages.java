@@ -1,17 +1,17 @@
 package io.evenjoin.spark.run;
 
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.round.Stages;
-import io.evenjoin.core.shuffle.Block;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.rows.Operands;
-import io.evenjoin.spark.run.Outlet.Attempt;
+import io.evenjoin.spark.run.TaskOutput.Attempt;
 import io.evenjoin.spark.run.TaskWork.Rows;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -29,25 +29,25 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final SparkContext spark;
     private final StageRunner runner;
     private final Setup<R> setup;
-    private final List<ShuffleDependency<Integer, Block, Block>> shuffles = new ArrayList<>();
+    private final List<ShuffleDependency<Integer, Frame, Frame>> shuffles = new ArrayList<>();
     private final List<R> receipts = new ArrayList<>();
     private final List<List<TilePlan>> replay = new ArrayList<>();
-    private final BucketCopies copies;
+    private final BucketCache copies;
     private long shuffledBytes;
 
     record Setup<R>(
             JoinSpec spec,
             Operands operands,
             Scans scans,
-            List<Demand> scanDemands,
-            Outlet<R> outlet,
+            List<TaskCost> scanDemands,
+            TaskOutput<R> outlet,
             DoubleConsumer expectedPairs) {}
 
     SparkStages(SparkContext spark, StageRunner runner, Setup<R> setup) {
         this.spark = spark;
         this.runner = runner;
         this.setup = setup;
-        copies = BucketCopies.of(spark);
+        copies = BucketCache.of(spark);
     }
 
     @Override
@@ -105,7 +105,7 @@ final class SparkStages<R extends Serializable> implements Stages {
         return receipts;
     }
 
-    BucketCopies copies() {
+    BucketCache copies() {
         return copies;
     }
 
@@ -134,12 +134,12 @@ final class SparkStages<R extends Serializable> implements Stages {
                 spark, shuffles.stream().map(ShuffleDependency::shuffleId).toList());
     }
 
-    private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<Demand> demands) {
+    private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> demands) {
         ShuffleCounts counts = new ShuffleCounts(routes, demands.size());
         MapReports reports = new MapReports(counts);
         reports.register(spark, Option.empty(), false);
         TaskWork work = work();
-        MappedRdd<List<Rows>, Product2<Integer, Block>> mappers =
+        MappedRdd<List<Rows>, Product2<Integer, Frame>> mappers =
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
         shuffles.add(runner.shuffle(
                 "route " + routes.round(), mappers, demands, placed -> Shuffles.of(placed, routes.slots())));

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.run;
 
-import io.evenjoin.core.plan.Demand;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.spark.rows.Expressions;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +33,7 @@ final class StageProgress extends SparkListener implements AutoCloseable {
     private static final double TRUSTED_SHARE = 0.95;
 
     private final SparkContext spark;
-    private final List<Demand> demands;
+    private final List<TaskCost> demands;
     private final double pairsPerRow;
     private final boolean visitsAllPairs;
     private final double plannedWork;
@@ -44,7 +44,7 @@ final class StageProgress extends SparkListener implements AutoCloseable {
     private final Map<Integer, Double> workByTask = new ConcurrentHashMap<>();
 
     /** @param pairsPerRow how many pairs take as long as one row takes to be read */
-    StageProgress(SparkContext spark, List<Demand> demands, double pairsPerRow, boolean visitsAllPairs) {
+    StageProgress(SparkContext spark, List<TaskCost> demands, double pairsPerRow, boolean visitsAllPairs) {
         this.spark = spark;
         this.visitsAllPairs = visitsAllPairs;
         this.demands = demands;
@@ -122,7 +122,7 @@ final class StageProgress extends SparkListener implements AutoCloseable {
         return done <= TRUSTED_SHARE ? 1 - done : (1 - TRUSTED_SHARE) * TRUSTED_SHARE / done;
     }
 
-    private double work(Demand demand) {
+    private double work(TaskCost demand) {
         return Math.max(1, (double) demand.rows() + demand.pairs() / pairsPerRow);
     }
 

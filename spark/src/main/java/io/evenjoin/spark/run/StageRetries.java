@@ -1,6 +1,6 @@
 package io.evenjoin.spark.run;
 
-import io.evenjoin.spark.watch.JobFailures;
+import io.evenjoin.spark.failure.JobFailures;
 import java.time.Duration;
 
 /**

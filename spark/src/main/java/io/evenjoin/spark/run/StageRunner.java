@@ -2,13 +2,13 @@ package io.evenjoin.spark.run;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.LoadCap;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.plan.Worker;
-import io.evenjoin.core.round.Loads;
+import io.evenjoin.core.round.WorkerLoads;
+import io.evenjoin.spark.failure.MissingInputCheck;
+import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.settings.Setting;
-import io.evenjoin.spark.watch.MissingInput;
-import io.evenjoin.spark.watch.Quorum;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,24 +34,24 @@ final class StageRunner {
 
     private final SparkContext spark;
     private final LiveWorkers workers;
-    private final Loads loads;
+    private final WorkerLoads loads;
     private final Timeline timeline;
     private final Optional<Quorum> quorum;
     private final Duration placementWait;
     private final Duration inputTimeout;
 
-    StageRunner(SparkContext spark, SQLConf conf, LiveWorkers workers, Loads loads, Timeline timeline) {
+    StageRunner(SparkContext spark, SQLConf conf, LiveWorkers workers, WorkerLoads loads, Timeline timeline) {
         this.spark = spark;
         this.workers = workers;
         this.loads = loads;
         this.timeline = timeline;
         quorum = Quorum.of(spark, conf).filter(any -> !Quorum.isElastic(spark));
         placementWait = Duration.ofSeconds(Setting.PLACEMENT_WAIT_SECONDS.number(conf));
-        inputTimeout = MissingInput.patience(spark, conf);
+        inputTimeout = MissingInputCheck.patience(spark, conf);
     }
 
     /** Runs a result stage, and returns the one value of each partition. */
-    <T> List<T> collect(String name, RDD<T> tasks, List<Demand> demands) {
+    <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> demands) {
         TaskPlacement placement = place(demands);
         RDD<T> placed = new PlacedRdd<>(tasks, placement);
         TaskResults<T> results = new TaskResults<>(placed);
@@ -61,7 +61,7 @@ final class StageRunner {
 
     /** Runs the map stage of the shuffle that is made from these mappers. */
     <T, S extends ShuffleDependency<?, ?, ?>> S shuffle(
-            String name, RDD<T> mappers, List<Demand> demands, Function<RDD<T>, S> dependency) {
+            String name, RDD<T> mappers, List<TaskCost> demands, Function<RDD<T>, S> dependency) {
         TaskPlacement placement = place(demands);
         RDD<T> placed = new PlacedRdd<>(mappers, placement);
         S shuffle = dependency.apply(placed);
@@ -69,7 +69,7 @@ final class StageRunner {
         return shuffle;
     }
 
-    private TaskPlacement place(List<Demand> demands) {
+    private TaskPlacement place(List<TaskCost> demands) {
         quorum.ifPresent(needed -> needed.await(() -> workers.now().size()));
         List<Worker> live = workers.now();
         Optional<LoadCap> cap = spark.isLocal() || live.isEmpty()
@@ -84,7 +84,7 @@ final class StageRunner {
     private void run(
             String name,
             RDD<?> placed,
-            List<Demand> demands,
+            List<TaskCost> demands,
             TaskPlacement placement,
             Supplier<SimpleFutureAction<?>> submit) {
         int tasks = demands.size();

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.run;
 
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.rows.Frozen;
+import io.evenjoin.spark.rows.JavaSerialized;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ import scala.runtime.BoxedUnit;
 /** Collects the one value of each partition of an RDD, over as many Spark jobs as that takes. A task's first value wins. */
 public final class TaskResults<T> {
     private final RDD<T> tasks;
-    private final Map<Integer, Frozen<T>> results = new ConcurrentSkipListMap<>();
+    private final Map<Integer, JavaSerialized<T>> results = new ConcurrentSkipListMap<>();
 
     public TaskResults(RDD<T> tasks) {
         this.tasks = tasks;
@@ -42,15 +42,16 @@ public final class TaskResults<T> {
 
     /** In the order of the partitions. */
     public List<T> values() {
-        return results.values().stream().map(Frozen::thaw).toList();
+        return results.values().stream().map(JavaSerialized::thaw).toList();
     }
 
-    private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, Frozen<T>> implements Serializable {
+    private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, JavaSerialized<T>>
+            implements Serializable {
         private static final long serialVersionUID = 1;
 
         @Override
-        public Frozen<T> apply(Iterator<T> values) {
-            return new Frozen<>(values.next());
+        public JavaSerialized<T> apply(Iterator<T> values) {
+            return new JavaSerialized<>(values.next());
         }
     }
 }

@@ -5,14 +5,14 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.PairFilter;
-import io.evenjoin.core.join.Spool;
+import io.evenjoin.core.join.SpillableBuffer;
+import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.join.Workspace;
 import io.evenjoin.core.plan.TilePlan;
-import io.evenjoin.core.result.Pieces;
-import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.spec.JoinSpec;
@@ -28,7 +28,7 @@ import org.apache.spark.util.LongAccumulator;
 import scala.Product2;
 
 /** What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle. */
-record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopies copies, LongAccumulator pairsTried)
+record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache copies, LongAccumulator pairsTried)
         implements Serializable {
     /** With less a task would only crawl, so it reserves this much before anything else. */
     private static final long MIN_WORKSPACE_BYTES = 4 << 20;
@@ -36,11 +36,11 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
     /** One side's rows for a mapper; see {@link Mapper.Input}. */
     record Rows(Side side, Iterator<Batch> batches) {}
 
-    Iterator<Product2<Integer, Block>> route(
+    Iterator<Product2<Integer, Frame>> route(
             Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
         TaskMemory memory = TaskMemory.reserve(context, Mapper.memoryBytes(spec, routes));
         List<Mapper> mappers = new ArrayList<>();
-        Iterator<Block> blocks = Iterators.flatMap(inputs.iterator(), rows -> {
+        Iterator<Frame> blocks = Iterators.flatMap(inputs.iterator(), rows -> {
             Mapper.Input input = new Mapper.Input(
                     rows.side(),
                     rows.batches(),
@@ -48,7 +48,7 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
-        Iterator<Block> parcels = ParcelReader.withEndMarkers(blocks, context.partitionId());
+        Iterator<Frame> parcels = ShuffleBlockReader.withEndMarkers(blocks, context.partitionId());
         return Iterators.thenRun(Iterators.map(parcels, block -> Shuffles.record(block, context)), () -> {
             reports.add(new MapReports.Entry(LiveWorkers.self().name(), Mapper.report(context.partitionId(), mappers)));
             memory.close();
@@ -59,10 +59,10 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
     List<Rows> reread(Fetch fetch, TaskContext context) {
         long bytes = Math.min(3 * fetch.bytes(), spec.tuning().taskMemoryBytes() / 3);
         long kept = keepMinimum(context);
-        Workspace workspace =
+        TaskResources workspace =
                 workspace(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), context);
-        Iterator<Block> blocks = copies.find(fetch, context).orElseGet(() -> shuffles.read(fetch, context));
-        Both<Spool> spools = Spool.receive(spec, fetch, blocks, workspace);
+        Iterator<Frame> blocks = copies.find(fetch, context).orElseGet(() -> shuffles.read(fetch, context));
+        Both<SpillableBuffer> spools = SpillableBuffer.receive(spec, fetch, blocks, workspace);
         copies.count(fetch, context);
         return List.of(
                 new Rows(Side.LEFT, spools.left().batches()),
@@ -75,19 +75,20 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
     }
 
     /** The pieces of each tile in turn. */
-    Pieces join(Iterator<TilePlan> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
+    OutputBatches join(Iterator<TilePlan> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
         PairFilter condition = operands.filter();
 
         long kept = keepMinimum(context);
-        return Pieces.ofEach(() -> tiles, tile -> {
-            long wanted = Workspace.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
+        return OutputBatches.ofEach(() -> tiles, tile -> {
+            long wanted =
+                    TaskResources.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
             TaskMemory memory =
                     TaskMemory.reserve(context, Math.min(wanted, spec.tuning().taskMemoryBytes() * 2 / 3) - kept);
-            Workspace workspace = workspace(kept + memory.getUsed(), context);
+            TaskResources workspace = workspace(kept + memory.getUsed(), context);
             TileJoin join = new TileJoin(spec, counting(condition, tile), tile, workspace);
-            Iterator<Block> blocks = shuffles.read(tile.fetch(), context);
+            Iterator<Frame> blocks = shuffles.read(tile.fetch(), context);
             // With all the memory that it wanted, the workspace has room for the blocks until the tile ends.
-            List<Block> held = new ArrayList<>();
+            List<Frame> held = new ArrayList<>();
             if (copies.wanted()
                     && tile instanceof TilePlan.Bucket
                     && tile.fetch().round() == 1
@@ -122,8 +123,8 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCopie
                 context, Math.min(MIN_WORKSPACE_BYTES, spec.tuning().taskMemoryBytes() / 3));
     }
 
-    private static Workspace workspace(long memoryBytes, TaskContext context) {
-        Workspace workspace = new Workspace(memoryBytes, new ExecutorDisk(), context::killTaskIfInterrupted);
+    private static TaskResources workspace(long memoryBytes, TaskContext context) {
+        TaskResources workspace = new TaskResources(memoryBytes, new ExecutorDisk(), context::killTaskIfInterrupted);
         context.addTaskCompletionListener(ended -> {
             workspace.close();
         });

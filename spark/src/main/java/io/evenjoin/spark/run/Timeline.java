@@ -1,6 +1,6 @@
 package io.evenjoin.spark.run;
 
-import io.evenjoin.core.plan.Demand;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.spec.JoinSpec;
@@ -63,7 +63,7 @@ final class Timeline extends SparkListener implements AutoCloseable {
         pairsExpected = pairs;
     }
 
-    void begin(String stage, List<Demand> demands) {
+    void begin(String stage, List<TaskCost> demands) {
         spark.setLocalProperty(PROPERTY, id);
         current = new StageSpan(stage, elapsedMillis(), 0, demands.size(), 0);
         running = new StageProgress(spark, demands, pairsPerRow, visitsAllPairs);
@@ -71,7 +71,7 @@ final class Timeline extends SparkListener implements AutoCloseable {
         doneAfter = stage.startsWith("spread") ? shown : doneAfter;
         doneBefore = doneAfter;
         shown = doneBefore;
-        pairsBegun += demands.stream().mapToDouble(Demand::pairs).sum();
+        pairsBegun += demands.stream().mapToDouble(TaskCost::pairs).sum();
         doneAfter += shareOfJob(stage);
         progress.update(stage, doneBefore);
     }

@@ -4,7 +4,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.InputFile;
-import io.evenjoin.storage.scan.ParquetFile;
+import io.evenjoin.storage.scan.InputParquetFile;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
@@ -80,7 +80,7 @@ record Eligibility(List<String> fields, List<ScanColumn> columns, String datetim
 
     /** Empty if the footer is encrypted. */
     Optional<Checked> check(InputFile file, Configuration hadoop) {
-        return ParquetFile.inspect(
+        return InputParquetFile.inspect(
                 file,
                 hadoop,
                 footer -> Optional.of(new Checked(

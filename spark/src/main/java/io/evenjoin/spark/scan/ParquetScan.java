@@ -6,17 +6,17 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.rows.Frozen;
+import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.spark.run.Table.Coverage;
+import io.evenjoin.spark.run.JoinInput.Coverage;
 import io.evenjoin.spark.scan.Eligibility.Checked;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
+import io.evenjoin.storage.scan.RowGroupSampler;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
-import io.evenjoin.storage.scan.Thinning;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ public final class ParquetScan {
 
     private final FileSourceScanExec scan;
     private final JavaSparkContext context;
-    private final Listing listing;
+    private final ScanListing listing;
     private final Map<String, ScanColumn> flatByName = new HashMap<>();
     private final Broadcast<SerializableConfiguration> hadoop;
     private final List<FileRows> readableFiles;
@@ -77,7 +77,7 @@ public final class ParquetScan {
                 .sparkSession()
                 .sessionState()
                 .newHadoopConfWithOptions(scan.relation().options());
-        listing = new Listing(scan, settings);
+        listing = new ScanListing(scan, settings);
         hadoop = context.broadcast(new SerializableConfiguration(settings));
         List<Checked> checked = inParallel(listing.files(), file -> eligibility.check(file, settings)).stream()
                 .flatMap(Optional::stream)
@@ -105,14 +105,16 @@ public final class ParquetScan {
         TaskReader reader = reader(columns, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
-        List<Tuple2<Frozen<List<Listing.Part>>, Seq<String>>> tasks = Splits.even(weighedFiles, tasks(tuning)).stream()
-                .map(split -> coverage == Coverage.SAMPLE ? Thinning.of(split, rowGroups::get) : split)
-                .map(split -> new Tuple2<>(
-                        new Frozen<>(split.stream().map(listing::part).toList()),
-                        Expressions.seq(listing.hosts(split))))
-                .toList();
+        List<Tuple2<JavaSerialized<List<ScanListing.Part>>, Seq<String>>> tasks =
+                Splits.even(weighedFiles, tasks(tuning)).stream()
+                        .map(split -> coverage == Coverage.SAMPLE ? RowGroupSampler.of(split, rowGroups::get) : split)
+                        .map(split -> new Tuple2<>(
+                                new JavaSerialized<>(
+                                        split.stream().map(listing::part).toList()),
+                                Expressions.seq(listing.hosts(split))))
+                        .toList();
         return context.sc()
-                .makeRDD(Expressions.seq(tasks), ClassTag.apply(Frozen.class))
+                .makeRDD(Expressions.seq(tasks), ClassTag.apply(JavaSerialized.class))
                 .toJavaRDD()
                 .flatMap(parts -> reader.read(parts.thaw()))
                 .rdd();
@@ -175,7 +177,7 @@ public final class ParquetScan {
 
     /** On the driver: a job would run without our placement, and so also on workers that are cut off. */
     private static <F, T> List<T> inParallel(List<F> files, Function<F, T> question) {
-        ExecutorService threads = Executors.newFixedThreadPool(FOOTER_THREADS, Daemons.named("evenjoin-footers"));
+        ExecutorService threads = Executors.newFixedThreadPool(FOOTER_THREADS, DaemonThreads.named("evenjoin-footers"));
         try {
             List<Future<T>> asked = files.stream()
                     .map(file -> threads.submit(() -> question.apply(file)))

@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.spark.rows.RowBatcher;
 import io.evenjoin.spark.run.TaskMemory;
-import io.evenjoin.spark.scan.Listing.Part;
+import io.evenjoin.spark.scan.ScanListing.Part;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.SplitReader;
 import java.io.Serializable;

@@ -4,10 +4,10 @@ import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.core.size.Ceiling;
-import io.evenjoin.core.size.Prediction;
 import io.evenjoin.core.size.Refusal;
-import io.evenjoin.core.size.Scale;
+import io.evenjoin.core.size.ResultLimit;
+import io.evenjoin.core.size.SizeForecast;
+import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.run.JoinOutcome;
 import io.evenjoin.spark.run.JoinRun;
@@ -22,15 +22,20 @@ import org.apache.spark.SparkContext;
  * Runs a join, and refuses it as soon as it is certain to be too large. An estimate only decides whether to look closer.
  *
  * <pre>
- *   profile --&gt; near the Ceiling? --no--------------------------&gt; join --+--&gt; more rows than the limit (RowWatch)
- *                     | yes                                        ^      +--&gt; it has filled the disk (Room)
+ *   profile --&gt; near the ResultLimit? --no--------------------------&gt; join --+--&gt; more rows than the limit (RowLimitCheck)
+ *                     | yes                                        ^      +--&gt; it has filled the disk (FreeSpaceCheck)
  *                     +--&gt; count the keys, weigh blocks --&gt; over? -+ no
  * </pre>
  */
 public record BoundedJoin(
-        SparkContext spark, PlannedJoin join, Scale scale, Ceiling ceiling, Room room, Refusal refusal) {
+        SparkContext spark,
+        PlannedJoin join,
+        TileSizeEstimator scale,
+        ResultLimit ceiling,
+        FreeSpaceCheck room,
+        Refusal refusal) {
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
-        try (RowWatch watch = new RowWatch(spark, ceiling.maxRows());
+        try (RowLimitCheck watch = new RowLimitCheck(spark, ceiling.maxRows());
                 JoinRun run = join.newRun(room.measuring(watch.checking(progress)))) {
             Profile profile = run.profile();
             refuseInAdvance(run, profile);
@@ -61,7 +66,7 @@ public record BoundedJoin(
     }
 
     private void refuseIfPredicted(JoinRun run, Profile profile) {
-        Prediction prediction = run.predict(profile, scale);
+        SizeForecast prediction = run.predict(profile, scale);
         refuseFor(
                 room.confirm(ceiling, prediction).breachIn(prediction),
                 run,

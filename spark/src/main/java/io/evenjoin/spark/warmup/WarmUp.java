@@ -3,9 +3,9 @@ package io.evenjoin.spark.warmup;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.join.Workspace;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.plan.Planner;
@@ -13,13 +13,13 @@ import io.evenjoin.core.plan.Task;
 import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.Pieces;
-import io.evenjoin.core.round.Ledger;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.round.Rounds;
+import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.round.Stages;
-import io.evenjoin.core.shuffle.Block;
+import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
@@ -31,9 +31,9 @@ import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultWriter;
 import io.evenjoin.storage.scan.InputFile;
-import io.evenjoin.storage.scan.Slice;
+import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.scan.SplitReader;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -66,13 +66,13 @@ public final class WarmUp implements Stages {
     private final Both<InputFile> tables;
     private final JoinSpec spec;
     private final Configuration hadoop;
-    private final List<Block> shuffle = new ArrayList<>();
+    private final List<Frame> shuffle = new ArrayList<>();
 
     private WarmUp(Both<InputFile> tables, Key key, Configuration hadoop) {
         this.tables = tables;
         this.spec = new JoinSpec(
                 JoinType.FULL,
-                Both.of(side -> MadeUpTable.SHAPES),
+                Both.of(side -> SyntheticTable.SHAPES),
                 Both.of(side -> key),
                 Band.NONE,
                 false,
@@ -85,7 +85,7 @@ public final class WarmUp implements Stages {
     /** For a process that will run tasks itself. Only its first call does anything, and nobody waits for that. */
     public static void begin() {
         if (Runtime.getRuntime().availableProcessors() >= MIN_CORES && !BEGUN.getAndSet(true)) {
-            Daemons.named("evenjoin-warm-up")
+            DaemonThreads.named("evenjoin-warm-up")
                     .newThread(new FutureTask<>(() -> run(JOINS)))
                     .start();
         }
@@ -97,7 +97,7 @@ public final class WarmUp implements Stages {
         Configuration hadoop = new Configuration(false);
         long rows = 0;
         for (int join = 0; join < joins; join++) {
-            rows += new WarmUp(tables, MadeUpTable.KEYS.get(join % MadeUpTable.KEYS.size()), hadoop).join();
+            rows += new WarmUp(tables, SyntheticTable.KEYS.get(join % SyntheticTable.KEYS.size()), hadoop).join();
         }
         return rows;
     }
@@ -124,7 +124,7 @@ public final class WarmUp implements Stages {
     @Override
     public List<Finished> join(String stage, List<Task> tasks) {
         try (ResultWriter writer = new ResultWriter(
-                MadeUpTable.layout(Side.values()), () -> new NewFile("", OutputStream.nullOutputStream()))) {
+                SyntheticTable.layout(Side.values()), () -> new NewFile("", OutputStream.nullOutputStream()))) {
             List<Finished> finished = tasks.stream()
                     .map(task -> new Finished(
                             WORKER,
@@ -138,7 +138,7 @@ public final class WarmUp implements Stages {
     }
 
     private long join() {
-        Ledger ledger = new Ledger(spec);
+        RowAccounting ledger = new RowAccounting(spec);
         Profile profile = Profile.merge(List.of(profile(Side.LEFT), profile(Side.RIGHT)));
         Rounds.run(new Planner(spec, Both.of(side -> 64.0)), profile, this, ledger);
         return ledger.counts().result().longValueExact();
@@ -153,16 +153,16 @@ public final class WarmUp implements Stages {
     }
 
     private TileOutcome join(TilePlan tile, ResultWriter writer) {
-        Iterator<Block> blocks = tile.fetch().spans().stream()
+        Iterator<Frame> blocks = tile.fetch().spans().stream()
                 .flatMap(span -> shuffle.stream()
                         .filter(block -> block.header().slot() == span.slot()
                                 && block.header().mapper() >= span.fromMapper()
                                 && block.header().mapper() < span.toMapper()))
                 .iterator();
-        try (Workspace workspace = new Workspace(TUNING.taskMemoryBytes(), null, () -> {})) {
+        try (TaskResources workspace = new TaskResources(TUNING.taskMemoryBytes(), null, () -> {})) {
             TileJoin join = new TileJoin(spec, null, tile, workspace);
-            Pieces pieces = join.join(blocks);
-            for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
+            OutputBatches pieces = join.join(blocks);
+            for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
                 writer.accept(piece);
             }
             return join.outcome();
@@ -170,10 +170,10 @@ public final class WarmUp implements Stages {
     }
 
     private SplitReader scan(Side side) {
-        Slice whole = new Slice(tables.on(side), MadeUpTable.ROWS, 0, MadeUpTable.ROWS);
+        RowRange whole = new RowRange(tables.on(side), SyntheticTable.ROWS, 0, SyntheticTable.ROWS);
         return new SplitReader(
                 List.of(whole),
-                MadeUpTable.COLUMNS,
+                SyntheticTable.COLUMNS,
                 new SplitReader.Limits(TUNING.batchRows(), TUNING.taskMemoryBytes()),
                 hadoop);
     }
@@ -181,11 +181,11 @@ public final class WarmUp implements Stages {
     private static InputFile write(Side side) throws IOException {
         File file = File.createTempFile("evenjoin-warm-up", ".parquet");
         file.deleteOnExit();
-        Batch rows = MadeUpTable.rows(side);
+        Batch rows = SyntheticTable.rows(side);
         int[] all = IntStream.range(0, rows.rows()).toArray();
         try (ResultWriter writer =
-                new ResultWriter(MadeUpTable.layout(Side.LEFT), () -> new NewFile("", new FileOutputStream(file)))) {
-            writer.accept(new Pairs(rows, all, rows, all, all.length));
+                new ResultWriter(SyntheticTable.layout(Side.LEFT), () -> new NewFile("", new FileOutputStream(file)))) {
+            writer.accept(new RowPairs(rows, all, rows, all, all.length));
             writer.finish();
         }
         return new InputFile(file.toURI(), file.length());

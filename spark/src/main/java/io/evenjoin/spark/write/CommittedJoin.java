@@ -3,20 +3,20 @@ package io.evenjoin.spark.write;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.spark.failure.CommitLatch;
+import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.run.JoinOutcome;
 import io.evenjoin.spark.scan.ScannedFiles;
 import io.evenjoin.spark.size.BoundedJoin;
-import io.evenjoin.spark.size.Room;
-import io.evenjoin.spark.watch.Gate;
-import io.evenjoin.spark.watch.JobFailures;
-import io.evenjoin.spark.watch.Watchdog;
-import io.evenjoin.storage.commit.Admission;
+import io.evenjoin.spark.size.FreeSpaceCheck;
+import io.evenjoin.storage.commit.BeginResult;
 import io.evenjoin.storage.commit.CommitStep;
 import io.evenjoin.storage.commit.Committed;
-import io.evenjoin.storage.commit.Destination;
+import io.evenjoin.storage.commit.FolderOutput;
 import io.evenjoin.storage.commit.IfExists;
-import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.commit.PendingCommit;
@@ -35,7 +35,7 @@ public final class CommittedJoin {
     private final InputFiles inputs;
     private final Output output;
     private final WriteRequest request;
-    private final Job job;
+    private final JobDescription job;
 
     /**
      * Refuses an output that overlaps an input.
@@ -66,8 +66,8 @@ public final class CommittedJoin {
     }
 
     /** The Parquet folder that the request names. */
-    public static Destination folder(SparkSession spark, WriteRequest request) {
-        return Destination.of(spark.sessionState().newHadoopConf(), request.out());
+    public static FolderOutput folder(SparkSession spark, WriteRequest request) {
+        return FolderOutput.of(spark.sessionState().newHadoopConf(), request.out());
     }
 
     /** Throws what {@link #run} would throw for an output that it may not write. */
@@ -97,7 +97,7 @@ public final class CommittedJoin {
      */
     public Committed run(Supplier<PlannedJoin> planner, JoinProgress progress) {
         List<ScannedFiles> scans = inputs.scans(spark);
-        try (Watchdog watchdog = Watchdog.forWriting(spark, output)) {
+        try (JobMonitor watchdog = JobMonitor.forWriting(spark, output)) {
             return requireCurrent(watchdog.watch(progress, gate -> attempt(planner, scans, watchdog, gate, progress)));
         }
     }
@@ -113,8 +113,8 @@ public final class CommittedJoin {
                                     result.rows(),
                                     output,
                                     result.committedAt(),
-                                    result.options().get(Job.WHERE_AS_RUN),
-                                    job.options().get(Job.WHERE_AS_RUN)),
+                                    result.options().get(JobDescription.WHERE_AS_RUN),
+                                    job.options().get(JobDescription.WHERE_AS_RUN)),
                     "Keep that result, which is whole, or pass --overwrite for a new one.");
         }
         return found;
@@ -127,11 +127,11 @@ public final class CommittedJoin {
     private Committed attempt(
             Supplier<PlannedJoin> planner,
             List<ScannedFiles> scans,
-            Watchdog watchdog,
-            Gate<Committed> gate,
+            JobMonitor watchdog,
+            CommitLatch<Committed> gate,
             JoinProgress progress) {
 
-        Admission admission = output.admit(job, ifExists());
+        BeginResult admission = output.admit(job, ifExists());
         if (admission instanceof Committed earlier) {
             scans.forEach(ScannedFiles::requireUnchanged);
             return earlier;
@@ -142,7 +142,7 @@ public final class CommittedJoin {
             StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join, request, commit::adopt));
             watchdog.awaitWorkers();
             SizeLimit limit = request.limit();
-            Room room = new Room(output::freeBytes, commit.staging()::writtenBytes);
+            FreeSpaceCheck room = new FreeSpaceCheck(output::freeBytes, commit.staging()::writtenBytes);
             BoundedJoin bounded = new BoundedJoin(
                     spark.sparkContext(), join, sinks.format().scale(join), limit.at(output), room, limit.refusal());
             JoinOutcome<? extends List<DataFile>> outcome =
@@ -170,7 +170,7 @@ public final class CommittedJoin {
         return outcome;
     }
 
-    private static void reach(CommitStep step, Gate<?> gate, JoinProgress progress) {
+    private static void reach(CommitStep step, CommitLatch<?> gate, JoinProgress progress) {
         progress.update("commit: " + step.label(), step == CommitStep.PUBLISHED ? 1 : DONE_BEFORE_COMMIT);
         if (step == CommitStep.CHECKED) {
             gate.pass();

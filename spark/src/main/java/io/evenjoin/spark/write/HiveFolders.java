@@ -5,7 +5,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.rows.RowView;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.storage.partitioned.Folders;
+import io.evenjoin.storage.partitioned.FolderIndex;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +27,7 @@ import org.apache.spark.sql.types.DataTypes;
 import scala.Option;
 
 /** Names a row's folder by the very cast and escaping that Spark's own writer uses. */
-final class HiveFolders implements Folders {
+final class HiveFolders implements FolderIndex {
     private final Recipe recipe;
     private final Both<RowView> views;
     private final UnsafeProjection values;

@@ -1,15 +1,15 @@
 package io.evenjoin.spark.write;
 
-import static io.evenjoin.core.result.Pairs.PADDING;
+import static io.evenjoin.core.result.RowPairs.PADDING;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
-import io.evenjoin.core.batch.Shape;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,13 +23,13 @@ import java.util.stream.IntStream;
  * Adds pandas' indicator as one more left column, so that a tile stays unexpanded. Pieces are parted by their rows'
  * origin, and each part gets a constant column. Where the left side is padding, a row of nulls stands in to carry it.
  */
-final class IndicatorSink<R> implements PieceSink<R> {
+final class IndicatorSink<R> implements OutputSink<R> {
     private enum Origin {
         BOTH,
         LEFT_ONLY,
         RIGHT_ONLY;
 
-        static Origin of(Pairs pairs, int row) {
+        static Origin of(RowPairs pairs, int row) {
             if (pairs.leftRows()[row] == PADDING) {
                 return RIGHT_ONLY;
             }
@@ -37,18 +37,18 @@ final class IndicatorSink<R> implements PieceSink<R> {
         }
     }
 
-    private final PieceSink<R> sink;
+    private final OutputSink<R> sink;
     private final Batch nullRow;
     private final Map<Origin, BytesColumn> constants = new EnumMap<>(Origin.class);
 
     /** @param leftShapes of the left columns that come before the indicator */
-    IndicatorSink(PieceSink<R> sink, List<Shape> leftShapes) {
+    IndicatorSink(OutputSink<R> sink, List<ColumnType> leftShapes) {
         this.sink = sink;
         this.nullRow = Batch.ofNulls(leftShapes, 1);
     }
 
     @Override
-    public void accept(Piece piece) {
+    public void accept(OutputBatch piece) {
         if (piece instanceof Tile tile) {
             Tile.Chunk left = tile.left();
             sink.accept(new Tile(
@@ -56,7 +56,7 @@ final class IndicatorSink<R> implements PieceSink<R> {
                     tile.right()));
         } else {
             for (Origin origin : Origin.values()) {
-                accept((Pairs) piece, origin);
+                accept((RowPairs) piece, origin);
             }
         }
     }
@@ -71,13 +71,13 @@ final class IndicatorSink<R> implements PieceSink<R> {
         sink.close();
     }
 
-    private void accept(Pairs pairs, Origin origin) {
+    private void accept(RowPairs pairs, Origin origin) {
         int[] rows = IntStream.range(0, pairs.count())
                 .filter(row -> Origin.of(pairs, row) == origin)
                 .toArray();
         if (rows.length > 0) {
             boolean hasLeft = origin != Origin.RIGHT_ONLY;
-            sink.accept(new Pairs(
+            sink.accept(new RowPairs(
                     marked(hasLeft ? pairs.left() : nullRow, origin),
                     hasLeft ? pick(pairs.leftRows(), rows) : new int[rows.length],
                     pairs.right(),

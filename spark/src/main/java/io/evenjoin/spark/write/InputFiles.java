@@ -4,8 +4,8 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.spark.scan.ScannedFiles;
 import io.evenjoin.spark.scan.VersionedParquet;
-import io.evenjoin.storage.commit.Input;
-import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.commit.InputDescription;
+import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.version.FileVersions;
 import java.util.List;
 import java.util.Optional;
@@ -41,8 +41,8 @@ public record InputFiles(Join join) {
         return new InputFiles(join);
     }
 
-    Job describe(WriteRequest request) {
-        return new Job(
+    JobDescription describe(WriteRequest request) {
+        return new JobDescription(
                 describe(request.left(), join.left()), describe(request.right(), join.right()), request.options());
     }
 
@@ -69,7 +69,7 @@ public record InputFiles(Join join) {
                 .flatMap(Optional::stream);
     }
 
-    private static Input describe(String path, LogicalPlan side) {
+    private static InputDescription describe(String path, LogicalPlan side) {
         return versioned(side).map(VersionedRelation::version).orElseGet(() -> describeFiles(path, side));
     }
 
@@ -83,8 +83,8 @@ public record InputFiles(Join join) {
     }
 
     /** A side that reads anything but files is described as having none, and so never counts as unchanged. */
-    private static Input describeFiles(String path, LogicalPlan side) {
-        return Input.of(
+    private static InputDescription describeFiles(String path, LogicalPlan side) {
+        return InputDescription.of(
                 path,
                 leavesOf(side).allMatch(Optional::isPresent)
                         ? leavesOf(side).flatMap(index -> filesOf(index.get())).toList()

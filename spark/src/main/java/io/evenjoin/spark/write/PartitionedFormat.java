@@ -1,7 +1,7 @@
 package io.evenjoin.spark.write;
 
-import io.evenjoin.core.result.PieceSink;
-import io.evenjoin.core.size.Scale;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.rows.SideLayout;
@@ -9,10 +9,10 @@ import io.evenjoin.spark.run.ExecutorDisk;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
+import io.evenjoin.storage.parquet.ParquetSizeEstimator;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
-import io.evenjoin.storage.parquet.TrialScale;
-import io.evenjoin.storage.partitioned.FolderSpool;
+import io.evenjoin.storage.partitioned.FolderBuffers;
 import io.evenjoin.storage.partitioned.PartitionedWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,9 +48,10 @@ record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implem
     }
 
     @Override
-    public PieceSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
+    public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
         FileSource files = sources.apply(FileKind.PLAIN);
-        FolderSpool spool = new FolderSpool(folders.layouts().map(SideLayout::shapes), memoryBytes, new ExecutorDisk());
+        FolderBuffers spool =
+                new FolderBuffers(folders.layouts().map(SideLayout::shapes), memoryBytes, new ExecutorDisk());
         return new PartitionedWriter(
                 new HiveFolders(folders),
                 spool,
@@ -60,8 +61,8 @@ record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implem
 
     /** As if all rows went into one folder. Cutting them into several makes them larger, by a factor that is not known. */
     @Override
-    public Scale scale(PlannedJoin join) {
-        return new TrialScale(layout);
+    public TileSizeEstimator scale(PlannedJoin join) {
+        return new ParquetSizeEstimator(layout);
     }
 
     /** As in Spark, an empty result has no file: there is no folder that it could lie in. */

@@ -1,10 +1,10 @@
 package io.evenjoin.spark.write;
 
-import io.evenjoin.core.batch.Shape;
+import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.ResultColumn;
-import io.evenjoin.core.size.Scale;
+import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.storage.commit.FileKind;
@@ -44,12 +44,12 @@ interface ResultFormat extends Serializable {
     long writerMemoryBytes();
 
     /** Weighs the columns that its files store. */
-    default Scale scale(PlannedJoin join) {
+    default TileSizeEstimator scale(PlannedJoin join) {
         return join.scale();
     }
 
     /** For one attempt of a task. */
-    PieceSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes);
+    OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes);
 
     /** The tasks' files, and any more that readers need. */
     List<DataFile> complete(List<DataFile> written, Function<FileKind, FileSource> sources);
@@ -62,7 +62,7 @@ interface ResultFormat extends Serializable {
         }
 
         @Override
-        public PieceSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
+        public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
             return new ResultWriter(layout, sources.apply(FileKind.PLAIN), memoryBytes);
         }
 
@@ -76,10 +76,10 @@ interface ResultFormat extends Serializable {
     }
 
     /** @param leftShapes of the left batches' columns, after which the indicator comes */
-    record Indicated(Plain plain, List<Shape> leftShapes) implements ResultFormat {
+    record Indicated(Plain plain, List<ColumnType> leftShapes) implements ResultFormat {
         static Indicated of(PlannedJoin join, String name, UnaryOperator<ResultLayout> adopt) {
             List<ResultColumn> columns = new ArrayList<>(join.columns());
-            List<Shape> shapes = join.layouts().left().shapes();
+            List<ColumnType> shapes = join.layouts().left().shapes();
             columns.add(new ResultColumn(Side.LEFT, shapes.size()));
             return new Indicated(
                     new Plain(adopt.apply(ParquetLayouts.of(join.schema().add(name, DataTypes.StringType), columns))),
@@ -92,7 +92,7 @@ interface ResultFormat extends Serializable {
         }
 
         @Override
-        public PieceSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
+        public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
             return new IndicatorSink<>(plain.writer(sources, memoryBytes), leftShapes);
         }
 
@@ -109,7 +109,7 @@ interface ResultFormat extends Serializable {
         }
 
         @Override
-        public PieceSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
+        public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
             return new PackedWriter(layout, sources, TaskContext.get().taskAttemptId(), memoryBytes);
         }
 

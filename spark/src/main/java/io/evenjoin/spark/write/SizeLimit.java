@@ -1,7 +1,7 @@
 package io.evenjoin.spark.write;
 
-import io.evenjoin.core.size.Ceiling;
 import io.evenjoin.core.size.Refusal;
+import io.evenjoin.core.size.ResultLimit;
 import io.evenjoin.storage.commit.Output;
 import java.util.Optional;
 
@@ -13,7 +13,7 @@ import java.util.Optional;
 public record SizeLimit(Optional<Long> maxRows, Refusal refusal) {
     public static final SizeLimit FREE_SPACE = new SizeLimit(Optional.empty(), Refusal.UNQUOTED);
 
-    public Ceiling at(Output output) {
-        return maxRows.map(Ceiling::ofRows).orElseGet(() -> Ceiling.ofFreeSpace(output.freeBytes(0)));
+    public ResultLimit at(Output output) {
+        return maxRows.map(ResultLimit::ofRows).orElseGet(() -> ResultLimit.ofFreeSpace(output.freeBytes(0)));
     }
 }

@@ -1,13 +1,13 @@
 package io.evenjoin.spark.write;
 
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.run.SinkFactory;
 import io.evenjoin.spark.run.TaskMemory;
 import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.ResultWriter;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.TaskContext;
@@ -16,12 +16,12 @@ import org.apache.spark.TaskContext;
 @SuppressWarnings("NonApiType") // A receipt must be serialisable.
 record StagedSinks(StagingArea staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
     @Override
-    public PieceSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
+    public OutputSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
         TaskContext task = TaskContext.get();
         long wanted = Math.min(memoryBytes, format.writerMemoryBytes());
         TaskMemory memory = TaskMemory.reserve(task, Math.max(ResultWriter.MIN_MEMORY_BYTES, wanted));
 
-        PieceSink<ArrayList<DataFile>> writer = format.writer(
+        OutputSink<ArrayList<DataFile>> writer = format.writer(
                 kind -> new CountedFiles(staging.filesOf(kind, attemptName), task), Math.min(wanted, memory.getUsed()));
         return staging.isLocal() ? writer : new RemoteSink(writer);
     }
@@ -31,9 +31,9 @@ record StagedSinks(StagingArea staging, ResultFormat format) implements SinkFact
     }
 
     /** A task is killed because a machine has gone, and closing its file would hold its core while it waits for that. */
-    private record RemoteSink(PieceSink<ArrayList<DataFile>> writer) implements PieceSink<ArrayList<DataFile>> {
+    private record RemoteSink(OutputSink<ArrayList<DataFile>> writer) implements OutputSink<ArrayList<DataFile>> {
         @Override
-        public void accept(Piece piece) {
+        public void accept(OutputBatch piece) {
             writer.accept(piece);
         }
 
@@ -44,7 +44,7 @@ record StagedSinks(StagingArea staging, ResultFormat format) implements SinkFact
 
         @Override
         public void close() {
-            Daemons.closeInBackground(writer);
+            DaemonThreads.closeInBackground(writer);
         }
     }
 }

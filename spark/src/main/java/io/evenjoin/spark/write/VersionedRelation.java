@@ -1,11 +1,11 @@
 package io.evenjoin.spark.write;
 
-import io.evenjoin.storage.commit.Input;
+import io.evenjoin.storage.commit.InputDescription;
 import org.apache.hadoop.fs.Path;
 
 /** A relation, or its index of files, that knows which rows it holds without a listing, as a table at one snapshot does. */
 public interface VersionedRelation {
-    Input version();
+    InputDescription version();
 
     /** The folder that its files are under. */
     Path root();

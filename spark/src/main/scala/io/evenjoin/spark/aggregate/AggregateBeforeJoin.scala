@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, OUTER_REFEREN
  * aggregate is left as it is.
  *
  * {{{
- *   aggregates --Readout--> Measures --Question--> Parts, each for many rows --> Summary --Readout--> their values
+ *   aggregates --FinalProjection--> Measures --AggregateSpec--> PartialResult, each for many rows --> Summary --FinalProjection--> their values
  * }}}
  */
 object AggregateBeforeJoin extends Rule[LogicalPlan] {
@@ -24,7 +24,7 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
 
   /** Grouping by a session window merges the windows that overlap, and only a mark on the column says so. */
   private def isPlain(aggregate: Aggregate): Boolean =
-    !aggregate.isStreaming && aggregate.expressions.forall(Question.canMove) &&
+    !aggregate.isStreaming && aggregate.expressions.forall(AggregateSpec.canMove) &&
       !aggregate.groupingExpressions.flatMap(_.references).exists(_.metadata.contains(SessionWindow.marker))
 
   /** Spark has yet to tie such a subquery to its outer query, and could not follow its columns through our nodes. */
@@ -33,8 +33,8 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
 
   private def rewritten(aggregate: Aggregate): Option[LogicalPlan] = {
     val calls = aggregate.aggregateExpressions.flatMap(_.collect { case call: AggregateExpression => call }).distinct
-    val readouts = calls.flatMap(call => Readout.of(call).map(call -> _)).toMap
-    val question = Question(aggregate.groupingExpressions, calls.flatMap(readouts.get).flatMap(_.measures).distinct)
+    val readouts = calls.flatMap(call => FinalProjection.of(call).map(call -> _)).toMap
+    val question = AggregateSpec(aggregate.groupingExpressions, calls.flatMap(readouts.get).flatMap(_.measures).distinct)
     val parts = if (readouts.size == calls.size) question.withoutProducts(aggregate.child) else None
     parts.map(_.total(question.measures)).map { summary =>
       def value(expression: Expression): Expression = expression match {

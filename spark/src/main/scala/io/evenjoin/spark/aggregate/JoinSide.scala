@@ -13,7 +13,7 @@ private final class JoinSide(
     val plan: LogicalPlan,
     isPadded: Boolean,
     conjuncts: Seq[Expression],
-    question: Question) {
+    question: AggregateSpec) {
 
   private val keys = conjuncts.flatMap(keyIn)
   private val (measured, unmeasured) = question.measures.partition(measure => canComputeEarly(measure.argument))
@@ -27,7 +27,7 @@ private final class JoinSide(
       .flatMap(earlyParts)
 
   private val kept = (keys ++ earlyTests ++ question.groups.filter(canComputeEarly) ++ ingredients).distinctBy(_.canonicalized)
-  private val own = Question(kept, (measured :+ Measure.Rows).distinct, isOfSide = true)
+  private val own = AggregateSpec(kept, (measured :+ Measure.Rows).distinct, isOfSide = true)
   private lazy val deepParts = if (canBeSummarised) own.withoutProducts(plan) else None
 
   def computes(expression: Expression): Boolean = expression.references.subsetOf(plan.outputSet)
@@ -43,7 +43,7 @@ private final class JoinSide(
 
   /** Whether it can be computed before the join, and then be padded like any column. */
   def canBeColumn(expression: Expression): Boolean =
-    canComputeEarly(expression) && (!isPadded || SummarisedSide.ofNulls(expression).eval() == null)
+    canComputeEarly(expression) && (!isPadded || PreAggregatedSide.ofNulls(expression).eval() == null)
 
   def isSameForKey(value: Expression): Boolean = keys.exists(_.semanticEquals(value)) && survivesGrouping(value)
 
@@ -58,9 +58,9 @@ private final class JoinSide(
 
   def hidesProduct: Boolean = deepParts.nonEmpty
 
-  def summarised: SummarisedSide = {
+  def summarised: PreAggregatedSide = {
     val summary = deepParts.getOrElse(own.rowByRow(plan)).total(own.measures)
-    new SummarisedSide(plan, summary, kept.zip(summary.groups), measured, isPadded)
+    new PreAggregatedSide(plan, summary, kept.zip(summary.groups), measured, isPadded)
   }
 
   /** Before the join, it would also be computed for rows that the join drops. */

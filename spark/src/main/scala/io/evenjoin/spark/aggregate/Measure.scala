@@ -1,6 +1,6 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.core.fold.Total
+import io.evenjoin.core.aggregate.AggregateCall
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{Max, Min, Sum}
 import org.apache.spark.sql.types.{Decimal, DecimalType, DoubleType, LongType}
@@ -13,18 +13,18 @@ private final case class Measure(kind: Measure.Kind, argument: Expression) {
 
 /**
  * A side is measured before it is known which of its rows the join keeps. So no measure may fail on a value, and
- * overflow is judged only at the end, by [[Readout]].
+ * overflow is judged only at the end, by [[FinalProjection]].
  */
 private object Measure {
   val Rows: Measure = Measure(Present, Literal(1))
 
   /** @param folded the same in the operator */
-  sealed abstract class Kind(val folded: Total.Kind) extends Serializable {
+  sealed abstract class Kind(val folded: AggregateCall.Kind) extends Serializable {
 
     /** The state of a single row. */
     def ofValue(value: Expression): Seq[Expression]
 
-    /** The state of a part, from the columns of a [[Total]]. */
+    /** The state of a part, from the columns of a [[AggregateCall]]. */
     def ofFolded(count: Expression, value: Expression, high: Expression): Seq[Expression] = Seq(value)
 
     /** The aggregates that give the state of many parts. */
@@ -32,7 +32,7 @@ private object Measure {
   }
 
   /** How many values are not null. A count beyond 2^63 is an error in every mode, where Spark's own might wrap. */
-  case object Present extends Kind(Total.Kind.COUNT) {
+  case object Present extends Kind(AggregateCall.Kind.COUNT) {
     override def ofValue(value: Expression): Seq[Expression] = Seq(If(IsNull(value), Literal(0L), Literal(1L)))
 
     override def ofFolded(count: Expression, value: Expression, high: Expression): Seq[Expression] = Seq(count)
@@ -44,7 +44,7 @@ private object Measure {
   }
 
   /** The sum in floating point, or null if there is no value. */
-  case object RealSum extends Kind(Total.Kind.REAL_SUM) {
+  case object RealSum extends Kind(AggregateCall.Kind.REAL_SUM) {
     override def ofValue(value: Expression): Seq[Expression] = Seq(Cast(value, DoubleType))
 
     override def total(state: Seq[Expression], weight: Expression): Seq[Expression] =
@@ -52,7 +52,7 @@ private object Measure {
   }
 
   /** The sum of integers or of decimals' digits: the halves of an [[Int128]], and the same as a [[RealSum]]. */
-  case object ExactSum extends Kind(Total.Kind.EXACT_SUM) {
+  case object ExactSum extends Kind(AggregateCall.Kind.EXACT_SUM) {
     override def ofValue(value: Expression): Seq[Expression] = value.dataType match {
       case decimal: DecimalType if decimal.precision > Decimal.MAX_LONG_DIGITS =>
         ofHalves(WideSum.call("high", LongType, value), WideSum.call("low", LongType, value))
@@ -76,13 +76,13 @@ private object Measure {
       Seq(high, low).map(half => Coalesce(Seq(half, Literal(0L)))) :+ rough
   }
 
-  case object Minimum extends Kind(Total.Kind.MINIMUM) {
+  case object Minimum extends Kind(AggregateCall.Kind.MINIMUM) {
     override def ofValue(value: Expression): Seq[Expression] = Seq(value)
     override def total(state: Seq[Expression], weight: Expression): Seq[Expression] =
       Seq(Min(state.head).toAggregateExpression())
   }
 
-  case object Maximum extends Kind(Total.Kind.MAXIMUM) {
+  case object Maximum extends Kind(AggregateCall.Kind.MAXIMUM) {
     override def ofValue(value: Expression): Seq[Expression] = Seq(value)
     override def total(state: Seq[Expression], weight: Expression): Seq[Expression] =
       Seq(Max(state.head).toAggregateExpression())

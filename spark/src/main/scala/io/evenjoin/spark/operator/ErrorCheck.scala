@@ -6,7 +6,7 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.rows.{Expressions, Operands}
-import io.evenjoin.spark.run.{JoinRun, Table}
+import io.evenjoin.spark.run.{JoinInput, JoinRun}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Or}
@@ -52,7 +52,7 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
     RDDScanExec(join.left.output, rows(clause.operands(JoinType.ANTI, errors), join.sides, join.left.output), "unmatched")
 
   private def rows(of: Operands, sides: Both[SparkPlan], output: Seq[Attribute]): RDD[InternalRow] = {
-    val tables = sides.map[Table](new PlanTable(_, droppedIfNull = Nil))
+    val tables = sides.map[JoinInput](new PlanInput(_, droppedIfNull = Nil))
     new JoinRun(join.session.sparkContext, join.conf, of, tables, Packing.NONE, JoinProgress.NONE, () => ())
       .rows(Expressions.list(output), _ => ())
   }

@@ -8,7 +8,7 @@ import io.evenjoin.core.report.{JoinProgress, JoinReport}
 import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.rows.{Expressions, Operands}
-import io.evenjoin.spark.run.{JoinRun, Table}
+import io.evenjoin.spark.run.{JoinInput, JoinRun}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
@@ -28,7 +28,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   @volatile private var hotKeys = Map.empty[String, SQLMetric]
 
   /** Those of the latest run. */
-  @transient @volatile private var tables: Both[PlanTable] = _
+  @transient @volatile private var tables: Both[PlanInput] = _
 
   override def metrics: Map[String, SQLMetric] = counts ++ hotKeys
 
@@ -41,7 +41,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   def newRun(packing: Packing, progress: JoinProgress): JoinRun = {
     tables = Both.of(side => table(sides.on(side), side))
-    new JoinRun(sparkContext, conf, operands, tables.map[Table](table => table), packing, progress, errorCheck)
+    new JoinRun(sparkContext, conf, operands, tables.map[JoinInput](table => table), packing, progress, errorCheck)
   }
 
   /** Where one of its columns is in the sides' batches. */
@@ -68,12 +68,12 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
     newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output), show)
 
   /** A key that can fail needs Spark's filter of nulls, which keeps some rows from it. */
-  private def table(child: SparkPlan, side: Side): PlanTable = {
+  private def table(child: SparkPlan, side: Side): PlanInput = {
     val layout = operands.layouts.on(side)
     val droppedIfNull =
       if (joinType.keepsUnmatched(side) || clause.keyCanFail(side)) Nil
       else layout.key.parts.asScala.filterNot(_.nullsEqual).map(_.column) ++ layout.key.required.asScala.map(_.toInt)
-    new PlanTable(child, droppedIfNull.map(layout.columns.get).toSeq)
+    new PlanInput(child, droppedIfNull.map(layout.columns.get).toSeq)
   }
 
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =

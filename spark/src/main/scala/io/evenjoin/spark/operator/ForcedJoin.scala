@@ -41,10 +41,10 @@ object ForcedJoin {
     val EvenJoinNode(joinType, condition, left, right) = optimized.collectFirst { case found: EvenJoinNode => found }.get
     def physical(side: LogicalPlan) = QueryExecution.prepareExecutedPlan(query.sparkSession, side)
     val operator = EvenJoinExec(joinType, condition, physical(left), physical(right))
-    of(operator, Selection(selected.map(column => renamed(column.exprId)), mergedKeys = Nil))
+    of(operator, WrittenColumns(selected.map(column => renamed(column.exprId)), mergedKeys = Nil))
   }
 
-  def of(operator: EvenJoinExec, selection: Selection): ForcedJoin = {
+  def of(operator: EvenJoinExec, selection: WrittenColumns): ForcedJoin = {
     def index(column: Attribute) = Int.box(operator.locate(column).index)
     val mergedKeys = selection.mergedKeys.map { case (left, right) => index(left) -> index(right) }.toMap
     new ForcedJoin(operator, Expressions.list(selection.columns.map(operator.locate)), java.util.Map.copyOf(mergedKeys.asJava))

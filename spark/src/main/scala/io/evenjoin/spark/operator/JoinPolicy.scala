@@ -54,7 +54,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   /** One process loses no executor. With the hint, the user accepts that losing one may fail the query. */
   private def unrepeatable(join: Join): Option[String] =
-    if (SparkSession.active.sparkContext.isLocal || hints(join).contains(Preference.Ours.name)) None
+    if (SparkSession.active.sparkContext.isLocal || hints(join).contains(EvenJoinHint.Ours.name)) None
     else
       join.children.flatMap(Repeatability.doubt).headOption.map { part =>
         s"a side may have other rows if a lost executor's work is done again, because of $part; the hint EVENJOIN takes that risk"
@@ -62,7 +62,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   /** A hint outranks the setting, and the setting outranks our own judgement. */
   private def unwanted(join: Join): Option[String] = hints(join) match {
-    case names if names.contains(Preference.Ours.name) => None
+    case names if names.contains(EvenJoinHint.Ours.name) => None
     case name +: _ => Some(s"it has the hint $name")
     case _ if EarlyStops.lieAbove(join) && clauseOf(join).exists(_.canFail) =>
       Some("its condition may fail on rows that a limit above it does not need")
@@ -76,7 +76,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   /** The user's. Those that adaptive execution leaves itself cannot be written in a query, and have no alias. */
   private def hints(join: Join): Seq[String] = (join.hint.leftHint ++ join.hint.rightHint).toSeq.flatMap {
-    case preference: Preference => Some(preference.name)
+    case preference: EvenJoinHint => Some(preference.name)
     case sparks => sparks.strategy.filter(_.hintAliases.nonEmpty).map(_.displayName)
   }
 

@@ -6,7 +6,7 @@ import scala.jdk.CollectionConverters._
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.storage.parquet.DataFile
-import io.evenjoin.storage.scan.{Footer, InputFile, ParquetFile}
+import io.evenjoin.storage.scan.{Footer, InputFile, InputParquetFile}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.sql.SparkSession
@@ -58,7 +58,7 @@ private object ListedFiles {
   private def requireAsListed(hadoop: Configuration, file: FileStatus, rows: Long, schema: StructType): Unit = {
     def agrees(footer: Footer) = footer.rowGroupRows.sum == rows && footer.hasFields(schema.names.toSet.asJava)
     val input = new InputFile(file.getPath.toUri, file.getLen)
-    if (ParquetFile.inspect[Footer](input, hadoop, footer => Optional.of(footer).filter(agrees(_))).isEmpty) {
+    if (InputParquetFile.inspect[Footer](input, hadoop, footer => Optional.of(footer).filter(agrees(_))).isEmpty) {
       throw new EvenJoinException(
         ErrorCode.CORRUPT_INPUT,
         s"${file.getPath} does not have the $rows rows that the manifest lists, or the columns of the other files.",

@@ -3,7 +3,7 @@ package io.evenjoin.spark.packed
 import java.math.BigInteger
 
 import io.evenjoin.core.batch.{Both, Side}
-import io.evenjoin.spark.operator.{ForcedJoin, Preference}
+import io.evenjoin.spark.operator.{EvenJoinHint, ForcedJoin}
 import io.evenjoin.storage.packed.PackedLayout
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.{Row, SQLContext}
@@ -50,7 +50,7 @@ final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRel
     val (left, right) = (scan(chunks.left, known, leftFilters), scan(chunks.right, known, rightFilters))
     val sameProduct: Expression = EqualTo(product(left), product(right))
     // However small the chunks, their product must be spread.
-    Join(left, right, Inner, Some(twoSided.foldLeft(sameProduct)(And)), JoinHint(Some(Preference.Ours), None))
+    Join(left, right, Inner, Some(twoSided.foldLeft(sameProduct)(And)), JoinHint(Some(EvenJoinHint.Ours), None))
   }
 
   override def buildScan(columns: Seq[Attribute], filters: Seq[Expression]): RDD[Row] = {

@@ -5,7 +5,7 @@ import java.io.Closeable
 import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
-import io.evenjoin.storage.scan.{ParquetFile, Slice}
+import io.evenjoin.storage.scan.{InputParquetFile, RowRange}
 import org.apache.hadoop.conf.Configuration
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.catalyst.InternalRow
@@ -20,8 +20,8 @@ import org.apache.spark.sql.types.{LongType, StructField, StructType}
  * the slice are passed over. Each row's number in its file is checked, since it is put beside what our own reader finds.
  */
 private final class SparkColumns(val schema: StructType, reader: PartitionedFile => Iterator[InternalRow]) extends Serializable {
-  def open(slice: Slice, hadoop: Configuration): SparkColumns.Rows = new SparkColumns.Rows {
-    private val middles = ParquetFile.middlesOfRowGroups(slice, hadoop)
+  def open(slice: RowRange, hadoop: Configuration): SparkColumns.Rows = new SparkColumns.Rows {
+    private val middles = InputParquetFile.middlesOfRowGroups(slice, hadoop)
     private val path = SparkPath.fromUri(slice.file.path)
     private val rows = naming {
       val length = middles.getMax + 1 - middles.getMin
@@ -52,7 +52,7 @@ private final class SparkColumns(val schema: StructType, reader: PartitionedFile
       try read
       catch {
         case NonFatal(failure) =>
-          ParquetFile.explainFailureOfSpark(slice.file, hadoop)
+          InputParquetFile.explainFailureOfSpark(slice.file, hadoop)
           throw FileDataSourceV2.attachFilePath(path.urlEncoded, failure)
       }
   }

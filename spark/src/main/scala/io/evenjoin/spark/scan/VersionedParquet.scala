@@ -1,6 +1,6 @@
 package io.evenjoin.spark.scan
 
-import io.evenjoin.spark.rows.Frozen
+import io.evenjoin.spark.rows.JavaSerialized
 import io.evenjoin.storage.version.{FileVersion, FileVersions}
 import java.io.Closeable
 import org.apache.hadoop.conf.Configuration
@@ -26,7 +26,7 @@ final class VersionedParquet(@transient val versions: FileVersions) extends Parq
       options: Map[String, String],
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
     val open = super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, requiredSchema, filters, options, hadoop)
-    val expected = spark.sparkContext.broadcast(new VersionedParquet.Shipped(new Frozen(versions)))
+    val expected = spark.sparkContext.broadcast(new VersionedParquet.Shipped(new JavaSerialized(versions)))
     val settings = spark.sparkContext.broadcast(new SerializableConfiguration(hadoop))
     val mayBeMissing = new FileSourceOptions(options).ignoreMissingFiles
     file => {
@@ -45,7 +45,7 @@ final class VersionedParquet(@transient val versions: FileVersions) extends Parq
 private object VersionedParquet {
 
   /** Thawed once on each executor. */
-  private final class Shipped(frozen: Frozen[FileVersions]) extends Serializable {
+  private final class Shipped(frozen: JavaSerialized[FileVersions]) extends Serializable {
     @transient lazy val versions: FileVersions = frozen.thaw()
   }
 

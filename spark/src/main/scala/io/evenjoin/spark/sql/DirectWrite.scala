@@ -2,9 +2,9 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
-import io.evenjoin.spark.operator.{EvenJoinExec, ForcedJoin, PlannedJoin, Selection}
+import io.evenjoin.spark.operator.{EvenJoinExec, ForcedJoin, PlannedJoin, WrittenColumns}
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, Partitioning, SizeLimit, WriteRequest}
-import io.evenjoin.storage.commit.{AppendOutput, Committed, Destination, Output}
+import io.evenjoin.storage.commit.{AppendOutput, Committed, FolderOutput, Output}
 import java.util.UUID
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.Join
@@ -16,7 +16,7 @@ import scala.jdk.CollectionConverters._
 final case class DirectWrite(
     write: InsertIntoHadoopFsRelationCommand,
     join: Join,
-    selection: Selection,
+    selection: WrittenColumns,
     effect: DirectWrite.Effect) {
 
   /** Throws if the folder is not one that we may write. */
@@ -41,7 +41,7 @@ final case class DirectWrite(
   private def output(spark: SparkSession): Output = {
     val hadoop = spark.sessionState.newHadoopConf()
     if (effect == DirectWrite.Append) AppendOutput.of(hadoop, write.outputPath.toString)
-    else Destination.of(hadoop, write.outputPath.toString).replacingPartitions
+    else FolderOutput.of(hadoop, write.outputPath.toString).replacingPartitions
   }
 
   /** The text of a query does not decide its result, so no two writes count as the same job. */

@@ -10,7 +10,7 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 object EvenJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case join: Join =>
-      SparkSession.getActiveSession.foreach(Reasons.showIn)
+      SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
       if (JoinPolicy.objection(join).isEmpty) Seq(operator(join)) else Nil
     case write: InsertIntoHadoopFsRelationCommand =>
       val decision = WritePolicy.plan(write)

@@ -2,8 +2,8 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.core.error.ErrorKind.USER
-import io.evenjoin.spark.operator.{JoinPolicy, Selection}
-import io.evenjoin.storage.commit.Destination
+import io.evenjoin.spark.operator.{JoinPolicy, WrittenColumns}
+import io.evenjoin.storage.commit.FolderOutput
 import java.io.FileNotFoundException
 import java.util.Locale
 import org.apache.hadoop.fs.FileSystem
@@ -68,9 +68,9 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
       overJoin(write, below.map(_.asInstanceOf[NamedExpression]), project.child)
     case join: Join if JoinPolicy.objectionUnderOurWrite(join).isEmpty =>
       for {
-        selection <- Selection.of(columns, join).toRight("it computes columns after the join")
+        selection <- WrittenColumns.of(columns, join).toRight("it computes columns after the join")
         hadoop = SparkSession.active.sessionState.newHadoopConf()
-        _ <- unlessRefused(Destination.of(hadoop, write.outputPath.toString))
+        _ <- unlessRefused(FolderOutput.of(hadoop, write.outputPath.toString))
         effect <- effectOf(write, write.outputPath.getFileSystem(hadoop))
       } yield DirectWrite(write, join, selection, effect)
     case _: Join => Left("the join directly under it is Spark's")

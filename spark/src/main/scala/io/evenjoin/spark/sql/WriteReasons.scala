@@ -47,7 +47,7 @@ private object WriteReasons extends AdaptiveSparkPlanHelper {
 
   private def note(write: LogicalPlan, query: LogicalPlan, reason: String): Unit = if (mayJoin(query)) {
     write.setTagValue(Reason, reason)
-    SparkSession.getActiveSession.foreach(Reasons.showIn)
+    SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
   }
 
   private def mayJoin(query: LogicalPlan): Boolean = query.containsPattern(JOIN) || query.exists {

@@ -191,7 +191,7 @@ class AggregateBeforeJoinTest {
                 .formatted(side.formatted("l"), side.formatted("r")));
         SparkPlan fold = report.queryExecution()
                 .executedPlan()
-                .find(FoldExec.class::isInstance)
+                .find(EvenJoinAggregateExec.class::isInstance)
                 .get();
         JavaRDD<String> folded =
                 fold.execute().toJavaRDD().map(row -> row.copy().toString());

@@ -3,8 +3,8 @@ package io.evenjoin.spark.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.operator.PlannedJoin;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,12 +49,12 @@ class ProgressTest {
         }
     }
 
-    private static final class PausingSink implements PieceSink<Boolean> {
+    private static final class PausingSink implements OutputSink<Boolean> {
 
         private boolean seen;
 
         @Override
-        public void accept(Piece piece) {
+        public void accept(OutputBatch piece) {
             long rowsToPause = ROWS_TO_PAUSE.getAndAdd(-piece.rows());
             if (rowsToPause > 0 && rowsToPause <= piece.rows()) {
                 seen = Uninterruptibles.tryAcquireUninterruptibly(SEEN, 30, TimeUnit.SECONDS);

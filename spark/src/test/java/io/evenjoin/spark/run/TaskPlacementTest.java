@@ -2,8 +2,8 @@ package io.evenjoin.spark.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.plan.Demand;
 import io.evenjoin.core.plan.LoadCap;
+import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.plan.Worker;
 import java.time.Duration;
 import java.util.Collections;
@@ -23,7 +23,7 @@ class TaskPlacementTest {
 
     private long nowMillis;
     private final TaskPlacement placement = new TaskPlacement(
-            Optional.of(new LoadCap(Collections.nCopies(4, new Demand(100, 0, List.of())), WORKERS, 1, Map.of())),
+            Optional.of(new LoadCap(Collections.nCopies(4, new TaskCost(100, 0, List.of())), WORKERS, 1, Map.of())),
             WAIT,
             () -> nowMillis);
 

@@ -7,9 +7,9 @@ import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.spec.Tuning;
-import io.evenjoin.spark.rows.Encoding;
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.run.Table.Coverage;
+import io.evenjoin.spark.rows.ValueEncoding;
+import io.evenjoin.spark.run.JoinInput.Coverage;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -336,7 +336,7 @@ class ParquetScanTest {
         List<Object> values = new ArrayList<>();
         for (int i = 0; i < schema.size(); i++) {
             DataType type = schema.fields()[i].dataType();
-            Object value = Encoding.of(type) == Encoding.OPAQUE
+            Object value = ValueEncoding.of(type) == ValueEncoding.OPAQUE
                     ? OPAQUE.computeIfAbsent(
                                     new BoundReference(i, type, true),
                                     field -> ThreadLocal.withInitial(() -> Expressions.projection(List.of(field))))

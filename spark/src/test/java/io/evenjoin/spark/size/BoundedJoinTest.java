@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.report.Forecast;
-import io.evenjoin.core.size.Ceiling;
-import io.evenjoin.core.size.Prediction;
 import io.evenjoin.core.size.Refusal;
+import io.evenjoin.core.size.ResultLimit;
+import io.evenjoin.core.size.SizeForecast;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
-import io.evenjoin.spark.watch.JobFailures;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
@@ -62,28 +62,30 @@ class BoundedJoinTest {
     @ValueSource(strings = {"0", "id", "xxhash64(id)", "if(id < 20000, md5(string(id)), NULL)", "array(id % 3)"})
     void neverRefusesAResultThatJustFits(String value) {
         String sql = JOIN.formatted(value, 200_000);
-        long bytes = write(sql, Ceiling.ofFreeSpace(Long.MAX_VALUE));
-        assertThat(write(sql, Ceiling.ofFreeSpace(bytes))).isPositive();
+        long bytes = write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE));
+        assertThat(write(sql, ResultLimit.ofFreeSpace(bytes))).isPositive();
     }
 
     @Test
     void refusesBeforeAnyRowMoves() {
-        assertThatThrownBy(() -> write(JOIN.formatted("xxhash64(id)", 2_000_000), Ceiling.ofFreeSpace(100_000_000)))
+        assertThatThrownBy(() -> write(JOIN.formatted("xxhash64(id)", 2_000_000), ResultLimit.ofFreeSpace(100_000_000)))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "only 100.0 MB are free", "1,000,000,000,000 pairs");
         assertThat(stages).containsOnly("profile", "count", "sample", "weigh");
     }
 
     @Test
     void costsAnOrdinaryJoinNothing() {
-        write(JOIN.formatted("id", 2000), Ceiling.ofFreeSpace(1_000_000_000));
+        write(JOIN.formatted("id", 2000), ResultLimit.ofFreeSpace(1_000_000_000));
         assertThat(stages).containsOnly("profile", "route 1", "join 1");
     }
 
     @Test
     void refusesMoreRowsThanCanBeCounted() {
         BigInteger rows = BigInteger.TWO.pow(64);
-        Prediction prediction = new Prediction(new Forecast(0, 0, 0, 0, List.of(), 1, 1, rows, rows), rows, rows, 0, 0);
-        assertThat(Ceiling.ofFreeSpace(1).breachIn(prediction).orElseThrow()).contains("18,446,744,073,709,551,616");
+        SizeForecast prediction =
+                new SizeForecast(new Forecast(0, 0, 0, 0, List.of(), 1, 1, rows, rows), rows, rows, 0, 0);
+        assertThat(ResultLimit.ofFreeSpace(1).breachIn(prediction).orElseThrow())
+                .contains("18,446,744,073,709,551,616");
     }
 
     @ParameterizedTest
@@ -91,7 +93,7 @@ class BoundedJoinTest {
     void refusesWhatASampleProvesOfAConditionBeforeAnyRowIsWritten(String condition) {
         assertThatThrownBy(() -> write(
                         JOIN.formatted("xxhash64(id)", 400_000) + " AND " + condition,
-                        Ceiling.ofFreeSpace(20_000_000),
+                        ResultLimit.ofFreeSpace(20_000_000),
                         20_000_000,
                         0))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "only 20.0 MB are free", "40,000,000,000 pairs");
@@ -99,7 +101,9 @@ class BoundedJoinTest {
 
     @Test
     void costsANarrowWindowNothing() {
-        write(JOIN.formatted("id", 400_000) + " AND l.v BETWEEN r.v AND r.v + 10", Ceiling.ofFreeSpace(1_000_000_000));
+        write(
+                JOIN.formatted("id", 400_000) + " AND l.v BETWEEN r.v AND r.v + 10",
+                ResultLimit.ofFreeSpace(1_000_000_000));
         assertThat(stages).doesNotContain("count", "sample", "weigh");
     }
 
@@ -107,16 +111,16 @@ class BoundedJoinTest {
     @Test
     void aResultThatFillsTheDiskIsRefusedWithItsKeys() {
         String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
-        long bytes = write(sql, Ceiling.ofFreeSpace(Long.MAX_VALUE));
-        write(sql, Ceiling.ofFreeSpace(bytes), bytes, bytes);
-        assertThatThrownBy(() -> write(sql, Ceiling.ofFreeSpace(bytes / 2), bytes / 2, bytes / 2))
+        long bytes = write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE));
+        write(sql, ResultLimit.ofFreeSpace(bytes), bytes, bytes);
+        assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(bytes / 2), bytes / 2, bytes / 2))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");
     }
 
     @Test
     void aDiskThatSomethingElseFillsIsNoRefusal() {
         String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
-        assertThatThrownBy(() -> write(sql, Ceiling.ofFreeSpace(1 << 30), 1 << 30, 1000))
+        assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(1 << 30), 1 << 30, 1000))
                 .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.DISK_FULL));
     }
 
@@ -125,28 +129,29 @@ class BoundedJoinTest {
         LongUnaryOperator restarted = wanted -> wanted == 0 ? 100 : 1 << 30;
         String sql = JOIN.formatted("xxhash64(id)", 2000);
 
-        assertThat(write(sql, Ceiling.ofFreeSpace(100), restarted, Long.MAX_VALUE))
+        assertThat(write(sql, ResultLimit.ofFreeSpace(100), restarted, Long.MAX_VALUE))
                 .isGreaterThan(100);
-        assertThatThrownBy(() -> write(sql, Ceiling.ofFreeSpace(1 << 30), restarted, 1000))
+        assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(1 << 30), restarted, 1000))
                 .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.DISK_FULL));
     }
 
-    private long write(String sql, Ceiling ceiling) {
+    private long write(String sql, ResultLimit ceiling) {
         return write(sql, ceiling, ceiling.maxBytes(), Long.MAX_VALUE);
     }
 
-    private long write(String sql, Ceiling ceiling, long freeBytes, long fullAfterBytes) {
+    private long write(String sql, ResultLimit ceiling, long freeBytes, long fullAfterBytes) {
         return write(sql, ceiling, wanted -> freeBytes, fullAfterBytes);
     }
 
     /** Returns the bytes written, on a disk that says what was free and is full after so many bytes. */
-    private long write(String sql, Ceiling ceiling, LongUnaryOperator freeBytes, long fullAfterBytes) {
+    private long write(String sql, ResultLimit ceiling, LongUnaryOperator freeBytes, long fullAfterBytes) {
         PlannedJoin join = PlannedJoin.of(spark.sql(sql));
         ResultLayout layout = ParquetLayouts.of(join.schema(), join.columns());
         AtomicLong written = new AtomicLong();
         String disk = UUID.randomUUID().toString();
         WRITTEN.put(disk, written);
-        Room room = new Room(wanted -> Math.max(0, freeBytes.applyAsLong(wanted) - written.get()), written::get);
+        FreeSpaceCheck room =
+                new FreeSpaceCheck(wanted -> Math.max(0, freeBytes.applyAsLong(wanted) - written.get()), written::get);
         new BoundedJoin(spark.sparkContext(), join, join.scale(), ceiling, room, Refusal.UNQUOTED)
                 .run(
                         (attempt, memoryBytes) ->

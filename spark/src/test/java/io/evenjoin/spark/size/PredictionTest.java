@@ -3,7 +3,7 @@ package io.evenjoin.spark.size;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.core.size.Prediction;
+import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.storage.parquet.DataFile;
@@ -72,7 +72,7 @@ class PredictionTest {
         PlannedJoin join = PlannedJoin.of(spark.sql("SELECT %s FROM %s l %s JOIN %s r ON l.k = r.k AND %s"
                 .formatted(columns, left, type, right, condition)));
 
-        Prediction prediction = join.predict(JoinProgress.NONE);
+        SizeForecast prediction = join.predict(JoinProgress.NONE);
         List<DataFile> files = write(join);
         double realRows = (double) files.stream().mapToLong(DataFile::rows).sum();
         double realBytes = (double) files.stream().mapToLong(DataFile::bytes).sum();

@@ -9,6 +9,6 @@ class WarmUpTest {
     /** In a job its failure would pass unseen, and only cost time. */
     @Test
     void runsToTheEndOnEachKindOfKey() throws IOException {
-        assertThat(WarmUp.run(MadeUpTable.KEYS.size())).isGreaterThan(10L * MadeUpTable.ROWS);
+        assertThat(WarmUp.run(SyntheticTable.KEYS.size())).isGreaterThan(10L * SyntheticTable.ROWS);
     }
 }

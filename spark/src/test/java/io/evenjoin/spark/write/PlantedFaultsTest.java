@@ -3,8 +3,8 @@ package io.evenjoin.spark.write;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.run.JoinOutcome;
@@ -52,9 +52,9 @@ class PlantedFaultsTest {
     }
 
     /** Passes the job's first piece on so many times. */
-    private record FaultySink<R>(PieceSink<R> sink, int times) implements PieceSink<R> {
+    private record FaultySink<R>(OutputSink<R> sink, int times) implements OutputSink<R> {
         @Override
-        public void accept(Piece piece) {
+        public void accept(OutputBatch piece) {
             for (int left = PLANTED.getAndSet(true) ? 1 : times; left > 0; left--) {
                 sink.accept(piece);
             }

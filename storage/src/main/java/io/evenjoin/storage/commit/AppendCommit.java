@@ -27,7 +27,7 @@ record AppendCommit(AppendOutput output, StagedResult staged) implements Pending
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
-            new Rivals(staged.folder()).settleAppends();
+            new ConcurrentWriters(staged.folder()).settleAppends();
             Manifest manifest = staged.complete(files, report, steps);
             staged.folder().beginAppending();
             moveIntoPlace(new AppendedFiles(staged.folder().store(), files));

@@ -13,16 +13,16 @@ public final class AppendOutput implements Output {
     /** An append's {@link JobFolder} lies inside the folder, and is named as if for an output of this name. */
     static final String NAME = "_append";
 
-    private final Destination whole;
-    private final Destination inside;
+    private final FolderOutput whole;
+    private final FolderOutput inside;
 
-    AppendOutput(Destination whole, Destination inside) {
+    AppendOutput(FolderOutput whole, FolderOutput inside) {
         this.whole = whole;
         this.inside = inside;
     }
 
     public static AppendOutput of(Configuration hadoop, String out) {
-        return new AppendOutput(Destination.of(hadoop, out), Destination.of(hadoop, out + "/" + NAME));
+        return new AppendOutput(FolderOutput.of(hadoop, out), FolderOutput.of(hadoop, out + "/" + NAME));
     }
 
     /** The usual remedy for an unknown outcome, to run the job again in any case, could add its rows twice. */
@@ -40,14 +40,14 @@ public final class AppendOutput implements Output {
     }
 
     @Override
-    public Optional<Committed> preview(Job job, IfExists ifExists) {
+    public Optional<Committed> preview(JobDescription job, IfExists ifExists) {
         return Optional.empty();
     }
 
     @Override
-    public Admission admit(Job job, IfExists ifExists) {
+    public BeginResult admit(JobDescription job, IfExists ifExists) {
         try {
-            new Sweeper(inside.store()).sweep();
+            new DeadJobCleaner(inside.store()).sweep();
             return new AppendCommit(this, StagedResult.begin(inside, job));
         } catch (IOException e) {
             throw StorageFailure.opening(whole, e);

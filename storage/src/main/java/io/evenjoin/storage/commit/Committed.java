@@ -5,4 +5,4 @@ package io.evenjoin.storage.commit;
  *
  * @param alreadyThere whether another run of the same job made it
  */
-public record Committed(Manifest manifest, boolean alreadyThere) implements Admission {}
+public record Committed(Manifest manifest, boolean alreadyThere) implements BeginResult {}

@@ -100,9 +100,9 @@ record JobFolder(Store store, String out, String jobId) {
                 && (store.exists(result()) || store.exists(fenced() + RESULT));
     }
 
-    Optional<Occupant> setAside() throws IOException {
-        Optional<Occupant> staged = Occupant.of(store, previous());
-        return staged.isPresent() ? staged : Occupant.of(store, fenced() + PREVIOUS);
+    Optional<ExistingOutput> setAside() throws IOException {
+        Optional<ExistingOutput> staged = ExistingOutput.of(store, previous());
+        return staged.isPresent() ? staged : ExistingOutput.of(store, fenced() + PREVIOUS);
     }
 
     boolean holdsPrevious() throws IOException {

@@ -32,8 +32,8 @@ import org.apache.hadoop.fs.Path;
 public record Manifest(
         String jobId,
         String committedAt,
-        Input left,
-        Input right,
+        InputDescription left,
+        InputDescription right,
         Map<String, String> options,
         BigInteger rows,
         List<DataFile> files,
@@ -45,7 +45,7 @@ public record Manifest(
 
     /** Throws {@link ErrorCode#MISSING_INPUT} if the folder holds no committed result. */
     public static Manifest read(Configuration hadoop, Path resultDir) {
-        return Destination.of(hadoop, resultDir.toString())
+        return FolderOutput.of(hadoop, resultDir.toString())
                 .manifest()
                 .orElseThrow(() -> new EvenJoinException(
                         ErrorCode.MISSING_INPUT,
@@ -65,7 +65,7 @@ public record Manifest(
     }
 
     /** Throws unless the files hold as many rows as the join made. */
-    public static Manifest of(String jobId, Job job, List<DataFile> files, JoinReport report) {
+    public static Manifest of(String jobId, JobDescription job, List<DataFile> files, JoinReport report) {
         long rows = files.stream().mapToLong(DataFile::rows).reduce(0, Math::addExact);
         if (rows != report.counts().stored()) {
             throw StorageFailure.countsDisagree(
@@ -120,7 +120,7 @@ public record Manifest(
         return new Manifest(jobId, committedAt, left, right, options, rows, others, report);
     }
 
-    public Manifest withInputs(Input otherLeft, Input otherRight) {
+    public Manifest withInputs(InputDescription otherLeft, InputDescription otherRight) {
         return new Manifest(jobId, committedAt, otherLeft, otherRight, options, rows, files, report);
     }
 
@@ -153,7 +153,7 @@ public record Manifest(
         return Stream.of(parts).allMatch(Objects::nonNull);
     }
 
-    public Job job() {
-        return new Job(left, right, options);
+    public JobDescription job() {
+        return new JobDescription(left, right, options);
     }
 }

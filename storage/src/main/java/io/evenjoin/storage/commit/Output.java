@@ -10,10 +10,10 @@ public interface Output {
     void requireApartFrom(Collection<Path> inputs);
 
     /** Refuses now what {@link #admit} would refuse later, or gives the result that it would answer with. Changes nothing. */
-    Optional<Committed> preview(Job job, IfExists ifExists);
+    Optional<Committed> preview(JobDescription job, IfExists ifExists);
 
     /** Answers with the job's result, or lets it begin. */
-    Admission admit(Job job, IfExists ifExists);
+    BeginResult admit(JobDescription job, IfExists ifExists);
 
     /** Whether it answers at all. May block for as long as its client retries. */
     boolean answers();

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** One job's way from staged files to a result. */
-public non-sealed interface PendingCommit extends Admission, AutoCloseable {
+public non-sealed interface PendingCommit extends BeginResult, AutoCloseable {
     StagingArea staging();
 
     /** The layout, with whatever more this output needs its files to say. */

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
-import io.evenjoin.storage.store.Daemons;
+import io.evenjoin.storage.store.DaemonThreads;
 import io.evenjoin.storage.store.Store;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,14 +25,14 @@ final class StagedResult implements AutoCloseable {
         CLOSED
     }
 
-    private final Destination destination;
+    private final FolderOutput destination;
     private final Store store;
     private final JobFolder folder;
     private final Closeable lease;
-    private final Job job;
+    private final JobDescription job;
     private State state = State.OPEN;
 
-    private StagedResult(Destination destination, Job job) throws IOException {
+    private StagedResult(FolderOutput destination, JobDescription job) throws IOException {
         this.destination = destination;
         this.store = destination.store();
         this.folder = JobFolder.forNewJob(store, destination.name());
@@ -40,8 +40,8 @@ final class StagedResult implements AutoCloseable {
         this.lease = store.lease(folder.lease());
     }
 
-    static StagedResult begin(Destination destination, Job job) throws IOException {
-        Daemons.named("evenjoin-manifest").newThread(Manifest::writer).start();
+    static StagedResult begin(FolderOutput destination, JobDescription job) throws IOException {
+        DaemonThreads.named("evenjoin-manifest").newThread(Manifest::writer).start();
         destination.store().makeRoot();
         StagedResult staged = new StagedResult(destination, job);
         try {
@@ -54,7 +54,7 @@ final class StagedResult implements AutoCloseable {
         }
     }
 
-    Job job() {
+    JobDescription job() {
         return job;
     }
 
@@ -62,8 +62,8 @@ final class StagedResult implements AutoCloseable {
         return folder;
     }
 
-    Staging staging() {
-        return Staging.of(store.root(), folder.attempts(), folder.jobId(), destination.hadoop());
+    StagingFolder staging() {
+        return StagingFolder.of(store.root(), folder.attempts(), folder.jobId(), destination.hadoop());
     }
 
     /** Makes {@link JobFolder#result} hold exactly these files and their manifest, durably. */
@@ -98,7 +98,7 @@ final class StagedResult implements AutoCloseable {
                 }
             }
             if (before == State.OPEN) {
-                new Sweeper(store).sweep();
+                new DeadJobCleaner(store).sweep();
             }
         } catch (IOException e) {
             LoggerFactory.getLogger(StagedResult.class).warn("The next job removes " + folder.staging(), e);
@@ -112,7 +112,7 @@ final class StagedResult implements AutoCloseable {
     private void writeAndCheck(Manifest manifest) throws IOException {
         write(folder.result() + "/" + Manifest.FILE_NAME, manifest.toJson());
         store.create(folder.result() + "/" + SUCCESS_MARKER).close();
-        Occupant staged = Occupant.of(store.listDurable(folder.result()));
+        ExistingOutput staged = ExistingOutput.of(store.listDurable(folder.result()));
         if (staged.entries().size() != manifest.files().size() || !staged.isExactly(manifest.files())) {
             throw StorageFailure.countsDisagree(
                     "The staged files' names or sizes are not those that the tasks reported");

@@ -2,7 +2,7 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.store.Copies;
+import io.evenjoin.storage.store.ReplicaCheck;
 import java.nio.file.AccessDeniedException;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -50,7 +50,7 @@ public final class StorageFailure {
 
     /** HDFS says the same of data nodes that are full as of those that are down. */
     public static boolean mayBeForLackOfRoom(Throwable failure) {
-        return Stream.of(FULL, NO_PIPELINE, Copies.TOO_FEW)
+        return Stream.of(FULL, NO_PIPELINE, ReplicaCheck.TOO_FEW)
                 .anyMatch(reason -> find(failure, reason).isPresent());
     }
 

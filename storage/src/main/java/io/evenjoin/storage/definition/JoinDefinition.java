@@ -3,7 +3,7 @@ package io.evenjoin.storage.definition;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.commit.Job;
+import io.evenjoin.storage.commit.JobDescription;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +52,7 @@ public record JoinDefinition(
                 JoinKind.parse(options.getOrDefault("how", "")),
                 ColumnNames.split(options.getOrDefault("left-on", "")),
                 ColumnNames.split(options.getOrDefault("right-on", "")),
-                Optional.ofNullable(options.getOrDefault(Job.WHERE_AS_RUN, options.get("where"))),
+                Optional.ofNullable(options.getOrDefault(JobDescription.WHERE_AS_RUN, options.get("where"))),
                 ColumnNames.split(options.getOrDefault("select", "")),
                 options.containsKey("nulls-equal"),
                 ColumnNames.split(options.getOrDefault("never-match", "")));

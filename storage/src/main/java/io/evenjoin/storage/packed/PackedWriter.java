@@ -4,11 +4,11 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.PackedChunk;
 import io.evenjoin.core.result.PackedTile;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.parquet.DataFile;
@@ -24,7 +24,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Deals one attempt's pieces to the three tables of a packed result. */
-public final class PackedWriter implements PieceSink<ArrayList<DataFile>> {
+public final class PackedWriter implements OutputSink<ArrayList<DataFile>> {
     private static final int PIECE_ROWS = 4096;
 
     private final PackedLayout layout;
@@ -43,7 +43,7 @@ public final class PackedWriter implements PieceSink<ArrayList<DataFile>> {
     }
 
     @Override
-    public void accept(Piece piece) {
+    public void accept(OutputBatch piece) {
         if (piece instanceof PackedChunk chunk) {
             int rows = chunk.batch().rows();
             write(
@@ -85,7 +85,7 @@ public final class PackedWriter implements PieceSink<ArrayList<DataFile>> {
                 writer(PackedLayout.chunksOf(side), layout.chunks().on(side));
         for (int from = chunk.from(); from < chunk.to(); from += PIECE_ROWS) {
             int[] rows = Arrays.copyOfRange(chunk.positions(), from, Math.min(from + PIECE_ROWS, chunk.to()));
-            writer.accept(new Pairs(
+            writer.accept(new RowPairs(
                     batches.left(), side.of(rows, firstRow), batches.right(), side.of(firstRow, rows), rows.length));
         }
     }

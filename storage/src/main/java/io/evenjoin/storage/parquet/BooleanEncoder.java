@@ -5,10 +5,10 @@ import org.apache.parquet.format.Encoding;
 
 /** Booleans have no dictionary in Parquet, but they have runs. */
 final class BooleanEncoder implements ValueEncoder {
-    private final IntSink scratch;
+    private final IntList scratch;
     private int[] bits;
 
-    BooleanEncoder(IntSink scratch) {
+    BooleanEncoder(IntList scratch) {
         this.scratch = scratch;
     }
 
@@ -18,7 +18,7 @@ final class BooleanEncoder implements ValueEncoder {
     }
 
     @Override
-    public void load(Values values) {
+    public void load(PlainValues values) {
         bits = scratch.scratch(values.count());
         for (int i = 0; i < values.count(); i++) {
             bits[i] = (int) values.number(i);
@@ -26,7 +26,7 @@ final class BooleanEncoder implements ValueEncoder {
     }
 
     @Override
-    public long bytes(Stretch stretch) {
+    public long bytes(RepeatedEntries stretch) {
         return stretch.values() / Byte.SIZE;
     }
 
@@ -36,10 +36,10 @@ final class BooleanEncoder implements ValueEncoder {
     }
 
     @Override
-    public void write(List<Stretch> page, ByteSink out) {
+    public void write(List<RepeatedEntries> page, ByteList out) {
         int lengthAt = out.extend(Integer.BYTES);
-        Hybrid hybrid = new Hybrid(out, 1);
-        for (Stretch stretch : page) {
+        RleBitPackingEncoder hybrid = new RleBitPackingEncoder(out, 1);
+        for (RepeatedEntries stretch : page) {
             hybrid.write(bits, stretch.firstValue(), stretch.values(), stretch.repeats());
         }
         out.writeLengthAt(lengthAt);

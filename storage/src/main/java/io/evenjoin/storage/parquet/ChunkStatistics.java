@@ -22,7 +22,7 @@ final class ChunkStatistics {
         bounds.incrementNumNulls(nulls);
     }
 
-    void add(Values values) {
+    void add(PlainValues values) {
         if (values.count() == 0) {
             return;
         }
@@ -41,7 +41,7 @@ final class ChunkStatistics {
                 : ParquetMetadataConverter.toParquetStatistics(bounds, MAX_BOUND_BYTES);
     }
 
-    private void addIntegers(Values values) {
+    private void addIntegers(PlainValues values) {
         long min = Long.MAX_VALUE;
         long max = Long.MIN_VALUE;
         for (int i = 0; i < values.count(); i++) {
@@ -60,7 +60,7 @@ final class ChunkStatistics {
         }
     }
 
-    private void addFloats(Values values) {
+    private void addFloats(PlainValues values) {
         boolean single = values.type().getPrimitiveTypeName() == PrimitiveType.PrimitiveTypeName.FLOAT;
         double min = Double.POSITIVE_INFINITY;
         double max = Double.NEGATIVE_INFINITY;
@@ -82,7 +82,7 @@ final class ChunkStatistics {
     }
 
     /** Most values are ruled out by their first eight bytes. */
-    private void addBinaries(Values values) {
+    private void addBinaries(PlainValues values) {
         int min = 0;
         int max = 0;
         long minPrefix = prefix(values, 0);
@@ -101,26 +101,26 @@ final class ChunkStatistics {
         addBinary(values, max);
     }
 
-    private void addEach(Values values) {
+    private void addEach(PlainValues values) {
         for (int i = 0; i < values.count(); i++) {
             addBinary(values, i);
         }
     }
 
-    private void addBinary(Values values, int index) {
+    private void addBinary(PlainValues values, int index) {
         int from = values.contentOffset(index);
         bounds.updateStats(Binary.fromReusedByteArray(values.array(), from, values.offset(index + 1) - from));
     }
 
     /** A signed number that never orders two values the other way round than their unsigned bytes do. */
-    private static long prefix(Values values, int index) {
+    private static long prefix(PlainValues values, int index) {
         int from = values.contentOffset(index);
         int length = values.offset(index + 1) - from;
         long mask = Words.mask(Math.min(length, Long.BYTES));
         return Long.reverseBytes(Words.get(values.array(), from) & mask) ^ Long.MIN_VALUE;
     }
 
-    private static int compare(Values values, int one, int other) {
+    private static int compare(PlainValues values, int one, int other) {
         byte[] bytes = values.array();
         return Arrays.compareUnsigned(
                 bytes,

@@ -12,7 +12,7 @@ import org.apache.parquet.format.Type;
 
 /** Builds one leaf's column chunk, a stage at a time. The first stage that has a value decides the encoding. */
 final class ChunkWriter {
-    private final Leaf leaf;
+    private final LeafBuffer leaf;
     private final PageEncoder pageEncoder;
     private final ChunkShape shape;
     private final ChunkStatistics statistics;
@@ -22,7 +22,7 @@ final class ChunkWriter {
     private long entries;
     private long dataBytes;
 
-    ChunkWriter(Leaf leaf, PageEncoder pageEncoder, ChunkShape shape) {
+    ChunkWriter(LeafBuffer leaf, PageEncoder pageEncoder, ChunkShape shape) {
         this.leaf = leaf;
         this.pageEncoder = pageEncoder;
         this.shape = shape;
@@ -30,29 +30,29 @@ final class ChunkWriter {
     }
 
     /** Whether the chunk's encoding can take the rows that are staged now at a bearable cost. */
-    boolean suits(List<Span> spans) {
+    boolean suits(List<RepeatedRows> spans) {
         return encoder.isEmpty()
                 || encoder.get().hasRuns()
                 || !EncodingTrial.needsRunsAtOnce(leaf.values(), leaf.stretches(spans), shape);
     }
 
     long heldBytes() {
-        return dataBytes + dictionary().map(Dictionary::heldBytes).orElse(0L);
+        return dataBytes + dictionary().map(ChunkDictionary::heldBytes).orElse(0L);
     }
 
-    void addStage(List<Span> spans) {
-        List<Stretch> stretches = leaf.stretches(spans);
+    void addStage(List<RepeatedRows> spans) {
+        List<RepeatedEntries> stretches = leaf.stretches(spans);
         List<Page> added = encode(stretches);
         pages.addAll(added);
         dataBytes += Page.bytesOf(added);
         statistics.add(leaf.values());
-        for (Stretch stretch : stretches) {
+        for (RepeatedEntries stretch : stretches) {
             entries += (long) stretch.entries() * stretch.repeats();
             statistics.addNulls((long) (stretch.entries() - stretch.values()) * stretch.repeats());
         }
     }
 
-    private List<Page> encode(List<Stretch> stretches) {
+    private List<Page> encode(List<RepeatedEntries> stretches) {
         if (encoder.isEmpty() && leaf.values().count() > 0) {
             EncodingTrial.Choice choice = new EncodingTrial(leaf, stretches, pageEncoder, shape).choose();
             encoder = Optional.of(choice.encoder());
@@ -83,7 +83,7 @@ final class ChunkWriter {
         return new ColumnChunk(ordinal, metadata, dictionaryPage, pages);
     }
 
-    private Optional<Dictionary> dictionary() {
+    private Optional<ChunkDictionary> dictionary() {
         return encoder.flatMap(ValueEncoder::dictionary);
     }
 

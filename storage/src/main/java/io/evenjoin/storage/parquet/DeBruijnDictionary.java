@@ -19,17 +19,17 @@ import org.apache.parquet.schema.PrimitiveType;
  * <p>Row {@code i} gets the {@code i}-th such id, whether or not its value is new, and spare entries are zero. That is
  * only done to numbers: Arrow misreads a dictionary of strings that has duplicates, when asked to keep it encoded.
  */
-final class DeBruijnDictionary implements Dictionary {
-    private final Values entries;
+final class DeBruijnDictionary implements ChunkDictionary {
+    private final PlainValues entries;
 
     DeBruijnDictionary(PrimitiveType type) {
-        entries = new Values(type);
+        entries = new PlainValues(type);
     }
 
     /** Called once, for all of the chunk's values. */
     @Override
-    public void lookUp(Values values, int[] ids) {
-        int[] walk = walk(Hybrid.bitWidth(values.count() - 1) | 1);
+    public void lookUp(PlainValues values, int[] ids) {
+        int[] walk = walk(RleBitPackingEncoder.bitWidth(values.count() - 1) | 1);
         long[] numbers = new long[walk.length];
         for (int i = 0; i < values.count(); i++) {
             ids[i] = walk[i];
@@ -39,7 +39,7 @@ final class DeBruijnDictionary implements Dictionary {
     }
 
     @Override
-    public Values entries() {
+    public PlainValues entries() {
         return entries;
     }
 

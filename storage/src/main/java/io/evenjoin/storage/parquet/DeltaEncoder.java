@@ -20,7 +20,7 @@ final class DeltaEncoder extends ExpandingEncoder {
     }
 
     @Override
-    public void write(List<Stretch> page, ByteSink out) {
+    public void write(List<RepeatedEntries> page, ByteList out) {
         long count = page.stream()
                 .mapToLong(stretch -> (long) stretch.values() * stretch.repeats())
                 .sum();
@@ -32,7 +32,7 @@ final class DeltaEncoder extends ExpandingEncoder {
         out.writeVarint(zigzag(previous));
         // The first value is in the header, so its delta is dropped.
         int filled = -1;
-        for (Stretch stretch : page) {
+        for (RepeatedEntries stretch : page) {
             int end = stretch.firstValue() + stretch.values();
             for (int repeat = 0; stretch.values() > 0 && repeat < stretch.repeats(); repeat++) {
                 filled = addDeltas(previous, stretch.firstValue(), end, filled, out);
@@ -44,7 +44,7 @@ final class DeltaEncoder extends ExpandingEncoder {
         }
     }
 
-    private int addDeltas(long before, int from, int to, int filledBefore, ByteSink out) {
+    private int addDeltas(long before, int from, int to, int filledBefore, ByteList out) {
         // An int's differences wrap around in 32 bits.
         int shift = values.type().getPrimitiveTypeName() == PrimitiveTypeName.INT32 ? Integer.SIZE : 0;
         long previous = before;
@@ -61,7 +61,7 @@ final class DeltaEncoder extends ExpandingEncoder {
         return filled;
     }
 
-    private void writeBlock(int count, ByteSink out) {
+    private void writeBlock(int count, ByteList out) {
         long min = Long.MAX_VALUE;
         for (int i = 0; i < count; i++) {
             min = Math.min(min, deltas[i]);
@@ -75,7 +75,7 @@ final class DeltaEncoder extends ExpandingEncoder {
         }
     }
 
-    private int writeMiniblock(int from, long min, ByteSink out) {
+    private int writeMiniblock(int from, long min, ByteList out) {
         long allBits = 0;
         for (int i = from; i < from + MINIBLOCK_VALUES; i++) {
             allBits |= deltas[i] - min;

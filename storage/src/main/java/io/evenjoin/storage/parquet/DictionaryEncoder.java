@@ -6,12 +6,12 @@ import org.apache.parquet.format.Encoding;
 
 /** Each value as its id in the chunk's dictionary. */
 final class DictionaryEncoder implements ValueEncoder {
-    private final Dictionary dictionary;
-    private final IntSink scratch;
+    private final ChunkDictionary dictionary;
+    private final IntList scratch;
     private int[] ids;
     private int bitWidth;
 
-    DictionaryEncoder(Dictionary dictionary, IntSink scratch) {
+    DictionaryEncoder(ChunkDictionary dictionary, IntList scratch) {
         this.dictionary = dictionary;
         this.scratch = scratch;
     }
@@ -22,14 +22,14 @@ final class DictionaryEncoder implements ValueEncoder {
     }
 
     @Override
-    public void load(Values values) {
+    public void load(PlainValues values) {
         ids = scratch.scratch(values.count());
         dictionary.lookUp(values, ids);
-        bitWidth = Hybrid.bitWidth(dictionary.entries().count() - 1);
+        bitWidth = RleBitPackingEncoder.bitWidth(dictionary.entries().count() - 1);
     }
 
     @Override
-    public long bytes(Stretch stretch) {
+    public long bytes(RepeatedEntries stretch) {
         return (long) stretch.values() * bitWidth / Byte.SIZE;
     }
 
@@ -39,16 +39,16 @@ final class DictionaryEncoder implements ValueEncoder {
     }
 
     @Override
-    public void write(List<Stretch> page, ByteSink out) {
+    public void write(List<RepeatedEntries> page, ByteList out) {
         out.write(bitWidth);
-        Hybrid hybrid = new Hybrid(out, bitWidth);
-        for (Stretch stretch : page) {
+        RleBitPackingEncoder hybrid = new RleBitPackingEncoder(out, bitWidth);
+        for (RepeatedEntries stretch : page) {
             hybrid.write(ids, stretch.firstValue(), stretch.values(), stretch.repeats());
         }
     }
 
     @Override
-    public Optional<Dictionary> dictionary() {
+    public Optional<ChunkDictionary> dictionary() {
         return Optional.of(dictionary);
     }
 }

@@ -31,13 +31,13 @@ final class EncodingTrial {
         }
     }
 
-    private final Leaf leaf;
-    private final Values values;
-    private final List<Stretch> stretches;
+    private final LeafBuffer leaf;
+    private final PlainValues values;
+    private final List<RepeatedEntries> stretches;
     private final PageEncoder pageEncoder;
     private final ChunkShape shape;
 
-    EncodingTrial(Leaf leaf, List<Stretch> stretches, PageEncoder pageEncoder, ChunkShape shape) {
+    EncodingTrial(LeafBuffer leaf, List<RepeatedEntries> stretches, PageEncoder pageEncoder, ChunkShape shape) {
         this.leaf = leaf;
         this.values = leaf.values();
         this.stretches = stretches;
@@ -46,12 +46,12 @@ final class EncodingTrial {
     }
 
     /** Whether the values repeat so much that only an encoding with runs will do. */
-    static boolean needsRuns(Values values, List<Stretch> stretches) {
+    static boolean needsRuns(PlainValues values, List<RepeatedEntries> stretches) {
         return expandedBytes(values, stretches) > (long) MAX_EXPANSION * values.offset(values.count());
     }
 
     /** Whether expanding the values is so costly that it is better to start a new row group. */
-    static boolean needsRunsAtOnce(Values values, List<Stretch> stretches, ChunkShape shape) {
+    static boolean needsRunsAtOnce(PlainValues values, List<RepeatedEntries> stretches, ChunkShape shape) {
         return needsRuns(values, stretches) && expandedBytes(values, stretches) > shape.pageBytes();
     }
 
@@ -100,7 +100,7 @@ final class EncodingTrial {
     }
 
     /** A dictionary that has seen most of the column's values is paid for once, and one that has not, in every stage. */
-    private Choice withDictionaryCost(Choice ids, Dictionary dictionary) {
+    private Choice withDictionaryCost(Choice ids, ChunkDictionary dictionary) {
         double coverage = HashDictionary.coverage(pageEncoder.ids().array(), values.count());
         double cost = costOf(List.of(pageEncoder.dictionaryPage(dictionary)));
         double stagesServed = Math.max(1, coverage * shape.stages());
@@ -118,9 +118,9 @@ final class EncodingTrial {
         return (double) Page.bytesOf(pages) + RAW_BYTE_COST * (double) Page.rawBytesOf(pages);
     }
 
-    private static long expandedBytes(Values values, List<Stretch> stretches) {
+    private static long expandedBytes(PlainValues values, List<RepeatedEntries> stretches) {
         long bytes = 0;
-        for (Stretch stretch : stretches) {
+        for (RepeatedEntries stretch : stretches) {
             bytes += (long) values.bytesOf(stretch) * stretch.repeats();
         }
         return bytes;

@@ -2,15 +2,15 @@ package io.evenjoin.storage.parquet;
 
 /** An encoder that writes out every repeat of a value, and leaves it to the compressor to find them. */
 abstract class ExpandingEncoder implements ValueEncoder {
-    protected Values values;
+    protected PlainValues values;
 
     @Override
-    public final void load(Values staged) {
+    public final void load(PlainValues staged) {
         values = staged;
     }
 
     @Override
-    public final long bytes(Stretch stretch) {
+    public final long bytes(RepeatedEntries stretch) {
         return values.bytesOf(stretch);
     }
 

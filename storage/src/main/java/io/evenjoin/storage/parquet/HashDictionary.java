@@ -10,7 +10,7 @@ import org.apache.parquet.schema.PrimitiveType;
  * Each distinct value once, in the order of arrival. A value is looked up by a key of 64 bits. A number is its own key,
  * and so is a binary of up to seven bytes; a longer one's key is a negative hash, and only then are bytes compared.
  */
-final class HashDictionary implements Dictionary {
+final class HashDictionary implements ChunkDictionary {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     /** Random, so that nobody can choose values that share a slot. The ids, and so the files, do not depend on it. */
@@ -32,7 +32,7 @@ final class HashDictionary implements Dictionary {
     private static final int STRIDE = 256;
 
     private final long[] wanted = new long[STRIDE];
-    private final Values entries;
+    private final PlainValues entries;
     private final boolean numbers;
     private long[] keys = new long[INITIAL_ENTRIES];
 
@@ -44,7 +44,7 @@ final class HashDictionary implements Dictionary {
     private int touched;
 
     HashDictionary(PrimitiveType type) {
-        entries = new Values(type);
+        entries = new PlainValues(type);
         numbers = entries.areNumbers();
     }
 
@@ -60,7 +60,7 @@ final class HashDictionary implements Dictionary {
     }
 
     @Override
-    public Values entries() {
+    public PlainValues entries() {
         return entries;
     }
 
@@ -70,7 +70,7 @@ final class HashDictionary implements Dictionary {
     }
 
     @Override
-    public void lookUp(Values values, int[] ids) {
+    public void lookUp(PlainValues values, int[] ids) {
         lookUp(values, ids, values.count());
     }
 
@@ -78,7 +78,7 @@ final class HashDictionary implements Dictionary {
      * A look-up is a chain of reads that each wait for the one before, in a table that the rows passing by have pushed out
      * of the cache. Going a link at a time through many values lets their misses overlap.
      */
-    void lookUp(Values values, int[] ids, int count) {
+    void lookUp(PlainValues values, int[] ids, int count) {
         for (int from = 0; from < count; from += STRIDE) {
             int size = Math.min(STRIDE, count - from);
             for (int i = 0; i < size; i++) {
@@ -111,7 +111,7 @@ final class HashDictionary implements Dictionary {
         touched = sum;
     }
 
-    private void confirm(Values values, int[] ids, int from, int size) {
+    private void confirm(PlainValues values, int[] ids, int from, int size) {
         for (int i = 0; i < size; i++) {
             int id = ids[from + i];
             if (id < 0 || !(numbers || wanted[i] >= 0 || holds(id, values, from + i))) {
@@ -120,7 +120,7 @@ final class HashDictionary implements Dictionary {
         }
     }
 
-    private int idOf(Values values, int index, long key) {
+    private int idOf(PlainValues values, int index, long key) {
         int slot = slotOf(key);
         for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
             int id = slots[slot] - 1;
@@ -131,7 +131,7 @@ final class HashDictionary implements Dictionary {
         return add(values, index, key, slot);
     }
 
-    private int add(Values values, int index, long key, int slot) {
+    private int add(PlainValues values, int index, long key, int slot) {
         int id = entries.count();
         int from = values.contentOffset(index);
         entries.addBytes(values.array(), from, values.offset(index + 1) - from);
@@ -160,7 +160,7 @@ final class HashDictionary implements Dictionary {
                 >>> Long.numberOfLeadingZeros(slots.length - 1));
     }
 
-    private boolean holds(int id, Values values, int index) {
+    private boolean holds(int id, PlainValues values, int index) {
         int from = values.contentOffset(index);
         int entry = entries.contentOffset(id);
         int length = values.offset(index + 1) - from;
@@ -168,7 +168,7 @@ final class HashDictionary implements Dictionary {
                 && Words.equal(entries.array(), entry, values.array(), from, length);
     }
 
-    private static long keyOf(Values values, int index) {
+    private static long keyOf(PlainValues values, int index) {
         byte[] bytes = values.array();
         int from = values.contentOffset(index);
         int length = values.offset(index + 1) - from;

@@ -7,7 +7,7 @@ import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.io.api.Binary;
 
 /** Lets parquet-java work out the levels of nested values, and catches them in leaves before it would encode them. */
-record LeafStore(List<Leaf> leaves) implements ColumnWriteStore {
+record LeafStore(List<LeafBuffer> leaves) implements ColumnWriteStore {
     @Override
     public ColumnWriter getColumnWriter(ColumnDescriptor path) {
         return leaves.stream()
@@ -19,7 +19,7 @@ record LeafStore(List<Leaf> leaves) implements ColumnWriteStore {
 
     @Override
     public long getBufferedSize() {
-        return leaves.stream().mapToLong(Leaf::heldBytes).sum();
+        return leaves.stream().mapToLong(LeafBuffer::heldBytes).sum();
     }
 
     @Override
@@ -41,7 +41,7 @@ record LeafStore(List<Leaf> leaves) implements ColumnWriteStore {
     @Override
     public void close() {}
 
-    private record LeafWriter(Leaf leaf) implements ColumnWriter {
+    private record LeafWriter(LeafBuffer leaf) implements ColumnWriter {
         @Override
         public void write(long value, int repetition, int definition) {
             leaf.addEntry(repetition, definition);

@@ -22,17 +22,17 @@ final class PageCompressor implements AutoCloseable {
     static final int LEVEL_FOR_REPEATS = 3;
 
     private final ZstdCompressCtx zstd = new ZstdCompressCtx();
-    private final ByteSink compressed = new ByteSink();
-    private final ByteSink headerBytes = new ByteSink();
+    private final ByteList compressed = new ByteList();
+    private final ByteList headerBytes = new ByteList();
 
-    Page dataPage(ByteSink body, int entries, Encoding encoding, int level) {
+    Page dataPage(ByteList body, int entries, Encoding encoding, int level) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DATA_PAGE)
                 .setData_page_header(new DataPageHeader(entries, encoding, Encoding.RLE, Encoding.RLE));
         return page(header, body.array(), body.size(), level);
     }
 
-    Page dictionaryPage(Values entries) {
+    Page dictionaryPage(PlainValues entries) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DICTIONARY_PAGE)
                 .setDictionary_page_header(new DictionaryPageHeader(entries.count(), Encoding.PLAIN));

@@ -9,23 +9,23 @@ import java.util.List;
  */
 final class PageEncoder implements AutoCloseable {
     private final PageCompressor compressor = new PageCompressor();
-    private final ByteSink body = new ByteSink();
-    private final IntSink ids = new IntSink();
+    private final ByteList body = new ByteList();
+    private final IntList ids = new IntList();
 
     /** Space for the ids of the one leaf that is being encoded. */
-    IntSink ids() {
+    IntList ids() {
         return ids;
     }
 
-    Page dictionaryPage(Dictionary dictionary) {
+    Page dictionaryPage(ChunkDictionary dictionary) {
         return compressor.dictionaryPage(dictionary.entries());
     }
 
-    List<Page> dataPages(Leaf leaf, List<Stretch> stretches, ValueEncoder encoder, int pageBytes) {
+    List<Page> dataPages(LeafBuffer leaf, List<RepeatedEntries> stretches, ValueEncoder encoder, int pageBytes) {
         encoder.load(leaf.values());
         List<Page> pages = new ArrayList<>();
-        List<Stretch> previous = List.of();
-        for (List<Stretch> page : cut(leaf, stretches, encoder, pageBytes)) {
+        List<RepeatedEntries> previous = List.of();
+        for (List<RepeatedEntries> page : cut(leaf, stretches, encoder, pageBytes)) {
             pages.add(page.equals(previous) ? pages.get(pages.size() - 1) : encode(leaf, page, encoder));
             previous = page;
         }
@@ -33,10 +33,11 @@ final class PageEncoder implements AutoCloseable {
     }
 
     /** Cuts only between repeats, and only a stretch that fits in no page: each part pays for the values anew. */
-    private static List<List<Stretch>> cut(Leaf leaf, List<Stretch> stretches, ValueEncoder encoder, int pageBytes) {
-        List<List<Stretch>> pages = new ArrayList<>();
+    private static List<List<RepeatedEntries>> cut(
+            LeafBuffer leaf, List<RepeatedEntries> stretches, ValueEncoder encoder, int pageBytes) {
+        List<List<RepeatedEntries>> pages = new ArrayList<>();
         long free = 0;
-        for (Stretch stretch : stretches) {
+        for (RepeatedEntries stretch : stretches) {
             long bytes = bytesPerRepeat(leaf, stretch, encoder);
             int most = (int) Math.max(1, bytes == 0 ? stretch.repeats() : pageBytes / bytes);
             for (int left = stretch.repeats(); left > 0; left -= most) {
@@ -52,7 +53,7 @@ final class PageEncoder implements AutoCloseable {
         return pages;
     }
 
-    private static long bytesPerRepeat(Leaf leaf, Stretch stretch, ValueEncoder encoder) {
+    private static long bytesPerRepeat(LeafBuffer leaf, RepeatedEntries stretch, ValueEncoder encoder) {
         if (stretch.entries() == 1) {
             return encoder.hasRuns() ? 0 : encoder.bytes(stretch);
         }
@@ -61,9 +62,9 @@ final class PageEncoder implements AutoCloseable {
         return 1 + levelBytes + encoder.bytes(stretch);
     }
 
-    private Page encode(Leaf leaf, List<Stretch> page, ValueEncoder encoder) {
+    private Page encode(LeafBuffer leaf, List<RepeatedEntries> page, ValueEncoder encoder) {
         int entries = 0;
-        for (Stretch stretch : page) {
+        for (RepeatedEntries stretch : page) {
             entries = Math.addExact(entries, stretch.entries() * stretch.repeats());
         }
         body.truncate(0);
@@ -81,10 +82,10 @@ final class PageEncoder implements AutoCloseable {
         return compressor.dataPage(body, entries, encoder.encoding(), level);
     }
 
-    private void writeLevels(int[] levels, int maxLevel, List<Stretch> page) {
+    private void writeLevels(int[] levels, int maxLevel, List<RepeatedEntries> page) {
         int lengthAt = body.extend(Integer.BYTES);
-        Hybrid hybrid = new Hybrid(body, Hybrid.bitWidth(maxLevel));
-        for (Stretch stretch : page) {
+        RleBitPackingEncoder hybrid = new RleBitPackingEncoder(body, RleBitPackingEncoder.bitWidth(maxLevel));
+        for (RepeatedEntries stretch : page) {
             hybrid.write(levels, stretch.firstEntry(), stretch.entries(), stretch.repeats());
         }
         body.writeLengthAt(lengthAt);
@@ -92,7 +93,7 @@ final class PageEncoder implements AutoCloseable {
 
     private void writeAllDefined(int maxLevel, int entries) {
         int lengthAt = body.extend(Integer.BYTES);
-        new Hybrid(body, Hybrid.bitWidth(maxLevel)).writeRun(maxLevel, entries);
+        new RleBitPackingEncoder(body, RleBitPackingEncoder.bitWidth(maxLevel)).writeRun(maxLevel, entries);
         body.writeLengthAt(lengthAt);
     }
 

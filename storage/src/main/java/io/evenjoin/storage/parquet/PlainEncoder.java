@@ -12,8 +12,8 @@ final class PlainEncoder extends ExpandingEncoder {
     }
 
     @Override
-    public void write(List<Stretch> page, ByteSink out) {
-        for (Stretch stretch : page) {
+    public void write(List<RepeatedEntries> page, ByteList out) {
+        for (RepeatedEntries stretch : page) {
             int start = out.size();
             out.write(values.array(), values.offset(stretch.firstValue()), values.bytesOf(stretch));
             out.repeatFrom(start, stretch.repeats());

@@ -14,14 +14,14 @@ final class ResultFiles implements AutoCloseable {
 
     private final ResultLayout layout;
     private final FileSource source;
-    private final Limits limits;
+    private final WriterLimits limits;
     private final List<DataFile> finished = new ArrayList<>();
-    private Optional<ParquetFile> open = Optional.empty();
+    private Optional<OutputParquetFile> open = Optional.empty();
     private long expectedRows;
     private long announcedBytes;
     private long assumedRows;
 
-    ResultFiles(ResultLayout layout, FileSource source, Limits limits) {
+    ResultFiles(ResultLayout layout, FileSource source, WriterLimits limits) {
         this.layout = layout;
         this.source = source;
         this.limits = limits;
@@ -47,7 +47,7 @@ final class ResultFiles implements AutoCloseable {
         columns.addAll(otherSide);
         columns.sort(Comparator.comparingInt(ColumnChunk::ordinal));
         try {
-            ParquetFile file = fileWithRoomFor(rows);
+            OutputParquetFile file = fileWithRoomFor(rows);
             file.writeRowGroup(columns, rows);
             announce(rows, file.bytes());
         } catch (IOException e) {
@@ -81,17 +81,17 @@ final class ResultFiles implements AutoCloseable {
         }
     }
 
-    private ParquetFile fileWithRoomFor(long rows) throws IOException {
+    private OutputParquetFile fileWithRoomFor(long rows) throws IOException {
         if (open.isPresent() && !hasRoom(open.get(), rows)) {
             finishOpenFile();
         }
         if (open.isEmpty()) {
-            open = Optional.of(new ParquetFile(source.create(), layout.newFooter()));
+            open = Optional.of(new OutputParquetFile(source.create(), layout.newFooter()));
         }
         return open.get();
     }
 
-    private boolean hasRoom(ParquetFile file, long rows) {
+    private boolean hasRoom(OutputParquetFile file, long rows) {
         return file.rows() + rows <= limits.fileRows()
                 && file.bytes() < limits.fileBytes()
                 && file.chunks() < MAX_FILE_CHUNKS;

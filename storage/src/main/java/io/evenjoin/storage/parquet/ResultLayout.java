@@ -52,8 +52,8 @@ public final class ResultLayout implements Serializable {
         return limits().memoryBytes();
     }
 
-    Limits limits() {
-        return Limits.forLeaves(leaves);
+    WriterLimits limits() {
+        return WriterLimits.forLeaves(leaves);
     }
 
     List<ResultField> fields() {

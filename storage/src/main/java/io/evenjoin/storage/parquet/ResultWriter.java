@@ -4,9 +4,9 @@ import static io.evenjoin.core.batch.Side.LEFT;
 import static io.evenjoin.core.batch.Side.RIGHT;
 
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +25,7 @@ import org.apache.parquet.schema.MessageType;
  *                     +-- large -----------------> a row group of its own ---------> file
  * </pre>
  */
-public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
+public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     /** What it takes with the smallest row groups. */
     public static final long MIN_MEMORY_BYTES = 6 << 20;
 
@@ -34,7 +34,7 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
 
     private static final int MIN_FAT_RUN_ROWS = 2;
 
-    private final Limits limits;
+    private final WriterLimits limits;
     private final PageEncoder pageEncoder = new PageEncoder();
     private final ResultFiles files;
     private final RowGroupWriter pairs;
@@ -49,11 +49,11 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         this(layout, files, layout.limits().within(memoryBytes));
     }
 
-    ResultWriter(ResultLayout layout, FileSource source, Limits limits) {
+    ResultWriter(ResultLayout layout, FileSource source, WriterLimits limits) {
         this.limits = limits;
         this.files = new ResultFiles(layout, source, limits);
         MessageType schema = layout.schema();
-        Function<Side, SideStage> stage = side -> new SideStage(side, schema, layout.fields());
+        Function<Side, SideBuffer> stage = side -> new SideBuffer(side, schema, layout.fields());
         // Pairs and small tiles want different encodings, so each have their own row groups.
         this.pairs = rowGroupWriter(stage);
         this.tiles = new TileWriter(
@@ -67,14 +67,14 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
     /** Writes one file with the schema and no rows. */
     public static DataFile writeEmpty(ResultLayout layout, FileSource files) {
         try {
-            return new ParquetFile(files.create(), layout.newFooter()).finish();
+            return new OutputParquetFile(files.create(), layout.newFooter()).finish();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     @Override
-    public void accept(Piece piece) {
+    public void accept(OutputBatch piece) {
         if (piece.rows() == 0) {
             return;
         }
@@ -82,7 +82,7 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         if (piece instanceof Tile tile) {
             tiles.write(tile);
         } else {
-            write((Pairs) piece, 0, (int) piece.rows(), MIN_RUN_ROWS);
+            write((RowPairs) piece, 0, (int) piece.rows(), MIN_RUN_ROWS);
         }
     }
 
@@ -106,9 +106,9 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
     }
 
     /** Halves the rows until each side fits a stage or is a single row. */
-    private void write(Pairs piece, int from, int to, int minRunRows) {
-        Slice left = Slice.listed(new Selection(piece.left(), piece.leftRows(), from, to), minRunRows);
-        Slice right = Slice.listed(new Selection(piece.right(), piece.rightRows(), from, to), minRunRows);
+    private void write(RowPairs piece, int from, int to, int minRunRows) {
+        SideRows left = SideRows.listed(new Selection(piece.left(), piece.leftRows(), from, to), minRunRows);
+        SideRows right = SideRows.listed(new Selection(piece.right(), piece.rightRows(), from, to), minRunRows);
         int rows = to - from;
         if (rows <= limits.minGroupRows() && fits(LEFT, left) && fits(RIGHT, right)) {
             pairs.add(left, right, rows);
@@ -118,11 +118,11 @@ public final class ResultWriter implements PieceSink<ArrayList<DataFile>> {
         }
     }
 
-    private boolean fits(Side side, Slice slice) {
+    private boolean fits(Side side, SideRows slice) {
         return slice.selection().rows() == 1 || pairs.stage(side).bytesOf(slice.selection()) <= limits.stageBytes();
     }
 
-    private RowGroupWriter rowGroupWriter(Function<Side, SideStage> stage) {
+    private RowGroupWriter rowGroupWriter(Function<Side, SideBuffer> stage) {
         return new RowGroupWriter(
                 new SideWriter(stage.apply(LEFT), pageEncoder, limits.sharedChunk()),
                 new SideWriter(stage.apply(RIGHT), pageEncoder, limits.sharedChunk()),

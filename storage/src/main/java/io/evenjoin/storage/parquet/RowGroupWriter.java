@@ -6,24 +6,24 @@ import io.evenjoin.core.batch.Side;
 final class RowGroupWriter {
     private final SideWriter left;
     private final SideWriter right;
-    private final Limits limits;
+    private final WriterLimits limits;
     private final ResultFiles files;
     private long stagedRows;
     private long encodedRows;
 
-    RowGroupWriter(SideWriter left, SideWriter right, Limits limits, ResultFiles files) {
+    RowGroupWriter(SideWriter left, SideWriter right, WriterLimits limits, ResultFiles files) {
         this.left = left;
         this.right = right;
         this.limits = limits;
         this.files = files;
     }
 
-    SideStage stage(Side side) {
+    SideBuffer stage(Side side) {
         return side.of(left, right).stage();
     }
 
     /** Adds the two sides of so many rows, no more than a row group may have. */
-    void add(Slice leftSlice, Slice rightSlice, int rows) {
+    void add(SideRows leftSlice, SideRows rightSlice, int rows) {
         if (encodedRows + stagedRows + rows > files.groupRows()) {
             flush();
         }

@@ -2,7 +2,7 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.result.Pairs;
+import io.evenjoin.core.result.RowPairs;
 
 /** The rows of a batch at {@code positions[from .. to)}. */
 record Selection(Batch batch, int[] positions, int from, int to) {
@@ -20,7 +20,7 @@ record Selection(Batch batch, int[] positions, int from, int to) {
 
     boolean isAllPadding() {
         for (int i = from; i < to; i++) {
-            if (positions[i] != Pairs.PADDING) {
+            if (positions[i] != RowPairs.PADDING) {
                 return false;
             }
         }

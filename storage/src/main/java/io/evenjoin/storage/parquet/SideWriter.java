@@ -5,19 +5,19 @@ import java.util.List;
 
 /** Builds one side's column chunks of one row group after another. */
 final class SideWriter {
-    private final SideStage stage;
+    private final SideBuffer stage;
     private final PageEncoder pageEncoder;
     private final ChunkShape shape;
     private final List<ChunkWriter> chunks = new ArrayList<>();
 
-    SideWriter(SideStage stage, PageEncoder pageEncoder, ChunkShape shape) {
+    SideWriter(SideBuffer stage, PageEncoder pageEncoder, ChunkShape shape) {
         this.stage = stage;
         this.pageEncoder = pageEncoder;
         this.shape = shape;
         startChunks();
     }
 
-    SideStage stage() {
+    SideBuffer stage() {
         return stage;
     }
 
@@ -48,7 +48,7 @@ final class SideWriter {
 
     private void startChunks() {
         chunks.clear();
-        for (Leaf leaf : stage.leaves()) {
+        for (LeafBuffer leaf : stage.leaves()) {
             chunks.add(new ChunkWriter(leaf, pageEncoder, shape));
         }
     }

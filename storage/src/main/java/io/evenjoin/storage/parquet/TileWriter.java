@@ -28,10 +28,10 @@ final class TileWriter {
     private final SideWriter left;
     private final SideWriter right;
     private final RowGroupWriter shared;
-    private final Limits limits;
+    private final WriterLimits limits;
     private final ResultFiles files;
 
-    TileWriter(SideWriter left, SideWriter right, RowGroupWriter shared, Limits limits, ResultFiles files) {
+    TileWriter(SideWriter left, SideWriter right, RowGroupWriter shared, WriterLimits limits, ResultFiles files) {
         this.left = left;
         this.right = right;
         this.shared = shared;
@@ -67,13 +67,13 @@ final class TileWriter {
                 share(innerSide, inner, outer);
             } else {
                 List<ColumnChunk> innerChunks = innerByRepeats.computeIfAbsent(
-                        outer.rows(), repeats -> encode(innerSide, Slice.inner(inner, repeats)));
-                files.write(innerChunks, encode(innerSide.other(), Slice.outer(outer, inner.rows())), rows);
+                        outer.rows(), repeats -> encode(innerSide, SideRows.inner(inner, repeats)));
+                files.write(innerChunks, encode(innerSide.other(), SideRows.outer(outer, inner.rows())), rows);
             }
         }
     }
 
-    private List<ColumnChunk> encode(Side side, Slice slice) {
+    private List<ColumnChunk> encode(Side side, SideRows slice) {
         SideWriter writer = side.of(left, right);
         writer.stage().add(slice);
         writer.encodeStage();
@@ -83,8 +83,8 @@ final class TileWriter {
     private void share(Side innerSide, Selection allInner, Selection outer) {
         for (Selection rest = allInner; rest.rows() > 0; rest = rest.after(Math.min(SHARED_INNER_ROWS, rest.rows()))) {
             Selection inner = rest.first(SHARED_INNER_ROWS);
-            Slice innerSlice = Slice.inner(inner, outer.rows());
-            Slice outerSlice = Slice.outer(outer, inner.rows());
+            SideRows innerSlice = SideRows.inner(inner, outer.rows());
+            SideRows outerSlice = SideRows.outer(outer, inner.rows());
             int rows = outer.rows() * inner.rows();
             shared.add(innerSide.of(innerSlice, outerSlice), innerSide.of(outerSlice, innerSlice), rows);
         }

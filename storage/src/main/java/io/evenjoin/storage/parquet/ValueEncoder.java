@@ -9,18 +9,18 @@ interface ValueEncoder {
     Encoding encoding();
 
     /** Takes the next stage's values, which the following stretches point into. */
-    void load(Values values);
+    void load(PlainValues values);
 
     /** About how many bytes the stretch's values take when they stand once. */
-    long bytes(Stretch stretch);
+    long bytes(RepeatedEntries stretch);
 
     /** Whether a value that repeats takes no further bytes. */
     boolean hasRuns();
 
     /** Writes the values of one page. */
-    void write(List<Stretch> page, ByteSink out);
+    void write(List<RepeatedEntries> page, ByteList out);
 
-    default Optional<Dictionary> dictionary() {
+    default Optional<ChunkDictionary> dictionary() {
         return Optional.empty();
     }
 }

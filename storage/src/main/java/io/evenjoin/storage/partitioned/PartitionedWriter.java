@@ -1,10 +1,10 @@
 package io.evenjoin.storage.partitioned;
 
-import static io.evenjoin.core.result.Pairs.PADDING;
+import static io.evenjoin.core.result.RowPairs.PADDING;
 
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
-import io.evenjoin.core.result.PieceSink;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.result.Tile.Chunk;
 import io.evenjoin.storage.parquet.DataFile;
@@ -32,12 +32,12 @@ import java.util.function.Supplier;
  * FolderSpool}, and are written at the end: one writer is open at a time, and a folder gets one file from an attempt.
  */
 @SuppressWarnings("NonApiType") // A receipt must be serialisable.
-public final class PartitionedWriter implements PieceSink<ArrayList<DataFile>> {
-    private final Folders folders;
-    private final FolderSpool spool;
-    private final Supplier<PieceSink<ArrayList<DataFile>>> writers;
+public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> {
+    private final FolderIndex folders;
+    private final FolderBuffers spool;
+    private final Supplier<OutputSink<ArrayList<DataFile>>> writers;
     private final Runnable stopIfKilled;
-    private Optional<PieceSink<ArrayList<DataFile>>> open = Optional.empty();
+    private Optional<OutputSink<ArrayList<DataFile>>> open = Optional.empty();
 
     /** Items {@code [from, to)} of an order by folder. */
     private record Run(int folder, int from, int to) {}
@@ -47,9 +47,9 @@ public final class PartitionedWriter implements PieceSink<ArrayList<DataFile>> {
 
     /** @param writers name no two files alike, whatever their folders */
     public PartitionedWriter(
-            Folders folders,
-            FolderSpool spool,
-            Supplier<PieceSink<ArrayList<DataFile>>> writers,
+            FolderIndex folders,
+            FolderBuffers spool,
+            Supplier<OutputSink<ArrayList<DataFile>>> writers,
             Runnable stopIfKilled) {
         this.folders = folders;
         this.spool = spool;
@@ -58,11 +58,11 @@ public final class PartitionedWriter implements PieceSink<ArrayList<DataFile>> {
     }
 
     @Override
-    public void accept(Piece piece) {
+    public void accept(OutputBatch piece) {
         if (piece instanceof Tile tile) {
             cut(tile.left(), tile.right());
         } else {
-            cut((Pairs) piece);
+            cut((RowPairs) piece);
         }
     }
 
@@ -70,7 +70,7 @@ public final class PartitionedWriter implements PieceSink<ArrayList<DataFile>> {
     public ArrayList<DataFile> finish() {
         ArrayList<DataFile> files = new ArrayList<>();
         for (int folder : spool.seal()) {
-            PieceSink<ArrayList<DataFile>> writer = writers.get();
+            OutputSink<ArrayList<DataFile>> writer = writers.get();
             open = Optional.of(writer);
             spool.replay(folder, piece -> {
                 stopIfKilled.run();
@@ -87,11 +87,11 @@ public final class PartitionedWriter implements PieceSink<ArrayList<DataFile>> {
     @Override
     public void close() {
         try (spool) {
-            open.ifPresent(PieceSink::close);
+            open.ifPresent(OutputSink::close);
         }
     }
 
-    private void cut(Pairs pairs) {
+    private void cut(RowPairs pairs) {
         Sorted sorted = sort(
                 pairs.count(),
                 row -> folders.of(pairs.left(), pairs.leftRows()[row], pairs.right(), pairs.rightRows()[row]));

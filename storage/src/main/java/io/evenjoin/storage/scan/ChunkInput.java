@@ -11,7 +11,7 @@ final class ChunkInput extends InputStream {
     /** After a skipped page, the next is likely to be skipped too, and only its header is wanted. */
     private static final int HEADER_BYTES = 8 << 10;
 
-    private ParquetFile file;
+    private InputParquetFile file;
     private long nextFilePosition;
     private long unfetchedBytes;
     private int readAheadBytes;
@@ -19,8 +19,9 @@ final class ChunkInput extends InputStream {
     private int position;
     private int limit;
 
-    void open(ParquetFile file, long start, long length) {
-        Malformed.unless(start >= 0 && length >= 0 && length <= file.lengthBytes() - start, "a column lies outside it");
+    void open(InputParquetFile file, long start, long length) {
+        MalformedFileException.unless(
+                start >= 0 && length >= 0 && length <= file.lengthBytes() - start, "a column lies outside it");
         this.file = file;
         nextFilePosition = start;
         unfetchedBytes = length;
@@ -41,7 +42,7 @@ final class ChunkInput extends InputStream {
         fetch(length);
         position += length;
         Cursor taken = new Cursor(buffer, position - length, position);
-        if (buffer.length > Pages.GIANT_BYTES) {
+        if (buffer.length > PageReader.GIANT_BYTES) {
             seek(position - limit);
             buffer = new byte[0];
         }
@@ -80,7 +81,7 @@ final class ChunkInput extends InputStream {
         if (buffered < length) {
             int more = (int) Math.min(unfetchedBytes, Math.max(readAheadBytes, length - buffered + HEADER_BYTES));
             int needed = buffered + more + SLACK_BYTES;
-            byte[] target = needed <= buffer.length ? buffer : new byte[Pages.roomFor(needed)];
+            byte[] target = needed <= buffer.length ? buffer : new byte[PageReader.roomFor(needed)];
             System.arraycopy(buffer, position, target, 0, buffered);
             file.read(nextFilePosition, target, buffered, more);
             seek(more);
@@ -90,6 +91,6 @@ final class ChunkInput extends InputStream {
     }
 
     private void requireLeft(int length) {
-        Malformed.unless(length >= 0 && length <= remainingBytes(), "a column ends before its rows do");
+        MalformedFileException.unless(length >= 0 && length <= remainingBytes(), "a column ends before its rows do");
     }
 }

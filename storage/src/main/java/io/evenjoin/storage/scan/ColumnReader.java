@@ -14,7 +14,7 @@ import org.apache.parquet.format.RowGroup;
  */
 final class ColumnReader {
     private final boolean holdsBytes;
-    private final Pages pages;
+    private final PageReader pages;
     private final long[] window;
     private final long[] levelWindow;
     private final boolean[] nulls;
@@ -23,13 +23,13 @@ final class ColumnReader {
     private boolean windowHasNulls;
 
     private Conversion conversion;
-    private RunDecoder levels;
+    private RleBitPackingDecoder levels;
     private Decoder values;
     private int leftInPage;
 
     ColumnReader(ScanColumn column, int windowRows, Decompressor decompressor) {
         holdsBytes = column.holdsBytes();
-        pages = new Pages(decompressor);
+        pages = new PageReader(decompressor);
         window = new long[windowRows];
         levelWindow = new long[windowRows];
         nulls = new boolean[windowRows];
@@ -37,7 +37,7 @@ final class ColumnReader {
     }
 
     /** Prepares to read some of a row group's rows. */
-    void open(ParquetFile file, Footer.Source source, RowGroup group, long firstRow, long rows) {
+    void open(InputParquetFile file, Footer.Source source, RowGroup group, long firstRow, long rows) {
         conversion = source.conversion();
         pages.open(
                 file,
@@ -69,7 +69,7 @@ final class ColumnReader {
     long valueBytes(int from, int to) {
         long total = 0;
         for (int row = from; holdsBytes && row < to; row++) {
-            total += Span.length(window[row]);
+            total += ByteRange.length(window[row]);
         }
         return total;
     }
@@ -86,7 +86,7 @@ final class ColumnReader {
         }
         int needed = Math.toIntExact(valueBytes(0, rows) + SLACK_BYTES);
         if (needed > bytes.length) {
-            bytes = new byte[Pages.roomFor(needed)];
+            bytes = new byte[PageReader.roomFor(needed)];
         }
         copyValues(values.bytes(), window, rows, bytes, offsets);
         return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null);
@@ -98,7 +98,7 @@ final class ColumnReader {
     }
 
     private void turnPage(long rowsAhead, long rowsWanted) {
-        Pages.Page page = pages.next(rowsAhead);
+        PageReader.Page page = pages.next(rowsAhead);
         levels = page.levels();
         values = conversion.decoder(page.values());
         leftInPage = page.rows();
@@ -121,7 +121,7 @@ final class ColumnReader {
             present += (int) levelWindow[row];
             levelBits |= levelWindow[row];
         }
-        Malformed.unless(levelBits <= 1, "a flat column has a nested level");
+        MalformedFileException.unless(levelBits <= 1, "a flat column has a nested level");
         return present;
     }
 
@@ -137,8 +137,8 @@ final class ColumnReader {
     private static void copyValues(byte[] source, long[] spans, int rows, byte[] target, int[] offsets) {
         int end = 0;
         for (int row = 0; row < rows; row++) {
-            int start = Span.start(spans[row]);
-            int length = Span.length(spans[row]);
+            int start = ByteRange.start(spans[row]);
+            int length = ByteRange.length(spans[row]);
             if (length <= 3 * Long.BYTES) {
                 // What this copies too much, the next value overwrites.
                 Words.put(target, end, Words.get(source, start));

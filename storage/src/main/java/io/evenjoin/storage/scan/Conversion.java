@@ -34,7 +34,7 @@ enum Conversion {
             case NONE -> value;
             case UNSIGNED_INT -> value & 0xffffffffL;
             case MILLIS_TO_MICROS -> Math.multiplyExact(value, 1000);
-            case INT96_TO_MICROS -> micros(source.bytes(), Span.start(value));
+            case INT96_TO_MICROS -> micros(source.bytes(), ByteRange.start(value));
             case BIG_ENDIAN_TO_LONG -> bigEndian(source.bytes(), shortest(source.bytes(), value));
             case BIG_ENDIAN_TO_SHORTEST, UNSIGNED_LONG -> shortest(source.bytes(), value);
         };
@@ -46,17 +46,18 @@ enum Conversion {
     }
 
     private static long bigEndian(byte[] bytes, long span) {
-        Malformed.unless(Span.length(span) <= Long.BYTES, "a decimal has more digits than its type");
-        return Long.reverseBytes(Words.get(bytes, Span.start(span))) >> (Long.SIZE - Byte.SIZE * Span.length(span));
+        MalformedFileException.unless(ByteRange.length(span) <= Long.BYTES, "a decimal has more digits than its type");
+        return Long.reverseBytes(Words.get(bytes, ByteRange.start(span)))
+                >> (Long.SIZE - Byte.SIZE * ByteRange.length(span));
     }
 
     private static long shortest(byte[] bytes, long span) {
-        Malformed.unless(Span.length(span) > 0, "a decimal has no bytes");
-        int start = Span.start(span);
-        int end = start + Span.length(span);
+        MalformedFileException.unless(ByteRange.length(span) > 0, "a decimal has no bytes");
+        int start = ByteRange.start(span);
+        int end = start + ByteRange.length(span);
         while (end - start > 1 && bytes[start] == bytes[start + 1] >> 7) {
             start++;
         }
-        return Span.of(start, end - start);
+        return ByteRange.of(start, end - start);
     }
 }

@@ -39,7 +39,7 @@ final class Cursor {
 
     /** Moves past some bytes, and returns where they start. */
     int advance(long length) {
-        Malformed.unless(length >= 0 && length <= remaining(), "a page ends in the middle of its values");
+        MalformedFileException.unless(length >= 0 && length <= remaining(), "a page ends in the middle of its values");
         int start = position;
         position += (int) length;
         return start;

@@ -6,17 +6,17 @@ import org.apache.parquet.format.Type;
 
 /** One page's values that are not null, in order. */
 interface Decoder {
-    static Decoder of(Encoding encoding, SchemaElement column, Cursor page, int rows, Dictionary dictionary) {
+    static Decoder of(Encoding encoding, SchemaElement column, Cursor page, int rows, DecodedDictionary dictionary) {
         return switch (encoding) {
             case PLAIN -> new PlainDecoder(column, page);
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> dictionary.decoder(page);
-            case RLE -> new RunDecoder(page.copy(page.readInt()), 1);
+            case RLE -> new RleBitPackingDecoder(page.copy(page.readInt()), 1);
             case BYTE_STREAM_SPLIT -> PlainDecoder.ofByteStreams(column, page);
             case DELTA_BINARY_PACKED ->
                 new DeltaDecoder(page, column.getType() == Type.INT32 ? Integer.SIZE : Long.SIZE);
             case DELTA_LENGTH_BYTE_ARRAY -> new DeltaLengthDecoder(page);
             case DELTA_BYTE_ARRAY -> new PrefixDecoder(page, rows);
-            default -> throw new Malformed("values are encoded as " + encoding);
+            default -> throw new MalformedFileException("values are encoded as " + encoding);
         };
     }
 
@@ -25,7 +25,7 @@ interface Decoder {
 
     /** What the spans of the latest {@link #read} point into. */
     default byte[] bytes() {
-        throw new Malformed("a column of bytes is encoded as numbers");
+        throw new MalformedFileException("a column of bytes is encoded as numbers");
     }
 
     /** How many of that many values one {@link #read} can take in bounded memory; at least one. */

@@ -38,16 +38,16 @@ final class Decompressor implements AutoCloseable {
         CompressionCodec codec =
                 stated == CompressionCodec.LZ4 && !isFramed(source.fork(), length) ? CompressionCodec.LZ4_RAW : stated;
         // Hadoop's framing starts with two lengths, and its code allocates whatever the second says.
-        Malformed.unless(
+        MalformedFileException.unless(
                 codec != CompressionCodec.LZ4 || length == 0 || firstBlockFits(source.fork()),
                 "a page is not framed as its codec requires");
         try {
             int actual = length == 0
                     ? 0
                     : decompress(codec, source.bytes(), source.position(), source.remaining(), target, length);
-            Malformed.unless(actual == length, "a page is not as long as its header says");
+            MalformedFileException.unless(actual == length, "a page is not as long as its header says");
         } catch (IOException failure) {
-            throw new Malformed("a page cannot be decompressed", failure);
+            throw new MalformedFileException("a page cannot be decompressed", failure);
         }
     }
 

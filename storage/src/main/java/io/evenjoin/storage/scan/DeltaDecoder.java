@@ -31,7 +31,7 @@ final class DeltaDecoder implements Decoder {
         unusedBits = Long.SIZE - valueBits;
         int blockValues = Math.toIntExact(input.readVarint());
         miniblocks = Math.toIntExact(input.readVarint());
-        Malformed.unless(miniblocks > 0 && blockValues >= miniblocks, "a block of differences is empty");
+        MalformedFileException.unless(miniblocks > 0 && blockValues >= miniblocks, "a block of differences is empty");
         miniblockValues = blockValues / miniblocks;
         total = Math.toIntExact(input.readVarint());
         value = input.readZigZag();
@@ -64,7 +64,7 @@ final class DeltaDecoder implements Decoder {
     }
 
     long next() {
-        Malformed.unless(valuesRead < total, "a page has too few differences");
+        MalformedFileException.unless(valuesRead < total, "a page has too few differences");
         if (valuesRead > 0) {
             if (leftInMiniblock == 0) {
                 startMiniblock(total - valuesRead);
@@ -83,7 +83,7 @@ final class DeltaDecoder implements Decoder {
             miniblocksLeft = miniblocks;
         }
         widthBits = input.bytes()[widthsAt + miniblocks - miniblocksLeft--];
-        Malformed.unless(widthBits >= 0 && widthBits <= Long.SIZE, "differences are wider than 64 bits");
+        MalformedFileException.unless(widthBits >= 0 && widthBits <= Long.SIZE, "differences are wider than 64 bits");
         // Some writers leave out the padding of a page's last miniblock.
         long usedBytes = (Math.min(valuesLeft, miniblockValues) * widthBits + 7) / Byte.SIZE;
         long paddedBytes = (long) miniblockValues * widthBits / Byte.SIZE;

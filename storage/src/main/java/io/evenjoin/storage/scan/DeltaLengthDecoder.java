@@ -19,7 +19,7 @@ final class DeltaLengthDecoder implements Decoder {
 
     long next() {
         int length = (int) lengths.next();
-        return Span.of(page.advance(length), length);
+        return ByteRange.of(page.advance(length), length);
     }
 
     @Override

@@ -35,12 +35,12 @@ public final class Footer {
 
     Footer(FileMetaData metadata) {
         this.metadata = metadata;
-        Malformed.unless(
+        MalformedFileException.unless(
                 metadata.getRow_groups().stream().allMatch(group -> group.getNum_rows() >= 0),
                 "a row group has a negative number of rows");
         // Some old writers leave the total at 0.
         long rows = Arrays.stream(rowGroupRows()).reduce(0, Math::addExact);
-        Malformed.unless(
+        MalformedFileException.unless(
                 metadata.getNum_rows() == rows || metadata.getNum_rows() == 0,
                 "its row groups do not add up to its rows");
         int leaves = 0;
@@ -116,7 +116,7 @@ public final class Footer {
     }
 
     /** As parquet-java works them out: given a range of bytes, it reads the row groups whose middles lie in it. */
-    LongSummaryStatistics middlesOfRowGroups(Slice slice) {
+    LongSummaryStatistics middlesOfRowGroups(RowRange slice) {
         LongSummaryStatistics middles = new LongSummaryStatistics();
         long firstRow = 0;
         for (RowGroup group : rowGroups()) {
@@ -161,9 +161,11 @@ public final class Footer {
                 .equals(List.of(source.element().getName()))) {
             return false;
         }
-        Malformed.unless(chunk.getMeta_data().getType() == source.element().getType(), "its footer's types disagree");
+        MalformedFileException.unless(
+                chunk.getMeta_data().getType() == source.element().getType(), "its footer's types disagree");
         // The footer has no checksum, and a count that is too small would drop rows unnoticed.
-        Malformed.unless(chunk.getMeta_data().getNum_values() == group.getNum_rows(), "its footer's counts disagree");
+        MalformedFileException.unless(
+                chunk.getMeta_data().getNum_values() == group.getNum_rows(), "its footer's counts disagree");
         // An encoding newer than the library is parsed as null.
         return !Decompressor.needsPlugIn(chunk.getMeta_data().getCodec())
                 && !chunk.getMeta_data().getEncodings().contains(null);

@@ -25,13 +25,13 @@ import org.apache.parquet.format.Type;
  * </pre>
  */
 public final class PageSizes {
-    private final ParquetFile file;
+    private final InputParquetFile file;
     private final Collection<String> fields;
     private final long minBytes;
     /** By the file's row number, how the width of the rows changes there. */
     private final NavigableMap<Long, Double> steps = new TreeMap<>();
 
-    private PageSizes(ParquetFile file, Collection<String> fields, long minBytes) {
+    private PageSizes(InputParquetFile file, Collection<String> fields, long minBytes) {
         this.file = file;
         this.fields = fields;
         this.minBytes = minBytes;
@@ -42,7 +42,7 @@ public final class PageSizes {
         if (Arrays.stream(rows.rowGroupBytes()).allMatch(bytes -> bytes < minBytes)) {
             return rows;
         }
-        return ParquetFile.inspect(
+        return InputParquetFile.inspect(
                         rows.file(),
                         hadoop,
                         (open, footer) -> Optional.of(new PageSizes(open, fields, minBytes).refine(rows, footer)))
@@ -99,7 +99,7 @@ public final class PageSizes {
         if (!indexed.isEmpty() || chunk.getMeta_data().getNum_values() != rows) {
             return indexed;
         }
-        Pages pages = new Pages(null);
+        PageReader pages = new PageReader(null);
         pages.open(file, null, chunk.getMeta_data());
         return pages.sizes();
     }

@@ -60,8 +60,9 @@ final class PlainDecoder implements Decoder {
     }
 
     private void readBits(long[] values, int count) {
-        Malformed.unless(bitsRead + count <= (long) page.remaining() * Byte.SIZE, "a page has too few booleans");
-        RunDecoder.unpack(page.bytes(), (long) page.position() * Byte.SIZE + bitsRead, 1, values, 0, count);
+        MalformedFileException.unless(
+                bitsRead + count <= (long) page.remaining() * Byte.SIZE, "a page has too few booleans");
+        RleBitPackingDecoder.unpack(page.bytes(), (long) page.position() * Byte.SIZE + bitsRead, 1, values, 0, count);
         bitsRead += count;
     }
 
@@ -81,7 +82,7 @@ final class PlainDecoder implements Decoder {
         int width = widthBytes(column);
         int start = page.advance((long) count * width);
         for (int i = 0; i < count; i++) {
-            values[i] = Span.of(start + i * width, width);
+            values[i] = ByteRange.of(start + i * width, width);
         }
     }
 
@@ -92,11 +93,11 @@ final class PlainDecoder implements Decoder {
         for (int i = 0; i < count; i++) {
             int length = (int) Words.get(bytes, at);
             at += Integer.BYTES;
-            values[i] = Span.of(at, length);
+            values[i] = ByteRange.of(at, length);
             at += length;
             lengthBits |= length;
         }
-        Malformed.unless(lengthBits >= 0, "a value has a negative length");
+        MalformedFileException.unless(lengthBits >= 0, "a value has a negative length");
         page.advance(at - page.position());
     }
 
@@ -106,7 +107,7 @@ final class PlainDecoder implements Decoder {
             case INT64, DOUBLE -> Long.BYTES;
             case INT96 -> INT96_BYTES;
             case FIXED_LEN_BYTE_ARRAY -> column.getType_length();
-            case BOOLEAN, BYTE_ARRAY -> throw new Malformed("a column's encoding does not fit its type");
+            case BOOLEAN, BYTE_ARRAY -> throw new MalformedFileException("a column's encoding does not fit its type");
         };
     }
 }

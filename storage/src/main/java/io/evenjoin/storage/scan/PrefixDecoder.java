@@ -27,14 +27,15 @@ final class PrefixDecoder implements Decoder {
         for (int i = 0; i < count; i++) {
             int prefix = (int) prefixLengths.next();
             long suffix = suffixes.next();
-            Malformed.unless(prefix <= Span.length(previous), "a prefix is longer than the value before it");
-            int length = prefix + Span.length(suffix);
+            MalformedFileException.unless(
+                    prefix <= ByteRange.length(previous), "a prefix is longer than the value before it");
+            int length = prefix + ByteRange.length(suffix);
             if (end + length + SLACK_BYTES > bytes.length) {
                 bytes = Arrays.copyOf(bytes, Math.max(end + length + SLACK_BYTES, bytes.length + bytes.length / 2));
             }
-            System.arraycopy(bytes, Span.start(previous), bytes, end, prefix);
-            System.arraycopy(suffixes.bytes(), Span.start(suffix), bytes, end + prefix, Span.length(suffix));
-            previous = Span.of(end, length);
+            System.arraycopy(bytes, ByteRange.start(previous), bytes, end, prefix);
+            System.arraycopy(suffixes.bytes(), ByteRange.start(suffix), bytes, end + prefix, ByteRange.length(suffix));
+            previous = ByteRange.of(end, length);
             values[i] = previous;
             end += length;
         }

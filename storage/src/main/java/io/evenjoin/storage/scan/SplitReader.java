@@ -15,7 +15,7 @@ import org.apache.parquet.format.RowGroup;
  * the limits alone, so a rerun gets the same ones.
  */
 public final class SplitReader implements Iterator<Batch>, AutoCloseable {
-    private final Iterator<Slice> slices;
+    private final Iterator<RowRange> slices;
     private final List<ScanColumn> columns;
     private final Limits limits;
     private final Configuration hadoop;
@@ -23,7 +23,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     private final List<ColumnReader> readers;
     private long leftInSplit;
 
-    private ParquetFile file;
+    private InputParquetFile file;
     private List<Footer.Source> sources;
     private Iterator<RowGroup> groups;
     private long rowsToSkip;
@@ -35,7 +35,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     /** A batch has at most so many rows and, unless it has only one, at most so many bytes of strings and binaries. */
     public record Limits(int rows, long bytes) implements Serializable {}
 
-    public SplitReader(List<Slice> slices, List<ScanColumn> columns, Limits limits, Configuration hadoop) {
+    public SplitReader(List<RowRange> slices, List<ScanColumn> columns, Limits limits, Configuration hadoop) {
         this.slices = slices.iterator();
         this.columns = columns;
         this.limits = limits;
@@ -44,7 +44,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         readers = columns.stream()
                 .map(column -> new ColumnReader(column, limits.rows(), decompressor))
                 .toList();
-        leftInSplit = slices.stream().mapToLong(Slice::rows).sum();
+        leftInSplit = slices.stream().mapToLong(RowRange::rows).sum();
     }
 
     @Override
@@ -134,9 +134,9 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         rowsToSkip = 0;
     }
 
-    private void openSlice(Slice slice) {
+    private void openSlice(RowRange slice) {
         closeFile();
-        file = new ParquetFile(slice.file(), hadoop);
+        file = new InputParquetFile(slice.file(), hadoop);
         Footer footer = file.footer()
                 .filter(found -> Arrays.stream(found.rowGroupRows()).sum() == slice.fileRows())
                 .orElseThrow(() -> file.changed(null));
@@ -149,7 +149,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     }
 
     private void closeFile() {
-        ParquetFile open = file;
+        InputParquetFile open = file;
         file = null;
         if (open != null) {
             open.close();

@@ -34,7 +34,7 @@ public final class Splits {
             this(file, rowGroupRows, new long[rowGroupRows.length]);
         }
 
-        public double bytes(Slice slice) {
+        public double bytes(RowRange slice) {
             double bytes = 0;
             long start = 0;
             for (int group = 0; group < rowGroupRows.length; start += rowGroupRows[group++]) {
@@ -50,19 +50,20 @@ public final class Splits {
     }
 
     /** Each task's slices. There are fewer tasks only if there are fewer rows. */
-    public static List<List<Slice>> even(List<FileRows> files, int tasks) {
-        List<List<Slice>> splits = new ArrayList<>();
+    public static List<List<RowRange>> even(List<FileRows> files, int tasks) {
+        List<List<RowRange>> splits = new ArrayList<>();
         int fileIndex = 0;
         long fileStart = 0;
         long position = 0;
         for (long end : cuts(files, tasks)) {
-            List<Slice> slices = new ArrayList<>();
+            List<RowRange> slices = new ArrayList<>();
             while (position < end) {
                 FileRows file = files.get(fileIndex);
                 long fileEnd = fileStart + file.rows();
                 long sliceEnd = Math.min(end, fileEnd);
                 if (sliceEnd > position) {
-                    slices.add(new Slice(file.file(), fileEnd - fileStart, position - fileStart, sliceEnd - fileStart));
+                    slices.add(
+                            new RowRange(file.file(), fileEnd - fileStart, position - fileStart, sliceEnd - fileStart));
                 }
                 position = sliceEnd;
                 if (position == fileEnd) {

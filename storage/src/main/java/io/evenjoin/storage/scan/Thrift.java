@@ -19,7 +19,7 @@ final class Thrift {
             structure.read(new TCompactProtocol(new TIOStreamTransport(limits, input), availableBytes, availableBytes));
             return structure;
         } catch (TException unparsable) {
-            throw new Malformed(what + " cannot be parsed", unparsable);
+            throw new MalformedFileException(what + " cannot be parsed", unparsable);
         }
     }
 }

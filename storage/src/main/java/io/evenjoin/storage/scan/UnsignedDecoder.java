@@ -23,7 +23,7 @@ final class UnsignedDecoder implements Decoder {
         }
         for (int i = 0; i < count; i++) {
             Words.put(bytes, i * WIDTH + 1, Long.reverseBytes(values[i]));
-            values[i] = Span.of(i * WIDTH, WIDTH);
+            values[i] = ByteRange.of(i * WIDTH, WIDTH);
         }
     }
 

@@ -9,7 +9,7 @@
  *   ParquetFile   the footer, and bytes by position
  * </pre>
  *
- * Whatever its type, a value is decoded to one {@code long}: itself, or a {@link io.evenjoin.storage.scan.Span} that
+ * Whatever its type, a value is decoded to one {@code long}: itself, or a {@link io.evenjoin.storage.scan.ByteRange} that
  * says where its bytes are. So dictionaries, nulls and skipping are written once, and bytes are copied once.
  */
 package io.evenjoin.storage.scan;

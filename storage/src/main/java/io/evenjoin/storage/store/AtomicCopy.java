@@ -81,12 +81,12 @@ public final class AtomicCopy {
 
     /** Retries, because a write fails for a few seconds after a name node's failover or a data node's death. */
     private long copyWithRetries(FileCopy file) throws IOException {
-        Patience retries = null;
+        Polling retries = null;
         while (true) {
             try {
                 return copyOnce(file);
             } catch (IOException failure) {
-                retries = retries == null ? new Patience(RETRY_TIMEOUT) : retries;
+                retries = retries == null ? new Polling(RETRY_TIMEOUT) : retries;
                 if (!retries.pause()) {
                     throw failure;
                 }

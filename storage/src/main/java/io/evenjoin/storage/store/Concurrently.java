@@ -20,7 +20,7 @@ public final class Concurrently {
     private Concurrently() {}
 
     public static <F, T> List<T> map(List<F> files, FileTask<F, T> task) throws IOException {
-        ExecutorService threads = Executors.newFixedThreadPool(THREADS, Daemons.named("evenjoin-files"));
+        ExecutorService threads = Executors.newFixedThreadPool(THREADS, DaemonThreads.named("evenjoin-files"));
         try {
             List<T> results = new ArrayList<>();
             for (Future<T> result : files.stream()

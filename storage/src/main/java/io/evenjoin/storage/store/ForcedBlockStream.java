@@ -72,7 +72,7 @@ final class ForcedBlockStream extends OutputStream {
                 forceAndCount();
             }
         } catch (IOException | RuntimeException e) {
-            Daemons.closeInBackground(out);
+            DaemonThreads.closeInBackground(out);
             throw e;
         }
         out.close();
@@ -91,7 +91,7 @@ final class ForcedBlockStream extends OutputStream {
         out.hsync();
         int copies = out.getCurrentBlockReplication();
         if (copies < requiredCopies) {
-            throw Copies.tooFew(file, copies, requiredCopies);
+            throw ReplicaCheck.tooFew(file, copies, requiredCopies);
         }
     }
 }

@@ -17,8 +17,8 @@ record FreeSpace(DistributedFileSystem hdfs, int copies) {
 
     /** As {@link Store#freeBytes}. */
     long bytes(long wantedBytes) throws IOException {
-        Patience returning = new Patience(RETURNING);
-        Patience reconnecting = new Patience(RECONNECTING);
+        Polling returning = new Polling(RETURNING);
+        Polling reconnecting = new Polling(RECONNECTING);
         while (true) {
             FsStatus disks = hdfs.getStatus();
             long freeBytes = disks.getRemaining() / copies;
@@ -30,7 +30,7 @@ record FreeSpace(DistributedFileSystem hdfs, int copies) {
                 if (!returning.pause()) {
                     return starting ? Long.MAX_VALUE : freeBytes;
                 }
-                reconnecting = new Patience(RECONNECTING);
+                reconnecting = new Polling(RECONNECTING);
             } else if (!reconnecting.pause()) {
                 return freeBytes;
             }

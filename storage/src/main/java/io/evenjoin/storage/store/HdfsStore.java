@@ -22,9 +22,9 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 final class HdfsStore implements Store {
     private final DistributedFileSystem hdfs;
     private final Path root;
-    private final Copies copies;
+    private final ReplicaCheck copies;
 
-    private HdfsStore(DistributedFileSystem hdfs, Path root, Copies copies) {
+    private HdfsStore(DistributedFileSystem hdfs, Path root, ReplicaCheck copies) {
         this.hdfs = hdfs;
         this.root = root;
         this.copies = copies;
@@ -33,7 +33,7 @@ final class HdfsStore implements Store {
     static Store at(URI root, Configuration hadoop) throws IOException {
         Path path = new Path(root);
         DistributedFileSystem hdfs = (DistributedFileSystem) path.getFileSystem(hadoop);
-        return new HdfsStore(hdfs, path, new Copies(hdfs, hadoop));
+        return new HdfsStore(hdfs, path, new ReplicaCheck(hdfs, hadoop));
     }
 
     @Override

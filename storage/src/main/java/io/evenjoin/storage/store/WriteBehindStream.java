@@ -42,7 +42,7 @@ final class WriteBehindStream extends OutputStream {
             0,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_WAITING_FILES),
-            Daemons.named("evenjoin-write-behind"),
+            DaemonThreads.named("evenjoin-write-behind"),
             new ThreadPoolExecutor.CallerRunsPolicy());
     private static final Map<Path, CompletableFuture<Void>> CLOSED_BUT_NOT_FORCED = new ConcurrentHashMap<>();
 

@@ -5,7 +5,7 @@
  * <pre>
  *                 a file reaches the disk by       a job shows that it lives by
  *   LocalStore    WriteBehindStream                LocalLease
- *   HdfsStore     ForcedBlockStream and Copies     HdfsLease
+ *   HdfsStore     ForcedBlockStream and ReplicaCheck     HdfsLease
  * </pre>
  */
 package io.evenjoin.storage.store;

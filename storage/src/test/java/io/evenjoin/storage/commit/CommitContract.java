@@ -55,7 +55,7 @@ abstract class CommitContract extends PartitionContract {
         byte[] bytes = new byte[20 << 20];
         Random random = new Random(1);
         random.nextBytes(bytes);
-        try (Commit commit = site.begin("big", KEEP)) {
+        try (FolderCommit commit = site.begin("big", KEEP)) {
             var file = commit.staging().filesOf("a").create();
             try (OutputStream stream = file.stream()) {
                 stream.write(bytes[0]);
@@ -81,8 +81,9 @@ abstract class CommitContract extends PartitionContract {
     @Test
     void otherOptionsOrInputsAreNoRepeat() {
         site.run("first", KEEP);
-        Job job = Site.job("first");
-        Job changed = new Job(job.left(), new Input("clicks", 1, 1, "another digest"), job.options());
+        JobDescription job = Site.job("first");
+        JobDescription changed =
+                new JobDescription(job.left(), new InputDescription("clicks", 1, 1, "another digest"), job.options());
 
         assertFails(ErrorCode.OUTPUT_EXISTS, "other options", () -> site.run("second", KEEP));
         assertFails(ErrorCode.OUTPUT_EXISTS, "clicks", () -> site.destination().admit(changed, KEEP));
@@ -139,7 +140,7 @@ abstract class CommitContract extends PartitionContract {
 
     @Test
     void commitsNothingUnlessRowsAndBytesReconcile() throws IOException {
-        try (Commit commit = site.begin("first", KEEP)) {
+        try (FolderCommit commit = site.begin("first", KEEP)) {
             DataFile file = site.write(commit, "a", "first");
             DataFile longer = new DataFile(file.name(), 1, file.bytes() + 1);
 
@@ -155,7 +156,7 @@ abstract class CommitContract extends PartitionContract {
     void aZombieAddsNothingDuringTheCommitOrAfterIt() throws IOException {
         FileSource zombie;
         OutputStream halfWritten;
-        try (Commit commit = site.begin("first", KEEP)) {
+        try (FolderCommit commit = site.begin("first", KEEP)) {
             zombie = commit.staging().filesOf("zombie");
             halfWritten = zombie.create().stream();
             List<DataFile> winners = List.of(site.write(commit, "a", "first"), site.write(commit, "b", "first"));
@@ -172,7 +173,7 @@ abstract class CommitContract extends PartitionContract {
     @ValueSource(strings = {"STAGED", "CHECKED", "SET_ASIDE"})
     void aJobThatIsStoppedKeepsTheOldResult(CommitStep stop) throws IOException {
         site.run("old", KEEP);
-        try (Commit commit = site.begin("new", OVERWRITE)) {
+        try (FolderCommit commit = site.begin("new", OVERWRITE)) {
             List<DataFile> files = List.of(site.write(commit, "a", "new"));
 
             assertFails(
@@ -217,8 +218,8 @@ abstract class CommitContract extends PartitionContract {
 
     static final class IdleJob {
         public static void main(String[] arguments) throws IOException {
-            Admission job = Destination.of(new Configuration(), arguments[0]).admit(Site.job("idle"), KEEP);
-            System.out.println(((Commit) job).staging().folder());
+            BeginResult job = FolderOutput.of(new Configuration(), arguments[0]).admit(Site.job("idle"), KEEP);
+            System.out.println(((FolderCommit) job).staging().folder());
             System.in.read();
         }
     }

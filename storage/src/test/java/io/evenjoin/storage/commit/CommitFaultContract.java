@@ -97,10 +97,10 @@ abstract class CommitFaultContract {
         String before = site.read();
         Tripwire delayed = Tripwire.failing(call, Fault.DELAYED);
         Tripwire clock = Tripwire.pausing(arrival, delayed::arrive);
-        Destination faulty = site.destination().through(delayed::around).through(clock::around);
+        FolderOutput faulty = site.destination().through(delayed::around).through(clock::around);
         Outcome outcome = outcome(catchThrowable(() -> site.run(faulty, "new", ifExists)));
         delayed.dropLeases();
-        new Sweeper(clock.around(site.destination().store())).settle("out");
+        new DeadJobCleaner(clock.around(site.destination().store())).settle("out");
         delayed.arrive();
 
         assertThat(site.read())
@@ -153,7 +153,7 @@ abstract class CommitFaultContract {
             takeForDead(site, lost);
             site.run("later", OVERWRITE);
         });
-        Destination faulty = site.destination().through(lost::around).through(pause::around);
+        FolderOutput faulty = site.destination().through(lost::around).through(pause::around);
 
         assertThat(outcome(catchThrowable(() -> site.run(faulty, "new", OVERWRITE))))
                 .isEqualTo(Outcome.UNKNOWN);
@@ -194,7 +194,7 @@ abstract class CommitFaultContract {
         for (int call = 0; ; call++) {
             Site site = siteFor(ifExists);
             List<Outcome> outcomes = new ArrayList<>();
-            Commit rival = site.begin("rival", ifExists);
+            FolderCommit rival = site.begin("rival", ifExists);
             Tripwire wire = Tripwire.pausing(call, () -> outcomes.add(finish(site, rival)));
             outcomes.add(run(site, wire, "new", ifExists));
             if (!wire.tripped()) {
@@ -238,7 +238,7 @@ abstract class CommitFaultContract {
         for (int call = indexOfCall("makeRoot"); ; call++) {
             Site site = siteFor(ifExists);
             List<Outcome> rivals = new ArrayList<>();
-            Commit rival = site.begin("rival", ifExists);
+            FolderCommit rival = site.begin("rival", ifExists);
             Tripwire wire = Tripwire.pausing(call, () -> {
                 rivals.add(finish(site, rival));
                 dieInTheGap(site);
@@ -275,7 +275,7 @@ abstract class CommitFaultContract {
     @EnumSource
     void ofManyRunsOfOneJobAtOnceOneCommitsAndAllSucceed(IfExists ifExists) {
         Site site = siteFor(ifExists);
-        List<Commit> runs = atOnce(Collections.nCopies(6, "new"), word -> site.begin(word, ifExists));
+        List<FolderCommit> runs = atOnce(Collections.nCopies(6, "new"), word -> site.begin(word, ifExists));
         List<Committed> results = atOnce(runs, commit -> {
             try (commit) {
                 return site.finish(commit, "new");
@@ -326,7 +326,7 @@ abstract class CommitFaultContract {
 
     /** What a reader sees once the next job, whatever it is, has looked at the folder. */
     private static String settle(Site site) throws IOException {
-        new Sweeper(site.destination().store()).settle("out");
+        new DeadJobCleaner(site.destination().store()).settle("out");
         return site.read();
     }
 
@@ -341,7 +341,8 @@ abstract class CommitFaultContract {
 
     private static void dieInTheGap(Site site) {
         Tripwire wire = Tripwire.none();
-        Commit commit = (Commit) site.destination().through(wire::around).admit(Site.job("third"), OVERWRITE);
+        FolderCommit commit =
+                (FolderCommit) site.destination().through(wire::around).admit(Site.job("third"), OVERWRITE);
         List<DataFile> files = List.of(site.write(commit, "a", "third"));
         assertThatThrownBy(() -> commit.publish(files, Site.report(1), step -> {
                     if (step == CommitStep.SET_ASIDE) {
@@ -358,7 +359,7 @@ abstract class CommitFaultContract {
         return outcome(failure);
     }
 
-    private static Outcome finish(Site site, Commit rival) {
+    private static Outcome finish(Site site, FolderCommit rival) {
         try (rival) {
             return outcome(catchThrowable(() -> site.finish(rival, "rival")));
         }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.storage.parquet.DataFile;
-import io.evenjoin.storage.store.Copies;
-import io.evenjoin.storage.store.Patience;
+import io.evenjoin.storage.store.Polling;
+import io.evenjoin.storage.store.ReplicaCheck;
 import io.evenjoin.storage.store.Store;
 import java.io.File;
 import java.io.IOException;
@@ -63,7 +63,7 @@ class HdfsCommitTest extends CommitContract {
     @Test
     void forcesEveryBlockOnEveryDataNode() throws ReflectiveOperationException {
         int blocks = 4;
-        try (Commit commit = site.begin("big", KEEP)) {
+        try (FolderCommit commit = site.begin("big", KEEP)) {
             long before = syncs();
             site.write(commit, "a", "x".repeat(blocks * BLOCK_BYTES));
 
@@ -75,7 +75,7 @@ class HdfsCommitTest extends CommitContract {
     @Test
     void aWriteFailsOnTooFewDataNodes() {
         Configuration demanding = new Configuration(hadoop);
-        demanding.setInt(Copies.SETTING, DATA_NODES + 1);
+        demanding.setInt(ReplicaCheck.SETTING, DATA_NODES + 1);
         Site small = new Site(demanding, site.root());
 
         assertFails(ErrorCode.TOO_FEW_MACHINES, "on 3 of the 4 data nodes", () -> small.run("first", KEEP));
@@ -84,7 +84,7 @@ class HdfsCommitTest extends CommitContract {
     @Test
     void commitsNothingIfCopiesWereLostSinceTheyWereWritten() throws IOException {
         DistributedFileSystem hdfs = cluster.getFileSystem();
-        try (Commit commit = site.begin("first", KEEP)) {
+        try (FolderCommit commit = site.begin("first", KEEP)) {
             DataFile file = site.write(commit, "a", "first");
             LocatedBlock block = firstBlock(commit.staging().folder(), file);
             cluster.corruptBlockOnDataNodes(block.getBlock());
@@ -101,7 +101,7 @@ class HdfsCommitTest extends CommitContract {
     @Test
     void writesAFileAgainIfItHasOnlyOneCopyLeft() throws IOException {
         DistributedFileSystem hdfs = cluster.getFileSystem();
-        try (Commit commit = site.begin("first", KEEP)) {
+        try (FolderCommit commit = site.begin("first", KEEP)) {
             List<DataFile> files = List.of(site.write(commit, "a", "first"), site.write(commit, "b", "first"));
             LocatedBlock block = firstBlock(commit.staging().folder(), files.get(0));
 
@@ -110,7 +110,7 @@ class HdfsCommitTest extends CommitContract {
                             site.root(),
                             commit.staging().folder() + "/" + files.get(0).name()),
                     (short) 1);
-            for (Patience patience = new Patience(Duration.ofMinutes(1));
+            for (Polling patience = new Polling(Duration.ofMinutes(1));
                     firstBlock(commit.staging().folder(), files.get(0)).getLocations().length > 1; ) {
                 assertThat(patience.pause()).isTrue();
             }

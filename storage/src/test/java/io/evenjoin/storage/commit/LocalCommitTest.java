@@ -38,13 +38,13 @@ class LocalCommitTest extends CommitContract {
 
     @Test
     void refusesAFileSystemWithNoAtomicRename() {
-        assertFails(ErrorCode.NO_ATOMIC_RENAME, "s3a://bucket/out", () -> Destination.of(HADOOP, "s3a://bucket/out"));
+        assertFails(ErrorCode.NO_ATOMIC_RENAME, "s3a://bucket/out", () -> FolderOutput.of(HADOOP, "s3a://bucket/out"));
     }
 
     @Test
     void refusesPathsThatCannotHoldAResult() {
         for (String out : List.of("", "/", "/tmp/..", "/tmp/.out.evenjoin-0123456789abcdef.staging/out")) {
-            assertFails(ErrorCode.BAD_OPTION, "--out", () -> Destination.of(HADOOP, out));
+            assertFails(ErrorCode.BAD_OPTION, "--out", () -> FolderOutput.of(HADOOP, out));
         }
     }
 
@@ -60,7 +60,7 @@ class LocalCommitTest extends CommitContract {
     void overwritesWhatALinkPointsTo() throws IOException {
         site.run("old", KEEP);
         java.nio.file.Path link = link();
-        site.run(Destination.of(HADOOP, link.toString()), "new", OVERWRITE);
+        site.run(FolderOutput.of(HADOOP, link.toString()), "new", OVERWRITE);
 
         assertThat(site.read()).isEqualTo("new");
         assertThat(link).isSymbolicLink();

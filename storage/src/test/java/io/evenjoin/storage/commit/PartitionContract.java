@@ -55,13 +55,13 @@ abstract class PartitionContract extends CommitFaultContract {
         for (int call = 0; ; call++) {
             Site site = siteWithOld();
             Tripwire wire = Tripwire.failing(call, fault);
-            Destination faulty = site.destination().replacingPartitions().through(wire::around);
+            FolderOutput faulty = site.destination().replacingPartitions().through(wire::around);
             Throwable failure = catchThrowable(() -> commit(faulty, OVERWRITE, NEW));
             wire.dropLeases();
             wire.arrive();
 
             assertThat(visible(site, "out")).isIn(OLD, NEW, List.of());
-            new Sweeper(site.destination().store()).settle("out");
+            new DeadJobCleaner(site.destination().store()).settle("out");
             List<String> settled = visible(site, "out");
             assertThat(settled)
                     .as("%s", wire.calls())
@@ -89,7 +89,7 @@ abstract class PartitionContract extends CommitFaultContract {
             if (!visible.equals(ALL)) {
                 assertThat(append(site, Tripwire.none())).isNull();
             } else if (wire.tripped()) {
-                new Sweeper(inside(site).store()).sweep();
+                new DeadJobCleaner(inside(site).store()).sweep();
             }
             assertThat(hidden(site)).as("%s", wire.calls()).isEmpty();
             wire.arrive();
@@ -109,9 +109,9 @@ abstract class PartitionContract extends CommitFaultContract {
             Site site = siteWithOld();
             dieHalfwayThroughAnAppend(site).dropLeases();
             Tripwire wire = Tripwire.failing(call, Fault.CRASH);
-            Throwable unused =
-                    catchThrowable(() -> new Sweeper(wire.around(inside(site).store())).sweep());
-            new Sweeper(inside(site).store()).sweep();
+            Throwable unused = catchThrowable(
+                    () -> new DeadJobCleaner(wire.around(inside(site).store())).sweep());
+            new DeadJobCleaner(inside(site).store()).sweep();
 
             assertThat(visible(site, "out")).as("%s", wire.calls()).isEqualTo(OLD);
             assertThat(site.files().exists(new Path(site.out(), "day=3"))).isFalse();
@@ -167,8 +167,8 @@ abstract class PartitionContract extends CommitFaultContract {
         return site;
     }
 
-    private static Destination inside(Site site) {
-        return Destination.of(site.hadoop(), site.out() + "/" + AppendOutput.NAME);
+    private static FolderOutput inside(Site site) {
+        return FolderOutput.of(site.hadoop(), site.out() + "/" + AppendOutput.NAME);
     }
 
     /** Returns its failure, if any, after its process has ended. */

@@ -29,9 +29,9 @@ import org.apache.hadoop.fs.Path;
 record Site(Configuration hadoop, Path root) {
     static final String NOTHING = "nothing";
 
-    static Job job(String word) {
-        Input input = new Input("table", 1, 1, "digest");
-        return new Job(input, input, Map.of("how", word));
+    static JobDescription job(String word) {
+        InputDescription input = new InputDescription("table", 1, 1, "digest");
+        return new JobDescription(input, input, Map.of("how", word));
     }
 
     static JoinReport report(long rows) {
@@ -43,34 +43,34 @@ record Site(Configuration hadoop, Path root) {
         return new Path(root, "out");
     }
 
-    Destination destination() {
-        return Destination.of(hadoop, out().toString());
+    FolderOutput destination() {
+        return FolderOutput.of(hadoop, out().toString());
     }
 
-    Commit begin(String word, IfExists ifExists) {
-        return (Commit) destination().admit(job(word), ifExists);
+    FolderCommit begin(String word, IfExists ifExists) {
+        return (FolderCommit) destination().admit(job(word), ifExists);
     }
 
     Committed run(String word, IfExists ifExists) {
         return run(destination(), word, ifExists);
     }
 
-    Committed run(Destination destination, String word, IfExists ifExists) {
-        Admission admission = destination.admit(job(word), ifExists);
+    Committed run(FolderOutput destination, String word, IfExists ifExists) {
+        BeginResult admission = destination.admit(job(word), ifExists);
         if (admission instanceof Committed earlier) {
             return earlier;
         }
-        try (Commit commit = (Commit) admission) {
+        try (FolderCommit commit = (FolderCommit) admission) {
             return finish(commit, word);
         }
     }
 
-    Committed finish(Commit commit, String word) {
+    Committed finish(FolderCommit commit, String word) {
         write(commit, "loser", "a losing attempt");
         return commit.publish(List.of(write(commit, "a", word), write(commit, "b", word)), report(2), step -> {});
     }
 
-    DataFile write(Commit commit, String attempt, String word) {
+    DataFile write(FolderCommit commit, String attempt, String word) {
         try {
             NewFile file = commit.staging().filesOf(attempt).create();
             try (OutputStream stream = file.stream()) {

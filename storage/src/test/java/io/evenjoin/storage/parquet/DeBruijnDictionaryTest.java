@@ -28,15 +28,15 @@ class DeBruijnDictionaryTest {
 
     @Test
     void theIdsCompressToAboutABitEach() {
-        ByteSink page = new ByteSink();
+        ByteList page = new ByteList();
 
-        new Hybrid(page, 13).write(idsOfFirstNumbers(8192), 0, 8192, 1);
+        new RleBitPackingEncoder(page, 13).write(idsOfFirstNumbers(8192), 0, 8192, 1);
 
         assertThat(Zstd.compress(page.toArray(), PageCompressor.LEVEL)).hasSizeLessThan(8192 / 8 + 100);
     }
 
     private int[] idsOfFirstNumbers(int count) {
-        Values values = new Values(TYPE);
+        PlainValues values = new PlainValues(TYPE);
         IntStream.range(0, count).forEach(values::addNumber);
         int[] ids = new int[count];
         dictionary.lookUp(values, ids);

@@ -52,7 +52,7 @@ class ResultWriterTest {
         }
         Sample sample = new Sample(fields);
         sample.addTile(600, 80, random);
-        Limits limits = new Limits(MIB, 4096, 8192, 4 * MIB, 1 << 16, 1 << 16, 1 << 30);
+        WriterLimits limits = new WriterLimits(MIB, 4096, 8192, 4 * MIB, 1 << 16, 1 << 16, 1 << 30);
 
         ReadBack result = new ReadBack(sample, folder, sample.write(folder, limits));
 
@@ -128,7 +128,7 @@ class ResultWriterTest {
     @Test
     void anySchemaMakesDoWithLittleMemory() {
         for (int leaves : new int[] {1, 12, 500, 20_000}) {
-            assertThat(Limits.forLeaves(leaves).within(0).memoryBytes())
+            assertThat(WriterLimits.forLeaves(leaves).within(0).memoryBytes())
                     .isLessThanOrEqualTo(ResultWriter.MIN_MEMORY_BYTES);
         }
     }

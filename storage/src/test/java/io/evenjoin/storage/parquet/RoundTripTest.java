@@ -21,10 +21,11 @@ class RoundTripTest {
         new ReadBack(sample, folder, sample.write(folder, randomLimits(random))).assertExact();
     }
 
-    private static Limits randomLimits(Random random) {
+    private static WriterLimits randomLimits(Random random) {
         int stageBytes = 1 << random.nextInt(11, 20);
         int pageBytes = 1 << random.nextInt(7, 14);
         int groupRows = 1 << random.nextInt(8, 15);
-        return new Limits(stageBytes, pageBytes, 2 * pageBytes, 4 * stageBytes, groupRows, 4 * groupRows, 1 << 18);
+        return new WriterLimits(
+                stageBytes, pageBytes, 2 * pageBytes, 4 * stageBytes, groupRows, 4 * groupRows, 1 << 18);
     }
 }

@@ -6,9 +6,9 @@ import static io.evenjoin.core.batch.Side.RIGHT;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +28,7 @@ final class Sample {
     record Field(Kind kind, Side side, List<String> values) {}
 
     final List<Field> fields;
-    final List<Piece> pieces = new ArrayList<>();
+    final List<OutputBatch> pieces = new ArrayList<>();
     private final int batchRows;
     private final Batch left;
     private final Batch right;
@@ -69,7 +69,7 @@ final class Sample {
     }
 
     void addPairs(int[] leftRows, int[] rightRows) {
-        pieces.add(new Pairs(
+        pieces.add(new RowPairs(
                 unlessPadding(left, leftRows), leftRows, unlessPadding(right, rightRows), rightRows, leftRows.length));
     }
 
@@ -91,7 +91,7 @@ final class Sample {
         return new ResultLayout(MessageTypeParser.parseMessageType(schema + "}"), Map.of(), resultFields);
     }
 
-    List<DataFile> write(Path folder, Limits limits) throws IOException {
+    List<DataFile> write(Path folder, WriterLimits limits) throws IOException {
         try (ResultWriter writer = new ResultWriter(layout(), filesIn(folder), limits)) {
             pieces.forEach(writer::accept);
             return writer.finish();
@@ -110,14 +110,14 @@ final class Sample {
     /** How often each row is in the result. */
     Map<List<String>, Long> expectedRows() {
         Map<List<String>, Long> rows = new HashMap<>();
-        for (Piece piece : pieces) {
+        for (OutputBatch piece : pieces) {
             for (int i = 0; i < piece.rows(); i++) {
                 String[] row = new String[fields.size()];
                 for (int column = 0; column < row.length; column++) {
                     Field field = fields.get(column);
                     int position = position(piece, field.side(), i);
                     row[column] =
-                            position == Pairs.PADDING ? null : field.values().get(position);
+                            position == RowPairs.PADDING ? null : field.values().get(position);
                 }
                 rows.merge(Arrays.asList(row), 1L, Long::sum);
             }
@@ -125,12 +125,12 @@ final class Sample {
         return rows;
     }
 
-    private static int position(Piece piece, Side side, int row) {
+    private static int position(OutputBatch piece, Side side, int row) {
         if (piece instanceof Tile tile) {
             int width = tile.right().rows();
             return tile.chunk(side).positions()[tile.chunk(side).from() + side.of(row / width, row % width)];
         }
-        return ((Pairs) piece).positions(side)[row];
+        return ((RowPairs) piece).positions(side)[row];
     }
 
     private Batch batch(Side side) {
@@ -142,7 +142,7 @@ final class Sample {
     }
 
     private static Batch unlessPadding(Batch batch, int[] positions) {
-        return Arrays.stream(positions).allMatch(row -> row == Pairs.PADDING) ? new Batch(0, List.of()) : batch;
+        return Arrays.stream(positions).allMatch(row -> row == RowPairs.PADDING) ? new Batch(0, List.of()) : batch;
     }
 
     private Tile.Chunk chunk(Batch batch, int rows, Random random) {
@@ -159,7 +159,7 @@ final class Sample {
         for (int i = 0; i < rows; i++) {
             int next = rising ? i % batchRows : random.nextInt(batchRows);
             boolean runs = i > 0 && random.nextDouble() < runShare;
-            positions[i] = runs ? positions[i - 1] : random.nextDouble() < paddingShare ? Pairs.PADDING : next;
+            positions[i] = runs ? positions[i - 1] : random.nextDouble() < paddingShare ? RowPairs.PADDING : next;
         }
         return positions;
     }

@@ -6,9 +6,9 @@ import static io.evenjoin.core.batch.Side.RIGHT;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.result.Pairs;
-import io.evenjoin.core.result.Piece;
+import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -71,8 +71,8 @@ public final class WriterBenchmark {
         }
     }
 
-    private static void time(String shape, List<Piece> pieces, Path folder) throws IOException {
-        double rows = (double) pieces.stream().mapToLong(Piece::rows).sum();
+    private static void time(String shape, List<OutputBatch> pieces, Path folder) throws IOException {
+        double rows = (double) pieces.stream().mapToLong(OutputBatch::rows).sum();
         StringBuilder nanosPerRow = new StringBuilder();
         List<DataFile> files = List.of();
         for (int run = 0; run < RUNS; run++) {
@@ -114,7 +114,7 @@ public final class WriterBenchmark {
         return new Batch(values.size(), loaded);
     }
 
-    private List<Piece> pairs() throws SQLException {
+    private List<OutputBatch> pairs() throws SQLException {
         String positions = "SELECT coalesce(%s.rowid, -1) FROM l FULL JOIN r USING (device_id)"
                 + " ORDER BY md5(device_id), r.rowid, l.rowid";
         int[] leftRows = query(positions.formatted("l")).stream()
@@ -123,10 +123,10 @@ public final class WriterBenchmark {
         int[] rightRows = query(positions.formatted("r")).stream()
                 .mapToInt(Integer::parseInt)
                 .toArray();
-        List<Piece> pieces = new ArrayList<>();
+        List<OutputBatch> pieces = new ArrayList<>();
         for (int from = 0; from < leftRows.length; from += PIECE_ROWS) {
             int to = Math.min(leftRows.length, from + PIECE_ROWS);
-            pieces.add(new Pairs(
+            pieces.add(new RowPairs(
                     left,
                     Arrays.copyOfRange(leftRows, from, to),
                     right,
@@ -137,13 +137,13 @@ public final class WriterBenchmark {
     }
 
     /** Up to a billion rows, or one tile. */
-    private List<Piece> tiles(String shape) {
+    private List<OutputBatch> tiles(String shape) {
         int[] sides =
                 Arrays.stream(shape.split("x")).mapToInt(Integer::parseInt).toArray();
         Batch keyedLeft = withKeys(left, sides[0]);
         Batch keyedRight = withKeys(right, sides[1]);
         int[] positions = IntStream.range(0, left.rows()).toArray();
-        List<Piece> pieces = new ArrayList<>();
+        List<OutputBatch> pieces = new ArrayList<>();
         for (int i = 0; i < Math.min(left.rows() / sides[0], right.rows() / sides[1]); i++) {
             pieces.add(new Tile(
                     new Tile.Chunk(keyedLeft, positions, i * sides[0], (i + 1) * sides[0]),

@@ -154,7 +154,7 @@ class HostileFilesTest {
     /** Empty if the file is left to Spark's reader. */
     private Optional<List<String>> read(int tasks) throws IOException {
         InputFile input = new InputFile(file().toUri(), Files.size(file()));
-        return ParquetFile.inspect(
+        return InputParquetFile.inspect(
                         input,
                         hadoop,
                         footer -> Optional.of(new FileRows(input, footer.rowGroupRows()))
@@ -164,7 +164,7 @@ class HostileFilesTest {
                         .toList());
     }
 
-    private List<String> read(List<Slice> split) {
+    private List<String> read(List<RowRange> split) {
         List<String> rows = new ArrayList<>();
         try (SplitReader reader = new SplitReader(split, COLUMNS, new SplitReader.Limits(64, 1 << 20), hadoop)) {
             while (reader.hasNext() && rows.size() <= ROWS) {

@@ -21,7 +21,7 @@ class PrefixDecoderTest {
         for (int pages = 0; pages < 1000; pages++) {
             Cursor input = new Cursor(Arrays.copyOf(page, page.length + SLACK_BYTES), 0, page.length);
             new PrefixDecoder(input, 1).read(values, 1);
-            assertThat(Span.length(values[0])).isZero();
+            assertThat(ByteRange.length(values[0])).isZero();
         }
     }
 }

@@ -119,7 +119,7 @@ class SplitReaderTest {
     @Test
     void noticesAFileThatChangedAfterPlanning() throws IOException {
         write(100, id -> "text", builder -> builder);
-        List<Slice> planned = List.of(new Slice(input(), 99, 0, 99));
+        List<RowRange> planned = List.of(new RowRange(input(), 99, 0, 99));
         assertThatThrownBy(() -> read(planned)).hasMessageContaining("INPUT_CHANGED");
         Files.delete(file());
         assertThatThrownBy(() -> read(planned)).hasMessageContaining("INPUT_CHANGED");
@@ -137,13 +137,13 @@ class SplitReaderTest {
                         .withPageRowCountLimit(100));
         InputFile input = input();
         List<String> fields = List.of("id", "text");
-        FileRows file = ParquetFile.inspect(
+        FileRows file = InputParquetFile.inspect(
                         input,
                         hadoop,
                         footer -> Optional.of(new FileRows(input, footer.rowGroupRows(), footer.rowGroupBytes(fields))))
                 .orElseThrow();
 
-        List<List<Slice>> splits = Splits.even(List.of(PageSizes.refine(file, fields, 1 << 20, hadoop)), 8);
+        List<List<RowRange>> splits = Splits.even(List.of(PageSizes.refine(file, fields, 1 << 20, hadoop)), 8);
 
         assertThat(file.rowGroupRows()).hasSize(1);
         assertThat(splits.stream().flatMap(List::stream))
@@ -153,7 +153,7 @@ class SplitReaderTest {
 
     private List<String> read(int tasks) throws IOException {
         InputFile input = input();
-        Optional<FileRows> file = ParquetFile.inspect(
+        Optional<FileRows> file = InputParquetFile.inspect(
                 input,
                 hadoop,
                 footer -> Optional.of(new FileRows(input, footer.rowGroupRows()))
@@ -163,7 +163,7 @@ class SplitReaderTest {
                 .toList();
     }
 
-    private List<String> read(List<Slice> split) {
+    private List<String> read(List<RowRange> split) {
         List<String> rows = new ArrayList<>();
         try (SplitReader reader = new SplitReader(split, COLUMNS, LIMITS, hadoop)) {
             while (reader.hasNext()) {

@@ -25,7 +25,7 @@ class SplitsTest {
             int tasks = 1 + random.nextInt(20);
             long rows = files.stream().mapToLong(FileRows::rows).sum();
 
-            List<List<Slice>> splits = Splits.even(files, tasks);
+            List<List<RowRange>> splits = Splits.even(files, tasks);
 
             assertThat(splits).hasSize((int) Math.min(tasks, rows));
             assertThat(splits.stream()
@@ -36,7 +36,7 @@ class SplitsTest {
                             .toList());
             assertThat(splits)
                     .allSatisfy(split -> assertThat(
-                                    split.stream().mapToLong(Slice::rows).sum())
+                                    split.stream().mapToLong(RowRange::rows).sum())
                             .isBetween(1L, rows / tasks * 9 / 8 + 2));
         }
     }
@@ -56,10 +56,10 @@ class SplitsTest {
                 .toArray();
         FileRows file = new FileRows(new InputFile(URI.create("a"), 0), rows, bytes);
 
-        List<Slice> slices =
+        List<RowRange> slices =
                 Splits.even(List.of(file), 16).stream().flatMap(List::stream).toList();
 
-        assertThat(slices.stream().mapToLong(Slice::rows).sum()).isEqualTo(file.rows());
+        assertThat(slices.stream().mapToLong(RowRange::rows).sum()).isEqualTo(file.rows());
         assertThat(slices).allSatisfy(slice -> {
             assertThat(slice.rows()).isLessThan(file.rows() / 16 * 9 / 8);
             assertThat(file.bytes(slice)).isLessThan(1.4 * LongStream.of(bytes).sum() / 16);

@@ -1,0 +1,102 @@
+package io.evenjoin.core.aggregate;
+
+import io.evenjoin.core.aggregate.AggregateInputs.Strip;
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.GroupByHash;
+import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.Tile.Chunk;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The groups of some strips, with their rows and totals so far. */
+final class GroupStates {
+    /** A cell of the hash table at its emptiest, a hash, a row's number and the count. */
+    private static final int BYTES_PER_GROUP = 56;
+
+    private final PartialAggregate fold;
+    private final Both<BatchBuilder> gathered;
+    private final GroupByHash numbering;
+    private final List<Accumulator> totals;
+    private long[] rows = new long[0];
+
+    GroupStates(PartialAggregate fold, JoinSpec spec) {
+        this.fold = fold;
+        Both<List<ColumnType>> grouping = Both.of(side ->
+                fold.groups().on(side).stream().map(spec.shapes().on(side)::get).toList());
+        gathered = grouping.map(ofSide -> new BatchBuilder(ofSide, 0));
+        numbering = new GroupByHash(
+                Stream.concat(grouping.left().stream(), grouping.right().stream())
+                        .toList(),
+                spec.hash());
+        totals = fold.totals().stream().map(Accumulator::new).toList();
+    }
+
+    void add(Strip strip) {
+        int[] groups = numbering.numbers(groupingColumns(strip.rows()));
+        if (rows.length < numbering.size()) {
+            rows = Arrays.copyOf(rows, 2 * numbering.size());
+        }
+        for (int group : groups) {
+            rows[group] = Math.addExact(rows[group], strip.times());
+        }
+        for (Accumulator each : totals) {
+            AggregateCall total = each.total();
+            Side side = total.column().side();
+            each.makeRoom(numbering.size());
+            if (strip.ofPartners().containsKey(total)) {
+                each.addToEach(groups, strip.ofPartners().get(total));
+            } else if (!isPadding(strip.rows().on(side))) {
+                each.add(strip.rows().on(side), groups, strip.times());
+            }
+        }
+    }
+
+    /** The rows of the join in all groups. */
+    long rows() {
+        return Arrays.stream(rows).sum();
+    }
+
+    long sizeBytes() {
+        return numbering.keyBytes()
+                + numbering.size() * (BYTES_PER_GROUP + (long) totals.size() * Accumulator.WORDS * Long.BYTES);
+    }
+
+    Batch build() {
+        List<Column> columns = new ArrayList<>(numbering.keys().columns());
+        columns.add(new LongColumn(rows, null));
+        totals.forEach(total -> columns.addAll(total.columns(numbering.size())));
+        return new Batch(numbering.size(), columns);
+    }
+
+    private Batch groupingColumns(Both<Chunk> pairs) {
+        List<Column> columns = new ArrayList<>();
+        for (Side side : Side.values()) {
+            gather(pairs.on(side), fold.groups().on(side), gathered.on(side));
+            columns.addAll(gathered.on(side).build().columns());
+        }
+        return new Batch(pairs.left().rows(), columns);
+    }
+
+    private static void gather(Chunk rows, List<Integer> columns, BatchBuilder target) {
+        target.clear();
+        if (isPadding(rows)) {
+            target.appendNulls(rows.rows());
+        } else {
+            List<Column> wanted = columns.stream().map(rows.batch()::column).toList();
+            target.gather(new Batch(rows.batch().rows(), wanted), rows.positions(), rows.from(), rows.to());
+        }
+    }
+
+    private static boolean isPadding(Chunk rows) {
+        return rows.positions()[rows.from()] == RowPairs.PADDING;
+    }
+}

@@ -1,0 +1,67 @@
+package io.evenjoin.core.aggregate;
+
+import io.evenjoin.core.aggregate.AggregateInputs.Strip;
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.error.CountCheck;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+
+/**
+ * Sums up pieces by group, a column at a time. A tile costs its two chunks and not their product, since all the rows of
+ * its narrow chunk fall into the same groups.
+ *
+ * <pre>
+ *   wide chunk        narrow chunk
+ *   campaign  cost    bid                     campaign  rows   sum(cost)     sum(bid)
+ *   7         2       4                       7         3 + 3  (2 + 1) x 3   9 + 9
+ *   8         5       3    3 rows, 9   --&gt;    8         3      5 x 3         9
+ *   7         1       2
+ * </pre>
+ *
+ * When the groups fill their memory they leave as a batch, and it starts afresh. So a group may be in several batches.
+ */
+public final class PartialAggregator implements Iterator<Batch> {
+    /** Arrays double as they grow, and are copied once more as they leave. */
+    private static final int MEMORY_PER_BYTE = 4;
+
+    private final PartialAggregate fold;
+    private final JoinSpec spec;
+    private final AggregateInputs strips;
+    private final long maxBytes;
+    private Strip waiting;
+    private long rowsFolded;
+
+    public PartialAggregator(PartialAggregate fold, JoinSpec spec, OutputBatches pieces, long memoryBytes) {
+        this.fold = fold;
+        this.spec = spec;
+        strips = new AggregateInputs(pieces, fold, spec.tuning().batchRows());
+        maxBytes = memoryBytes / MEMORY_PER_BYTE;
+    }
+
+    @Override
+    public boolean hasNext() {
+        if (waiting == null) {
+            waiting = strips.next();
+        }
+        return waiting != null;
+    }
+
+    @Override
+    public Batch next() {
+        if (!hasNext()) {
+            throw new NoSuchElementException();
+        }
+        GroupStates groups = new GroupStates(fold, spec);
+        do {
+            groups.add(waiting);
+            waiting = null;
+        } while (groups.sizeBytes() < maxBytes && hasNext());
+        rowsFolded += groups.rows();
+        if (!hasNext()) {
+            CountCheck.require(strips.pairsTaken() - rowsFolded, "rows of the join are in no group");
+        }
+        return groups.build();
+    }
+}

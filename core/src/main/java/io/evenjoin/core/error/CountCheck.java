@@ -1,0 +1,22 @@
+package io.evenjoin.core.error;
+
+import java.math.BigInteger;
+
+/** Checks the difference between two counts of the same thing. One that is not zero shows a bug, and fails the job. */
+public final class CountCheck {
+    private CountCheck() {}
+
+    public static void require(long balance, String what) {
+        require(BigInteger.valueOf(balance), what);
+    }
+
+    /** @param what completes a sentence that begins with the balance */
+    public static void require(BigInteger balance, String what) {
+        if (balance.signum() != 0) {
+            throw new EvenJoinException(
+                    ErrorCode.COUNTS_DISAGREE,
+                    balance + " " + what + ".",
+                    "Nothing was committed. This is a bug in evenjoin; please report it.");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.evenjoin.core.join;
+
+import static io.evenjoin.core.batch.Side.LEFT;
+import static io.evenjoin.core.batch.Side.RIGHT;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.join.SpillableBuffer.Slice;
+import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.plan.TileShare;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.JoinType.Alone;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Joins two spools of any size in bounded memory: every slice of one with every slice of the other, remembering the
+ * matches across all of them. Nearly always each side is a single slice.
+ */
+final class BufferJoin {
+    private final JoinSpec spec;
+    private final PairFilter filter;
+    private final Both<SpillableBuffer> spools;
+    private final TaskResources workspace;
+    private final PairAccounting balance;
+    private final Both<MatchedRows> matches;
+    private final Side smaller;
+    private final Both<List<Slice>> slices;
+    private final TileShare share;
+    private Grouped grouped;
+
+    /** Two slices, ready to be paired. The windows are null if there is no band. */
+    private record Grouped(Both<Slice> slices, KeyGroups groups, BandWindows windows) {}
+
+    BufferJoin(JoinSpec spec, PairFilter filter, Both<SpillableBuffer> spools, TaskResources workspace) {
+        this(spec, filter, spools, TileShare.WHOLE, workspace);
+    }
+
+    BufferJoin(
+            JoinSpec spec, PairFilter filter, Both<SpillableBuffer> spools, TileShare share, TaskResources workspace) {
+        this.share = share;
+        this.spec = spec;
+        this.filter = filter;
+        this.spools = spools;
+        this.workspace = workspace;
+        balance = new PairAccounting(spec, spools);
+        matches = spools.map(MatchedRows::new);
+        smaller = spools.left().workingBytes() < spools.right().workingBytes() ? LEFT : RIGHT;
+        long workingBytes = workspace.workingBytes();
+        long forSmaller = Math.min(spools.on(smaller).workingBytes(), workingBytes / 2);
+        slices = Both.of(side -> spools.on(side).slices(side == smaller ? forSmaller : workingBytes - forSmaller));
+    }
+
+    /** Whether each side is one slice, so that {@link #wholeGroups} may be called. */
+    boolean isWhole() {
+        return slices.left().size() == 1 && slices.right().size() == 1;
+    }
+
+    KeyGroups wholeGroups() {
+        return grouped(slices.map(only -> only.get(0))).groups();
+    }
+
+    OutputEstimator wholeEstimator() {
+        return estimator(slices.map(only -> only.get(0)));
+    }
+
+    /**
+     * What {@link #pairs} would emit, if that is more than the limit.
+     *
+     * @param resolution the least output that must be told well
+     */
+    Optional<Volume> outputAbove(Volume limit, Volume resolution) {
+        if (limit.equals(Volume.UNLIMITED)
+                || (isWhole()
+                        && !wholeEstimator().mayExceed((double) wholeGroups().pairs(), limit))) {
+            return Optional.empty();
+        }
+        Volume output = Volume.NONE;
+        for (Both<Slice> chosen : slicePairs()) {
+            output = output.plus(estimator(chosen).ofAll(resolution));
+        }
+        return Optional.of(output).filter(found -> found.exceeds(limit));
+    }
+
+    Batch wholeBatch(Side side) {
+        return spools.on(side).load(slices.on(side).get(0));
+    }
+
+    MatchedRows matches(Side side) {
+        return matches.on(side);
+    }
+
+    OutputBatches pairs() {
+        return balance.checking(OutputBatches.ofEach(slicePairs(), this::pairs));
+    }
+
+    /** Call once the pairs are exhausted. */
+    OutputBatches alone(Side side) {
+        return OutputBatches.ofEach(
+                slices.on(side),
+                slice -> new UnpairedRows(
+                        spec, side, spools.on(side), slice, matches.on(side).rows()));
+    }
+
+    /** How many rows {@link #alone} leaves out. */
+    long settledRows(Side side) {
+        long matched = matches.on(side).rows().cardinality();
+        return spec.type().alone(side) == Alone.UNMATCHED
+                ? matched
+                : spools.on(side).rows() - matched;
+    }
+
+    private OutputBatches pairs(Both<Slice> chosen) {
+        Grouped ready = grouped(chosen);
+        Both<LoadedSlice> sides = Both.of(side -> new LoadedSlice(
+                spools.on(side).load(chosen.on(side)),
+                matches.on(side).rows(),
+                chosen.on(side).firstRow()));
+        balance.grouped(sides.map(LoadedSlice::batch), ready.groups());
+        return new PairEnumerator(spec, filter, sides, ready.groups(), ready.windows(), balance, workspace);
+    }
+
+    private List<Both<Slice>> slicePairs() {
+        return slices.on(smaller).stream()
+                .flatMap(outer -> slices.on(smaller.other()).stream()
+                        .map(inner -> Both.of(side -> side == smaller ? outer : inner)))
+                .toList();
+    }
+
+    private OutputEstimator estimator(Both<Slice> chosen) {
+        Grouped ready = grouped(chosen);
+        return new OutputEstimator(spec, filter, load(chosen), ready.groups(), ready.windows());
+    }
+
+    private Grouped grouped(Both<Slice> chosen) {
+        if (grouped == null || !chosen.equals(grouped.slices())) {
+            workspace.stopIfKilled();
+            grouped = null; // Lets go of its batches before the next ones are loaded.
+            KeyGroups groups = ofShare(KeyGroups.of(load(chosen), spec.keys(), spec.hash()), chosen);
+            grouped = new Grouped(
+                    chosen, groups, spec.band().exists() ? new BandWindows(spec, load(chosen), groups) : null);
+        }
+        return grouped;
+    }
+
+    private KeyGroups ofShare(KeyGroups groups, Both<Slice> chosen) {
+        return share.equals(TileShare.WHOLE)
+                ? groups
+                : groups.divided(
+                        share.count(),
+                        Both.of(side ->
+                                row -> share.group(side, (long) chosen.on(side).firstRow() + row)));
+    }
+
+    private Both<Batch> load(Both<Slice> chosen) {
+        return Both.of(side -> spools.on(side).load(chosen.on(side)));
+    }
+}

@@ -1,0 +1,140 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.shuffle.KeyOrder;
+import io.evenjoin.core.shuffle.PartitionBuffer;
+import io.evenjoin.core.shuffle.RowStats;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Divides a bucket's rows by their routing hash, inside one task. The mappers have counted the bucket, so one that is too
+ * large is divided as it arrives: no row goes to disk twice, and the disk gets large blocks, however small the shuffle's.
+ *
+ * <pre>
+ *   blocks --> a few MB of rows, sorted by part --+--> part 0: held while there is room, then spilled --> RadixPartitioner
+ *                                                 +--> part 1
+ *                                                 +--> ...
+ * </pre>
+ */
+record GracePartitioner(JoinSpec spec, TaskResources workspace) {
+    private static final int MAX_PARTS = 128;
+    private static final long MAX_BUFFER_BYTES = 4 << 20;
+
+    /** A part of this many caches is clustered and joined before the garbage collector has to move it. */
+    private static final int CACHES_PER_PART = 64;
+
+    /** Takes in a fetch, in parts that should each fit in memory with room to spare. */
+    List<Both<SpillableBuffer>> receive(Fetch fetch, Iterator<Frame> blocks) {
+        Division division = byHash(TaskResources.workingBytes(fetch.rows(), fetch.bytes()), KeyOrder.of(fetch.round()));
+        Both<BatchBuilder> unpacked = spec.shapes().map(shapes -> new BatchBuilder(shapes, 0));
+        fetch.receive(blocks, block -> {
+            BatchBuilder rows = unpacked.on(block.header().side());
+            rows.clear();
+            rows.unpack(block.packed(), block.header().rows());
+            division.add(block.header().side(), rows.build());
+        });
+        return division.finish();
+    }
+
+    /** Divides a part again, within its range of the order, and discards it. */
+    List<Both<SpillableBuffer>> split(Both<SpillableBuffer> spools, KeyOrder order) {
+        return byHash(spools.left().workingBytes() + spools.right().workingBytes(), order)
+                .of(spools);
+    }
+
+    /** Discards the spools. */
+    Both<SpillableBuffer> without(Both<SpillableBuffer> spools, LongPredicate unwantedHash) {
+        return new Division(this, 1, hash -> unwantedHash.test(hash) ? PartitionBuffer.DROP : 0)
+                .of(spools)
+                .get(0);
+    }
+
+    /** The place of the first key, or the end if there are no rows. */
+    long firstPlace(Both<SpillableBuffer> spools, KeyOrder order) {
+        LongSummaryStatistics places = LongStream.of(KeyOrder.END).summaryStatistics();
+        for (Side side : Side.values()) {
+            spools.on(side).batches().forEachRemaining(batch -> {
+                long[] hashes = new long[batch.rows()];
+                spec.hashKeys(side, batch, hashes);
+                Arrays.stream(hashes).map(order::place).forEach(places);
+            });
+        }
+        return places.getMin();
+    }
+
+    private Division byHash(long workingBytes, KeyOrder order) {
+        long partBytes = Math.min(
+                workspace.workingBytes() / 2 + 1,
+                CACHES_PER_PART * spec.tuning().cacheBytes());
+        int parts = (int) Math.min(MAX_PARTS, workingBytes / partBytes + 1);
+        return new Division(this, parts, hash -> order.part(hash, parts));
+    }
+
+    private static final class Division {
+        private final JoinSpec spec;
+        private final LongToIntFunction partOfHash;
+        private final List<Both<SpillableBuffer>> parts;
+        private final Both<PartitionBuffer> buffers;
+
+        Division(GracePartitioner splitter, int count, LongToIntFunction partOfHash) {
+            spec = splitter.spec();
+            this.partOfHash = partOfHash;
+            TaskResources workspace = splitter.workspace();
+            parts = Stream.generate(() -> Both.of(side -> new SpillableBuffer(spec, side, workspace)))
+                    .limit(count)
+                    .toList();
+            long bufferBytes = Math.min(MAX_BUFFER_BYTES, workspace.workingBytes() / 2 / PartitionBuffer.COPIES);
+            buffers = spec.shapes()
+                    .map(shapes -> new PartitionBuffer(
+                            shapes, count, bufferBytes, spec.tuning().batchRows()));
+        }
+
+        List<Both<SpillableBuffer>> of(Both<SpillableBuffer> spools) {
+            for (Side side : Side.values()) {
+                spools.on(side).batches().forEachRemaining(batch -> add(side, batch));
+                spools.on(side).discard();
+            }
+            return finish();
+        }
+
+        void add(Side side, Batch batch) {
+            long[] hashes = new long[batch.rows()];
+            int[] slots = new int[batch.rows()];
+            spec.hashKeys(side, batch, hashes);
+            for (int row = 0; row < batch.rows(); row++) {
+                slots[row] = partOfHash.applyAsInt(hashes[row]);
+            }
+            buffers.on(side).add(batch, slots);
+            if (buffers.on(side).isFull()) {
+                drain(side);
+            }
+        }
+
+        List<Both<SpillableBuffer>> finish() {
+            drain(Side.LEFT);
+            drain(Side.RIGHT);
+            return parts;
+        }
+
+        private void drain(Side side) {
+            buffers.on(side).drain((part, rows, bytes, packed) -> {
+                SpillableBuffer spool = parts.get(part).on(side);
+                spool.add(
+                        new Frame(new Frame.Header(side, part, 0, spool.rows(), new RowStats(rows, bytes, 0)), packed));
+            });
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Batch;
+import java.util.BitSet;
+
+/**
+ * A slice of a spool in memory.
+ *
+ * @param matched the whole spool's matched rows, among which this batch starts at {@code firstRow}
+ */
+record LoadedSlice(Batch batch, BitSet matched, int firstRow) {
+    void mark(int[] positions, int from, int to) {
+        for (int i = from; i < to; i++) {
+            matched.set(firstRow + positions[i]);
+        }
+    }
+
+    boolean isMatched(int position) {
+        return matched.get(firstRow + position);
+    }
+}

@@ -1,0 +1,56 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.error.CountCheck;
+import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.spec.JoinSpec;
+
+/**
+ * Accounts for every pair of a left and a right spool. Each term is counted in another place, so a piece, a key or a
+ * slice that is dropped or doubled leaves a balance.
+ *
+ * <pre>
+ *   left rows x right rows  =  pairs of different keys  +  pairs that fail the condition  +  pairs emitted
+ *   from the blocks' headers   from the groups' sizes      by the band and the filter        from the pieces
+ * </pre>
+ *
+ * Without a condition no pair may fail, so the pieces must hold exactly the sum of the groups' products.
+ */
+final class PairAccounting {
+    private final JoinSpec spec;
+    private long unaccounted;
+
+    PairAccounting(JoinSpec spec, Both<SpillableBuffer> spools) {
+        this(spec, spools.left().rows() * spools.right().rows());
+    }
+
+    PairAccounting(JoinSpec spec, long allPairs) {
+        this.spec = spec;
+        unaccounted = allPairs;
+    }
+
+    void grouped(Both<Batch> slices, KeyGroups groups) {
+        unaccounted -= (long) slices.left().rows() * slices.right().rows();
+        unaccounted += groups.pairs();
+    }
+
+    void rejected(long pairs) {
+        unaccounted -= spec.conditional() ? pairs : 0;
+    }
+
+    /** The same pieces, which throw at their end if a balance is left. A semi or anti join has no pairs to count. */
+    OutputBatches checking(OutputBatches pieces) {
+        return () -> {
+            OutputBatch piece = pieces.next();
+            if (piece != null) {
+                unaccounted -= piece.rows();
+            } else if (spec.type().emitsPairs()) {
+                CountCheck.require(unaccounted, "pairs of equal keys were neither emitted nor rejected");
+            }
+            return piece;
+        };
+    }
+}

@@ -1,0 +1,214 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.key.KeyGroups.Members;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.spec.JoinSpec;
+
+/**
+ * The kernel: the pairs of two batches, key by key, marking the rows that find a match. A large product leaves as one
+ * unexpanded {@link Tile}; small ones, and all that must pass a condition, are listed: each outer row in turn beside
+ * all the key's inner rows, or beside its {@link BandWindows window} of them.
+ */
+final class PairEnumerator implements OutputBatches {
+    private static final int FIRST_TRIES = 8;
+
+    private final JoinSpec spec;
+    private final PairFilter filter;
+    private final Both<LoadedSlice> sides;
+    private final KeyGroups groups;
+    private final PairAccounting balance;
+    private final TaskResources workspace;
+    private final BandWindows windows;
+    private final Side outerSide;
+    private final Members outer;
+    private final Members inner;
+    private final int[] outerRows;
+    private final int[] innerRows;
+    private final long minTilePairs;
+    private int listed;
+    private int listLimit;
+    private int tries = FIRST_TRIES;
+    private int group;
+    // Where listing stopped inside the current group.
+    private int outerDone;
+    private int innerDone;
+
+    /** @param windows null if there is no band */
+    PairEnumerator(
+            JoinSpec spec,
+            PairFilter filter,
+            Both<LoadedSlice> sides,
+            KeyGroups groups,
+            BandWindows windows,
+            PairAccounting balance,
+            TaskResources workspace) {
+        this.spec = spec;
+        this.filter = filter;
+        this.sides = sides;
+        this.groups = groups;
+        this.balance = balance;
+        this.workspace = workspace;
+        this.windows = windows;
+        outerSide = BandWindows.outerSide(spec);
+        outer = groups.members().on(outerSide);
+        inner = groups.members().on(outerSide.other());
+        outerRows = new int[spec.tuning().batchRows()];
+        innerRows = new int[spec.tuning().batchRows()];
+        listLimit = outerRows.length;
+        minTilePairs = spec.conditional() ? Long.MAX_VALUE : spec.tuning().minTilePairs();
+        if (!spec.conditional()) {
+            markWholeGroups(Side.LEFT);
+            markWholeGroups(Side.RIGHT);
+        }
+        group = spec.asksOnlyExistence() ? groups.count() : 0;
+    }
+
+    @Override
+    public OutputBatch next() {
+        while (group < groups.count() || listed > 0) {
+            while (group < groups.count() && !isFull() && !isTile()) {
+                listGroup();
+            }
+            if (group < groups.count() && !isFull()) {
+                return takeTile();
+            }
+            RowPairs pairs = takeListed();
+            if (pairs.count() > 0 && spec.type().emitsPairs()) {
+                return pairs;
+            }
+        }
+        return null;
+    }
+
+    /** Lists the current group's pairs until they end or the list is full. */
+    private void listGroup() {
+        int outerFrom = outer.starts()[group];
+        int outerCount = outer.rows(group);
+        for (; outerDone < outerCount; outerDone++, innerDone = 0, tries = FIRST_TRIES) {
+            int outerRow = outer.positions()[outerFrom + outerDone];
+            if (!spec.type().emitsPairs()) {
+                if (sides.left().isMatched(outerRow)) {
+                    continue;
+                }
+                ration();
+            }
+            if (!(windows == null ? listAll(outerRow) : listWindow(outerRow))) {
+                return;
+            }
+        }
+        outerDone = 0;
+        group++;
+    }
+
+    /** A semi or anti join needs one match, so a row's candidates go to the filter a few at first, then twice as many. */
+    private void ration() {
+        listLimit = Math.min(outerRows.length, listed + tries);
+        tries = Math.min(outerRows.length, 2 * tries);
+    }
+
+    /** Returns false if the list filled up first. */
+    private boolean listAll(int outerRow) {
+        int innerFrom = inner.starts()[group];
+        for (int count = inner.rows(group); innerDone < count; innerDone++) {
+            if (isFull()) {
+                return false;
+            }
+            list(outerRow, inner.positions()[innerFrom + innerDone]);
+        }
+        return true;
+    }
+
+    private boolean listWindow(int outerRow) {
+        workspace.stopIfKilled();
+        windows.enter(group);
+        int innerFrom = inner.starts()[group];
+        int from = windows.from(outerRow);
+        int to = windows.to(outerRow);
+        for (innerDone = Math.max(innerDone, from); innerDone < to; ) {
+            if (isFull()) {
+                return false;
+            }
+            int innerRow = inner.positions()[innerFrom + innerDone];
+            if (windows.allows(outerRow, innerRow)) {
+                list(outerRow, innerRow);
+                innerDone = spec.visitsPairs() ? innerDone + 1 : to;
+            } else {
+                int next = Math.min(to, windows.nextAfterMiss(outerRow, innerDone));
+                balance.rejected(next - innerDone);
+                innerDone = next;
+            }
+        }
+        balance.rejected(inner.rows(group) - Math.max(0, to - from));
+        return true;
+    }
+
+    private void list(int outerRow, int innerRow) {
+        outerRows[listed] = outerRow;
+        innerRows[listed++] = innerRow;
+    }
+
+    private boolean isFull() {
+        return listed == listLimit;
+    }
+
+    private RowPairs takeListed() {
+        workspace.stopIfKilled();
+        RowPairs pairs = pairs(listed);
+        listed = 0;
+        listLimit = outerRows.length;
+        if (!spec.conditional()) {
+            return pairs;
+        }
+        RowPairs passed = pairs(filter.retain(pairs));
+        balance.rejected(pairs.count() - passed.count());
+        for (Side side : Side.values()) {
+            if (spec.type().tracksMatches(side)) {
+                sides.on(side).mark(passed.positions(side), 0, passed.count());
+            }
+        }
+        return passed;
+    }
+
+    private RowPairs pairs(int count) {
+        return new RowPairs(
+                sides.left().batch(),
+                outerSide.of(outerRows, innerRows),
+                sides.right().batch(),
+                outerSide.of(innerRows, outerRows),
+                count);
+    }
+
+    private boolean isTile() {
+        return groups.pairs(group) >= minTilePairs && outer.rows(group) > 1 && inner.rows(group) > 1;
+    }
+
+    private Tile takeTile() {
+        Tile tile = new Tile(chunk(Side.LEFT), chunk(Side.RIGHT));
+        group++;
+        return tile;
+    }
+
+    private Tile.Chunk chunk(Side side) {
+        return Tile.Chunk.of(sides.on(side).batch(), groups.members().on(side), group);
+    }
+
+    private void markWholeGroups(Side side) {
+        if (!spec.type().tracksMatches(side)) {
+            return;
+        }
+        Members own = groups.members().on(side);
+        Members other = groups.members().on(side.other());
+        LoadedSlice loaded = sides.on(side);
+        for (int each = 0; each < groups.count(); each++) {
+            if (other.rows(each) > 0) {
+                loaded.mark(own.positions(), own.starts()[each], own.starts()[each + 1]);
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.evenjoin.core.key;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.key.Collisions.Candidates;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Numbers the distinct rows of batch after batch, from zero. Null is a value like any other. As in {@link KeyGroups},
+ * hashes are looked up first and keys compared afterwards.
+ */
+public final class GroupByHash {
+    private final Key key;
+    private final KeyHash hash;
+    private final BatchBuilder keys;
+    private GroupTable table = new GroupTable(0);
+    private Collisions collisions = new Collisions(table);
+    private long[] hashes = new long[0];
+
+    public GroupByHash(List<ColumnType> shapes, KeyHash routingHash) {
+        hash = routingHash.remixed();
+        key = new Key(IntStream.range(0, shapes.size())
+                .mapToObj(column -> new Key.Part(column, true))
+                .toList());
+        keys = new BatchBuilder(shapes, 0);
+    }
+
+    public int size() {
+        return table.groups();
+    }
+
+    public long keyBytes() {
+        return keys.sizeBytes();
+    }
+
+    /** The row of each number. */
+    public Batch keys() {
+        return new Batch(size(), keys.build().columns());
+    }
+
+    public int[] numbers(Batch batch) {
+        if (size() + batch.rows() > hashes.length) {
+            rebuild(2 * size() + batch.rows());
+        }
+        hash.hash(key, batch, hashes);
+        int known = size();
+        int[] numbers = table.insert(hashes, batch.rows());
+        keys.gather(batch, table.firstRows(), known, size());
+        int withCells = size();
+        collisions.insert(new Candidates(batch.columns(), keys().columns(), numbers), numbers);
+        keys.gather(batch, table.firstRows(), withCells, size());
+        return numbers;
+    }
+
+    /** The known keys all differ, so they keep their numbers. */
+    private void rebuild(int capacity) {
+        Batch known = keys();
+        hashes = new long[capacity];
+        table = new GroupTable(capacity);
+        collisions = new Collisions(table);
+        hash.hash(key, known, hashes);
+        for (int number = 0; number < known.rows(); number++) {
+            if (!table.insertNew(hashes[number], number)) {
+                collisions.put(known.columns(), number, number);
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.evenjoin.core.result;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Side;
+
+/**
+ * Result rows listed one by one: row {@code i} is {@code left[leftRows[i]]} beside {@code right[rightRows[i]]}. The rows
+ * of a key are adjacent, so a position often repeats. A side is all padding, perhaps with a batch of no rows, or has none.
+ */
+public record RowPairs(Batch left, int[] leftRows, Batch right, int[] rightRows, int count) implements OutputBatch {
+    /** The position that stands for a row of nulls. */
+    public static final int PADDING = -1;
+
+    @Override
+    public Batch batch(Side side) {
+        return side.of(left, right);
+    }
+
+    public int[] positions(Side side) {
+        return side.of(leftRows, rightRows);
+    }
+
+    @Override
+    public long rows() {
+        return count;
+    }
+
+    @Override
+    public double bytes() {
+        return (double) (bytes(left, leftRows) + bytes(right, rightRows));
+    }
+
+    private long bytes(Batch batch, int[] positions) {
+        return count == 0 || positions[0] == PADDING ? 0 : batch.sizeBytes(positions, 0, count);
+    }
+}

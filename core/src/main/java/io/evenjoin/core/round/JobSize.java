@@ -1,0 +1,53 @@
+package io.evenjoin.core.round;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.TaskLimits;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.shuffle.ShuffleCounts.Reading;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The job's size as far as it is known. It grows as heavy keys are found, and the limits of a task grow with it. */
+final class JobSize {
+    private final JoinSpec spec;
+    private final ShuffleCounts input;
+    private final Map<Long, Double> pairsByKey = new HashMap<>();
+    private Volume emitted = Volume.NONE;
+
+    /** @param input the first round's */
+    JobSize(JoinSpec spec, ShuffleCounts input) {
+        this.spec = spec;
+        this.input = input;
+    }
+
+    double inputBytes() {
+        return (double) input.bytesRouted();
+    }
+
+    /** A later count of the same key replaces the earlier one, which may have been an estimate. */
+    void learn(long hash, double pairs) {
+        pairsByKey.put(hash, pairs);
+    }
+
+    double pairs() {
+        return pairsByKey.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+
+    void addEmitted(TileOutcome outcome) {
+        emitted = emitted.plus(new Volume((double) outcome.rowsEmitted(), outcome.bytesEmitted()));
+    }
+
+    /** @param expected the output that is known to be still to come */
+    TaskLimits limits(Volume expected) {
+
+        long rows = input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT);
+        Volume read = new Volume(
+                (double) rows,
+                input.readings().stream().mapToDouble(Reading::bytes).sum());
+        return TaskLimits.of(spec.tuning(), input.routes().buckets(), rows, pairs())
+                .measured(spec.tuning(), read, read.times(2).plus(emitted).plus(expected));
+    }
+}

@@ -1,0 +1,162 @@
+package io.evenjoin.core.round;
+
+import static io.evenjoin.core.error.CountCheck.require;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.PackedRowCounts;
+import io.evenjoin.core.report.RowCounts;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinSpec;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The job's books, kept from the winning attempts. A round closes only if they balance:
+ *
+ * <ul>
+ *   <li>the rows that it routed are those that the round before passed on;
+ *   <li>the buckets received all that was routed to them;
+ *   <li>the hot keys' tiles cover exactly their products, less what a band rules out;
+ *   <li>the packed keys' chunks hold exactly their rows;
+ *   <li>each row that may need padding was padded, found not to need it, or passed on, exactly once.
+ * </ul>
+ *
+ * Each task has already accounted for its own pairs, and the commit compares these totals with the files.
+ */
+public final class RowAccounting {
+    private final JoinSpec spec;
+    private final WorkerLoads loads = new WorkerLoads();
+    private final List<HotKey> hotKeys = new ArrayList<>();
+    private final Map<KeyPath, Long> pairs = new EnumMap<>(KeyPath.class);
+    private final List<ShuffleCounts> rounds = new ArrayList<>();
+    private final long[] rowsOwed = new long[2];
+    private final long[] rowsPassedOn = new long[2];
+    private BigInteger areaOwed = BigInteger.ZERO;
+    private long bucketRowsOwed;
+    private long chunkRowsOwed;
+    private PackedRowCounts packed = PackedRowCounts.NONE;
+    private long aloneRows;
+    private long spilledBytes;
+    private long sentBytes;
+
+    public RowAccounting(JoinSpec spec) {
+        this.spec = spec;
+    }
+
+    void open(ShuffleCounts counts) {
+        for (Side side : Side.values()) {
+            long routed = counts.rowsRead(side) - counts.rowsDropped(side);
+            boolean dropsRepeats = side == Side.RIGHT && spec.asksOnlyExistence();
+            if (!rounds.isEmpty() && !dropsRepeats) {
+                require(rowsPassedOn[side.ordinal()] - routed, side + " rows passed on were not routed again");
+            }
+            rowsOwed[side.ordinal()] = routed;
+            rowsPassedOn[side.ordinal()] = 0;
+        }
+        rounds.add(counts);
+        loads.addRouting(counts);
+    }
+
+    void bucketed(long rows) {
+        bucketRowsOwed += rows;
+    }
+
+    void tiled(HotKey key, BigInteger prunedPairs) {
+        hotKeys.add(key);
+        areaOwed = areaOwed.add(key.pairs()).subtract(prunedPairs);
+    }
+
+    void packed(HotKey key) {
+        hotKeys.add(key);
+        chunkRowsOwed += key.leftRows() + key.rightRows();
+        packed = packed.plus(new PackedRowCounts(0, key.pairs()));
+    }
+
+    void settled(Side side, long rows) {
+        rowsOwed[side.ordinal()] -= rows;
+    }
+
+    void passedOn(Side side, long rows) {
+        rowsOwed[side.ordinal()] -= rows;
+        rowsPassedOn[side.ordinal()] += rows;
+    }
+
+    void joined(String worker, TilePlan tile, TileOutcome outcome) {
+        Both<TileOutcome.Rows> rows = outcome.rows();
+        for (Side side : Side.values()) {
+            settled(side, rows.on(side).alone() + rows.on(side).settled());
+            passedOn(side, rows.on(side).passedOn());
+            aloneRows += rows.on(side).alone();
+        }
+        if (tile instanceof TilePlan.Chunks chunks && !outcome.rest().exists()) {
+            areaOwed = areaOwed.subtract(BigInteger.valueOf(chunks.share().area(rows.map(TileOutcome.Rows::received))));
+        } else if (tile instanceof TilePlan.Bucket) {
+            bucketRowsOwed -= rows.left().received() + rows.right().received();
+        } else if (tile instanceof TilePlan.Packed) {
+            chunkRowsOwed -= outcome.packed().stored();
+        }
+        packed = packed.plus(outcome.packed());
+        pairs.merge(
+                tile instanceof TilePlan.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
+        spilledBytes += outcome.spilledBytes();
+        sentBytes += rounds.get(rounds.size() - 1).bytesSent(tile.fetch(), worker);
+        loads.addTile(worker, tile, outcome);
+    }
+
+    void close() {
+        require(bucketRowsOwed, "rows routed to buckets were not received");
+        require(areaOwed, "pairs of hot keys were in no tile");
+        require(chunkRowsOwed, "rows of packed keys were not stored");
+        for (Side side : Side.values()) {
+            if (spec.type().tracksMatches(side)) {
+                require(rowsOwed[side.ordinal()], side + " rows had no owner for their padding");
+            }
+        }
+    }
+
+    public WorkerLoads loads() {
+        return loads;
+    }
+
+    public RowCounts counts() {
+        return new RowCounts(
+                rounds.get(0).rowsRead(Side.LEFT),
+                rounds.get(0).rowsRead(Side.RIGHT),
+                pairs.getOrDefault(KeyPath.HOT_IN_BOTH, 0L),
+                pairs.getOrDefault(KeyPath.HOT_IN_ONE, 0L),
+                pairs.getOrDefault(KeyPath.COLD, 0L),
+                aloneRows,
+                packed);
+    }
+
+    /** Heaviest first. */
+    public List<HotKey> hotKeys() {
+        return hotKeys.stream().sorted(HotKey.HEAVIEST_FIRST).toList();
+    }
+
+    public int rounds() {
+        return rounds.size();
+    }
+
+    public long spilledBytes() {
+        return spilledBytes;
+    }
+
+    /**
+     * The bytes sent, over those of a plain hash shuffle, which sends each routed row once.
+     *
+     * @param refetchedBytes those that the mappers of later rounds fetched from other workers
+     */
+    public double sentRatio(long refetchedBytes) {
+        long plain = rounds.get(0).bytesRouted();
+        return plain == 0 ? 1 : (double) (sentBytes + refetchedBytes) / (double) plain;
+    }
+}

@@ -1,0 +1,75 @@
+package io.evenjoin.core.round;
+
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.report.WorkerLoad;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Each worker's measured load. A mapper that ran again counts for the worker that ran it last. */
+public final class WorkerLoads {
+    private final List<ShuffleCounts> routings = new ArrayList<>();
+    private final Map<String, Load> ofTiles = new HashMap<>();
+
+    record Load(long rowsIn, long rowsOut, long bytesIn, double bytesOut) {
+        static final Load NONE = new Load(0, 0, 0, 0);
+
+        Load plus(Load other) {
+            return new Load(
+                    rowsIn + other.rowsIn, rowsOut + other.rowsOut, bytesIn + other.bytesIn, bytesOut + other.bytesOut);
+        }
+
+        Volume volume() {
+            return new Volume((double) (rowsIn + rowsOut), (double) bytesIn + bytesOut);
+        }
+
+        WorkerLoad of(Worker worker, boolean upThroughout) {
+            return new WorkerLoad(worker.id(), worker.host(), upThroughout, rowsIn, rowsOut, bytesIn, (long) bytesOut);
+        }
+    }
+
+    synchronized void addRouting(ShuffleCounts counts) {
+        routings.add(counts);
+    }
+
+    void addTile(String worker, TilePlan tile, TileOutcome outcome) {
+        add(
+                worker,
+                new Load(
+                        tile.fetch().rows(), outcome.rowsEmitted(), tile.fetch().bytes(), outcome.bytesEmitted()));
+    }
+
+    synchronized void add(String worker, Load load) {
+        ofTiles.merge(worker, load, Load::plus);
+    }
+
+    /** By worker name, in rows and in bytes. */
+    public Map<String, Volume> volumes() {
+        Map<String, Volume> volumes = new HashMap<>();
+        all().forEach((worker, load) -> volumes.put(worker, load.volume()));
+        return volumes;
+    }
+
+    /** Every worker that the job has had, idle ones included. */
+    public List<WorkerLoad> report(WorkerHistory attendance) {
+        Map<Worker, Load> loads = new LinkedHashMap<>();
+        attendance.workers().forEach(worker -> loads.put(worker, Load.NONE));
+        all().forEach((executor, load) -> loads.merge(attendance.workerOf(executor), load, Load::plus));
+        List<WorkerLoad> report = new ArrayList<>();
+        loads.forEach((worker, load) -> report.add(load.of(worker, attendance.wasUpThroughout(worker))));
+        return report;
+    }
+
+    private synchronized Map<String, Load> all() {
+        Map<String, Load> loads = new HashMap<>(ofTiles);
+        routings.forEach(counts -> counts.readings()
+                .forEach(read -> loads.merge(read.worker(), new Load(read.rows(), 0, read.bytes(), 0), Load::plus)));
+        return loads;
+    }
+}

@@ -1,0 +1,62 @@
+package io.evenjoin.core.shuffle;
+
+import io.evenjoin.core.key.Key;
+import java.io.Serializable;
+import java.util.Arrays;
+
+/**
+ * Where a parcel's rows lie along a band; every array is indexed by bound. The extremes are facts, and decide which tiles
+ * exist. The sample only sizes them.
+ */
+public record BandStats(long[] least, long[] greatest, long[][] sample) implements Serializable {
+    /** That of any parcel in a join without a band. */
+    public static final BandStats NONE = new BandStats(new long[0], new long[0], new long[0][]);
+
+    static final class Builder {
+        private static final int MAX_SAMPLE = 64;
+        private static final int MIN_SAMPLE = 4;
+
+        /** The driver holds every parcel's sample, and small parcels are many. */
+        private static final int ROWS_PER_SAMPLE = 32;
+
+        private final long[] least;
+        private final long[] greatest;
+        private final long[][] sample;
+        private long rows;
+
+        Builder(int bounds) {
+            least = new long[bounds];
+            greatest = new long[bounds];
+            sample = new long[bounds][MAX_SAMPLE];
+            Arrays.fill(least, Long.MAX_VALUE);
+            Arrays.fill(greatest, Long.MIN_VALUE);
+        }
+
+        /** Keeps a reservoir in shuffled order, so that any prefix of it is a fair sample too. */
+        void add(long[][] valuesByBound, int row) {
+            long place = Long.remainderUnsigned(Key.mix(valuesByBound[0][row] + Key.mix(rows)), rows + 1);
+            for (int bound = 0; bound < sample.length; bound++) {
+                long value = valuesByBound[bound][row];
+                least[bound] = Math.min(least[bound], value);
+                greatest[bound] = Math.max(greatest[bound], value);
+                if (rows < MAX_SAMPLE) {
+                    sample[bound][(int) rows] = sample[bound][(int) place];
+                }
+                if (place < MAX_SAMPLE) {
+                    sample[bound][(int) place] = value;
+                }
+            }
+            rows++;
+        }
+
+        BandStats build() {
+            int size = (int) Math.min(rows, Math.min(MAX_SAMPLE, MIN_SAMPLE + rows / ROWS_PER_SAMPLE));
+            return new BandStats(
+                    least,
+                    greatest,
+                    Arrays.stream(sample)
+                            .map(values -> Arrays.copyOf(values, size))
+                            .toArray(long[][]::new));
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.evenjoin.core.shuffle;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Volume;
+import java.io.Serializable;
+
+/**
+ * A count of rows that both the sender and the receiver keep. If a rerun of the sender routed other rows than the run
+ * that was planned on, the two disagree.
+ *
+ * @param bytes the rows' size as a batch
+ */
+public record RowStats(long rows, long bytes, long fingerprint) implements Serializable {
+    public static final RowStats NONE = new RowStats(0, 0, 0);
+
+    /** The one at this index of an array that has three words for each. */
+    static RowStats in(long[] words, int index) {
+        int at = index * MapReport.Sent.TALLY_WORDS;
+        return new RowStats(words[at], words[at + 1], words[at + 2]);
+    }
+
+    /** So many result rows, at the mean width of each side that has any. */
+    public static Volume output(Both<RowStats> sides, double rows) {
+        Both<Double> widths = sides.map(side -> (double) side.bytes / (double) Math.max(1, side.rows));
+        return new Volume(rows, rows * (widths.left() + widths.right()));
+    }
+
+    void addTo(long[] words, int index) {
+        int at = index * MapReport.Sent.TALLY_WORDS;
+        words[at] += rows;
+        words[at + 1] += bytes;
+        words[at + 2] += fingerprint;
+    }
+
+    public Volume volume() {
+        return new Volume((double) rows, (double) bytes);
+    }
+
+    public RowStats plus(RowStats other) {
+        return new RowStats(rows + other.rows, bytes + other.bytes, fingerprint + other.fingerprint);
+    }
+}

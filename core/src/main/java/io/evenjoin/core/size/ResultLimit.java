@@ -1,0 +1,88 @@
+package io.evenjoin.core.size;
+
+import static io.evenjoin.core.report.Units.bytes;
+import static io.evenjoin.core.report.Units.count;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.spec.JoinSpec;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Optional;
+
+/** The most that a result may store. A refusal in advance rests on a prediction's least size, never on its likely one. */
+public record ResultLimit(long maxRows, long maxBytes) {
+    /** How far the profile's estimates may fall short. */
+    private static final double MARGIN = 4;
+
+    public static ResultLimit ofRows(long maxRows) {
+        return new ResultLimit(maxRows, Long.MAX_VALUE);
+    }
+
+    public static ResultLimit ofFreeSpace(long bytes) {
+        return new ResultLimit(Long.MAX_VALUE, bytes);
+    }
+
+    public boolean limitsRows() {
+        return maxRows < Long.MAX_VALUE;
+    }
+
+    /**
+     * Whether a prediction might show that the result is over it. None tells how many rows packing stores, and the profile
+     * does not tell what a condition lets through.
+     */
+    public boolean isThreatenedBy(Planner planner, Profile profile, int blockRows) {
+        JoinSpec spec = planner.spec();
+        if (spec.packing().exists()) {
+            return false;
+        }
+        List<KeyCount> keys = spec.conditional() || !spec.type().emitsPairs() ? List.of() : profile.keys();
+        double rows = 0;
+        double bytes = 0;
+        for (KeyCount key : keys) {
+            rows += MARGIN * spec.pairs(key.leftRows(), key.rightRows());
+            bytes += MARGIN * ResultSizeEstimator.roughBytes(key, planner.rowBytes(), blockRows);
+        }
+        for (Side side : Side.values()) {
+            rows += spec.type().tracksMatches(side) ? profile.rows().on(side).doubleValue() : 0;
+        }
+        return rows > (double) maxRows || bytes > (double) maxBytes;
+    }
+
+    /**
+     * The same for a join under a condition, once its rows are routed. Then a narrow window is known to have few pairs.
+     *
+     * @param pairs those that the heavy keys' tiles will test
+     */
+    public boolean isThreatenedBy(Planner planner, double pairs) {
+        // Only the rows of one side are repeated. They shrink to under half, and the least size is half of that.
+        double bytes =
+                pairs * Math.max(planner.rowBytes().left(), planner.rowBytes().right()) / 4;
+        JoinSpec spec = planner.spec();
+        return spec.conditional()
+                && spec.type().emitsPairs()
+                && (pairs > (double) maxRows || bytes > (double) maxBytes);
+    }
+
+    /** Whether the result is expected to be over it. That is no ground for a refusal. */
+    public boolean isLikelyBreachedBy(SizeForecast prediction) {
+        return prediction.estimatedBytes() > (double) maxBytes
+                || prediction.estimatedRows().compareTo(BigInteger.valueOf(maxRows)) > 0;
+    }
+
+    /** In what way the result is certain to be over it, if it is. */
+    public Optional<String> breachIn(SizeForecast prediction) {
+        BigInteger rows = prediction.leastRows();
+        if (prediction.leastBytes() > (double) maxBytes) {
+            return Optional.of("The result would have at least %s rows and take about %s, but only %s are free."
+                    .formatted(count(rows), bytes(prediction.estimatedBytes()), bytes((double) maxBytes)));
+        }
+        if (rows.compareTo(BigInteger.valueOf(maxRows)) > 0) {
+            return Optional.of("The result would have at least %s rows, and the limit is %s."
+                    .formatted(count(rows), count(maxRows)));
+        }
+        return Optional.empty();
+    }
+}

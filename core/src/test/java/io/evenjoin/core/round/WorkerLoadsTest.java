@@ -1,0 +1,94 @@
+package io.evenjoin.core.round;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.WorkerLoad;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WorkerLoadsTest {
+    private final WorkerLoads loads = new WorkerLoads();
+    private final WorkerHistory attendance = new WorkerHistory(executors("0@a", "1@b", "2@c"));
+
+    @Test
+    void aReplacedExecutorAddsToItsPredecessorsLoad() {
+        attendance.note(executors("0@a", "1@b"));
+        attendance.note(executors("0@a", "1@b", "3@c"));
+        read("0@a", 100);
+        read("1@b", 100);
+        read("2@c", 150);
+        read("3@c", 150);
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(100L, 100L, 300L);
+        assertThat(report().loadRatio()).isEqualTo(3.0);
+    }
+
+    @Test
+    void aSecondExecutorOnOneHostIsAnotherWorker() {
+        attendance.note(executors("0@a", "1@b", "2@c", "3@c"));
+
+        assertThat(report().workers()).extracting(WorkerLoad::upThroughout).containsExactly(true, true, true, false);
+    }
+
+    @Test
+    void aLoneSurvivorIsNotItsOwnAverage() {
+        attendance.note(executors("0@a", "3@b", "4@c"));
+        read("0@a", 900);
+
+        assertThat(report().loadRatio()).isEqualTo(3.0);
+    }
+
+    @Test
+    void anIdThatIsHandedOutAgainCountsWhereItRuns() {
+        attendance.note(executors("0@a", "2@b"));
+        read("2@c", 100);
+        read("2@b", 200);
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 200L, 100L);
+    }
+
+    @Test
+    void aReplacementMayArriveBeforeItsPredecessorIsMissed() {
+        attendance.note(executors("0@a", "1@b", "2@c", "3@c"));
+        attendance.note(executors("0@a", "1@b", "3@c"));
+        read("3@c", 100);
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 0L, 100L);
+    }
+
+    @Test
+    void aJobThatIsUnevenInBytesAloneSaysSo() {
+        loads.add("0@a", new WorkerLoads.Load(100_000, 0, 5_000_000, 3_000_000));
+        loads.add("1@b", new WorkerLoads.Load(100_000, 0, 1_000_000, 0));
+        loads.add("2@c", new WorkerLoads.Load(100_000, 0, 1_000_000, 0));
+
+        assertThat(report().loadRatio()).isEqualTo(1.0);
+        assertThat(report().loadWarning().orElseThrow()).contains("1.00 times the average in rows and 2.40 in bytes");
+    }
+
+    @Test
+    void aSmallJobIsNotWarnedOf() {
+        read("0@a", 299_999);
+        assertThat(report().loadWarning()).isEmpty();
+
+        read("0@a", 1);
+        assertThat(report().loadWarning()).isPresent();
+    }
+
+    private void read(String executor, long rows) {
+        loads.add(executor, new WorkerLoads.Load(rows, 0, 0, 0));
+    }
+
+    private JoinReport report() {
+        return new JoinReport(null, loads.report(attendance), List.of(), List.of(), 1, 0, 0, 1, 1);
+    }
+
+    private static List<Worker> executors(String... names) {
+        return Arrays.stream(names)
+                .map(name -> new Worker(name.substring(0, 1), name.substring(2)))
+                .toList();
+    }
+}

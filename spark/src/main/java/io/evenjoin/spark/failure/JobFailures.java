@@ -1,0 +1,194 @@
+package io.evenjoin.spark.failure;
+
+import static io.evenjoin.storage.commit.StorageFailure.chain;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.StorageFailure;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
+import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
+import java.time.DateTimeException;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.spark.SparkThrowable;
+
+/** Turns whatever Spark or Hadoop threw into an error with a code, a problem and a remedy. */
+public final class JobFailures {
+    private static final String DATA_OR_RAISED_EXCEPTION = "22...|P0001";
+    private static final String LOST_EXECUTOR = "ExecutorLostFailure";
+    private static final String MORE_MEMORY = "Give it more memory, as in EVENJOIN_HEAP=8g.";
+
+    private JobFailures() {}
+
+    public static EvenJoinException of(Throwable failure) {
+        return EvenJoinException.within(failure)
+                .or(() ->
+                        chain(failure).flatMap(cause -> ofSpark(cause).stream()).findFirst())
+                .or(() -> SetupFailures.of(failure))
+                .orElseGet(() -> ofUnexpected(failure));
+    }
+
+    /** Blames the file only if nothing points elsewhere. */
+    public static EvenJoinException ofReading(String file, Throwable failure) {
+        return StorageFailure.deniedInput(file, failure)
+                .or(() -> unsupported(file, failure))
+                .or(() -> SetupFailures.of(failure))
+                .orElseGet(() -> unreadable(file, failure));
+    }
+
+    /** Valid files that Spark's reader cannot read. */
+    private static Optional<EvenJoinException> unsupported(String file, Throwable failure) {
+        String reason = gist(rootCause(failure));
+        String problem;
+        if (has(failure, ClassNotFoundException.class) && reason.endsWith("Codec")) {
+            problem = "needs " + reason.substring(reason.lastIndexOf('.') + 1) + ", which Spark lacks.";
+        } else if (has(failure, UnsupportedOperationException.class)) {
+            problem = "has an encoding that Spark does not support: " + reason;
+        } else {
+            return Optional.empty();
+        }
+        return Optional.of(new EvenJoinException(
+                ErrorCode.UNREADABLE_COLUMN,
+                file + " " + problem,
+                "Write it again with the default encodings, and zstd, snappy, gzip or lz4_raw.",
+                failure));
+    }
+
+    private static EvenJoinException unreadable(String file, Throwable failure) {
+
+        if (has(failure, FileNotFoundException.class)) {
+            return new EvenJoinException(
+                    ErrorCode.MISSING_INPUT,
+                    file + " was listed, but cannot be opened: " + gist(rootCause(failure)),
+                    "Make sure that every worker may read it, and that nothing changes the table during the job.",
+                    failure);
+        }
+        if (pointsAtMachines(failure)
+                || has(failure, ClosedChannelException.class)
+                || has(failure, VirtualMachineError.class)) {
+            return ofUnexpected(failure);
+        }
+        String reason = gist(rootCause(failure));
+
+        return new EvenJoinException(
+                ErrorCode.CORRUPT_INPUT,
+                file + " is truncated, corrupt or not Parquet: " + reason.replace(file, "it"),
+                "Restore the file, or move it out of the table's folder.",
+                failure);
+    }
+
+    /** The first line of a message, without the codes that Spark puts around it. */
+    public static String gist(Throwable failure) {
+        String message = Optional.ofNullable(failure.getMessage()).orElseGet(failure::toString);
+        return message.strip().lines().findFirst().orElse("").replaceAll("^\\[[A-Z_.]+] | SQLSTATE: .*", "");
+    }
+
+    public static Optional<EvenJoinException> unreachableInput(Throwable failure) {
+        return chain(failure)
+                .filter(BlockMissingException.class::isInstance)
+                .findFirst()
+                .map(missing -> new EvenJoinException(
+                        ErrorCode.TOO_FEW_MACHINES,
+                        "No copy of some part of " + ((BlockMissingException) missing).getFile() + " can be reached.",
+                        "Bring back the data nodes that hold it, and run the same command again.",
+                        failure));
+    }
+
+    /** Whether other machines, or the same ones a little later, might do better. */
+    public static boolean blamesOnlyMachines(Throwable failure) {
+        ErrorCode code = of(failure).code();
+        return code == ErrorCode.TOO_FEW_MACHINES
+                || (code == ErrorCode.JOB_FAILED
+                        && (pointsAtMachines(failure) || gist(failure).contains(LOST_EXECUTOR)));
+    }
+
+    public static boolean mayComeOfChangedInput(Throwable failure) {
+        return of(failure).code() != ErrorCode.INTERRUPTED && !blamesOnlyMachines(failure);
+    }
+
+    static boolean pointsAtMachines(Throwable failure) {
+        return chain(failure)
+                .anyMatch(cause -> cause instanceof SocketException
+                        || cause instanceof UnknownHostException
+                        || cause instanceof InterruptedIOException
+                        || Stream.of(cause.getStackTrace())
+                                .limit(1)
+                                .anyMatch(frame ->
+                                        frame.getClassName().matches("org\\.apache\\.hadoop\\.(hdfs|ipc|net)\\..*")));
+    }
+
+    private static Optional<EvenJoinException> ofSpark(Throwable failure) {
+        if (!(failure instanceof SparkThrowable error) || error.getCondition() == null) {
+            return isRaisedByAnExpression(failure) ? Optional.of(badCondition(failure)) : Optional.empty();
+        }
+        if (error.getCondition().equals("SPARK_JOB_CANCELLED")) {
+            return Optional.of(
+                    new EvenJoinException(ErrorCode.INTERRUPTED, gist(failure), "Nothing was committed.", failure));
+        }
+        if (error.getCondition().startsWith("FAILED_READ_FILE")) {
+            return Optional.of(ofReading(error.getMessageParameters().get("path"), failure));
+        }
+        if (error.getCondition().startsWith("INVALID_CONF_VALUE")) {
+            return Optional.of(
+                    new EvenJoinException(ErrorCode.BAD_OPTION, gist(failure), "Correct the setting.", failure));
+        }
+        if (error.getCondition().startsWith("INVALID_DRIVER_MEMORY")) {
+            return Optional.of(new EvenJoinException(ErrorCode.BAD_OPTION, gist(failure), MORE_MEMORY, failure));
+        }
+        if (error.getSqlState() != null && error.getSqlState().matches(DATA_OR_RAISED_EXCEPTION)) {
+            return Optional.of(badCondition(failure));
+        }
+        return Optional.empty();
+    }
+
+    /** Spark gives some errors no SQL state, such as the overflow of a timestamp. */
+    private static boolean isRaisedByAnExpression(Throwable failure) {
+        return (failure instanceof ArithmeticException || failure instanceof DateTimeException)
+                && Stream.of(failure.getStackTrace())
+                        .map(StackTraceElement::getClassName)
+                        .filter(name -> !name.startsWith("java."))
+                        .limit(1)
+                        .anyMatch(name -> name.startsWith("org.apache.spark.sql.catalyst."));
+    }
+
+    private static EvenJoinException badCondition(Throwable failure) {
+        return new EvenJoinException(
+                ErrorCode.BAD_CONDITION,
+                "The condition failed on some row: " + gist(failure),
+                "Guard against such rows in --where, as with try_cast or try_divide.",
+                failure);
+    }
+
+    private static EvenJoinException ofUnexpected(Throwable failure) {
+        // Hadoop names the machine in the exception that it wraps around a socket's.
+        String reason = chain(failure)
+                .filter(IOException.class::isInstance)
+                .findFirst()
+                .orElseGet(() -> rootCause(failure))
+                .toString()
+                .lines()
+                .findFirst()
+                .orElse("");
+        String remedy = has(failure, OutOfMemoryError.class)
+                ? MORE_MEMORY
+                : "Run it again. With EVENJOIN_LOG=warn it shows the stack trace and Spark's log.";
+        return StorageFailure.diskFull(failure)
+                .or(() -> unreachableInput(failure))
+                .or(() -> StorageFailure.tooFewDataNodes(failure))
+                .orElseGet(() ->
+                        new EvenJoinException(ErrorCode.JOB_FAILED, "The command failed: " + reason, remedy, failure));
+    }
+
+    private static boolean has(Throwable failure, Class<? extends Throwable> cause) {
+        return chain(failure).anyMatch(cause::isInstance);
+    }
+
+    private static Throwable rootCause(Throwable failure) {
+        return chain(failure).reduce(failure, (outer, inner) -> inner);
+    }
+}

@@ -1,0 +1,72 @@
+package io.evenjoin.spark.size;
+
+import static io.evenjoin.core.report.Units.bytes;
+
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.size.ResultLimit;
+import io.evenjoin.core.size.SizeForecast;
+import io.evenjoin.storage.commit.StorageFailure;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Tells a result that is too large from a disk that something else has filled. It stops no join, since until the disk
+ * is really full, nothing proves that a condition will go on letting pairs through.
+ */
+public final class FreeSpaceCheck {
+    /** Less than all, since HDFS may keep three copies where two are needed, and later rounds shuffle too. */
+    private static final double SHARE_TO_BLAME = 0.5;
+
+    private final LongUnaryOperator freeBytes;
+    private final LongSupplier writtenBytes;
+    private volatile long freeBeforeWriting = -1;
+
+    /** @param freeBytes from the bytes that are wanted to those that are free; only a lack is certain */
+    public FreeSpaceCheck(LongUnaryOperator freeBytes, LongSupplier writtenBytes) {
+        this.freeBytes = freeBytes;
+        this.writtenBytes = writtenBytes;
+    }
+
+    /** The ceiling rests on a glance at the free space, which is not enough to refuse a join for. */
+    ResultLimit confirm(ResultLimit ceiling, SizeForecast prediction) {
+        return prediction.leastBytes() > (double) ceiling.maxBytes()
+                ? ResultLimit.ofFreeSpace(freeBytes.applyAsLong((long) prediction.leastBytes()))
+                : ceiling;
+    }
+
+    /** Measures once the input has been routed, since the shuffle may lie on the same disks. */
+    JoinProgress measuring(JoinProgress progress) {
+        return (stage, fraction) -> {
+            if (freeBeforeWriting < 0 && stage.startsWith("join")) {
+                freeBeforeWriting = freeBytes.applyAsLong(0);
+            }
+            progress.update(stage, fraction);
+        };
+    }
+
+    /** In what way the result was too large, if that is why the join failed. */
+    Optional<String> breachBehind(Exception failure) {
+        if (freeBeforeWriting < 0 || !StorageFailure.mayBeForLackOfRoom(failure)) {
+            return Optional.empty();
+        }
+        try {
+            double written = (double) writtenBytes.getAsLong();
+            double free = (double) freeBeforeWriting;
+            if (written > SHARE_TO_BLAME * free) {
+                // That was a glance too. What is still free was free then.
+                free = Math.max(free, written + (double) freeBytes.applyAsLong((long) written));
+            }
+            return written > SHARE_TO_BLAME * free
+                    ? Optional.of(
+                            "The result filled the disk: it had taken %s of the %s that were free, and was not done."
+                                    .formatted(bytes(written), bytes(free)))
+                    : Optional.empty();
+        } catch (UncheckedIOException | EvenJoinException unknown) {
+            failure.addSuppressed(unknown);
+            return Optional.empty();
+        }
+    }
+}

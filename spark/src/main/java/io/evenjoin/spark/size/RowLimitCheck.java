@@ -1,0 +1,111 @@
+package io.evenjoin.spark.size;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.Units;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.run.SinkFactory;
+import java.util.Optional;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.scheduler.AccumulableInfo;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
+import scala.Option;
+
+/**
+ * Stops a join whose size could not be predicted, once it has really made too many rows. The driver adds up the tasks
+ * that have ended and, from the executors' heartbeats, those that are running.
+ */
+final class RowLimitCheck extends SparkListener implements AutoCloseable {
+    private final SparkContext spark;
+    private final long maxRows;
+    private final RowsByTask made = new RowsByTask();
+
+    RowLimitCheck(SparkContext spark, long maxRows) {
+        this.spark = spark;
+        this.maxRows = maxRows;
+        made.register(spark, Option.empty(), false);
+        spark.addSparkListener(this);
+    }
+
+    <R> SinkFactory<R> counting(SinkFactory<R> sinks) {
+        return new CountingSinks<>(sinks, made, maxRows);
+    }
+
+    JoinProgress checking(JoinProgress progress) {
+        return (stage, fraction) -> {
+            requireWithin(made.total());
+            progress.update(stage, fraction);
+        };
+    }
+
+    void requireWithin(long rows) {
+        requireWithin(maxRows, rows);
+    }
+
+    /** In what way the result was too large, if this watch is why the join failed. Only its errors lack a remedy. */
+    Optional<String> breachBehind(Exception failure) {
+        return EvenJoinException.within(failure)
+                .filter(error -> error.code() == ErrorCode.RESULT_TOO_LARGE
+                        && error.remedy().isEmpty())
+                .map(EvenJoinException::problem);
+    }
+
+    private static void requireWithin(long maxRows, long rows) {
+        if (rows > maxRows) {
+            throw new EvenJoinException(
+                    ErrorCode.RESULT_TOO_LARGE,
+                    "The join was stopped when it passed the limit of " + Units.count(maxRows) + " rows.",
+                    "");
+        }
+    }
+
+    @Override
+    public void onExecutorMetricsUpdate(SparkListenerExecutorMetricsUpdate heartbeat) {
+        for (var task : Expressions.list(heartbeat.accumUpdates())) {
+            for (AccumulableInfo update : Expressions.list(task._4())) {
+                if (update.id() == made.id()) {
+                    made.merge((RowsByTask) update.update().get());
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        spark.removeSparkListener(this);
+    }
+
+    private record CountingSinks<R>(SinkFactory<R> sinks, RowsByTask made, long maxRows) implements SinkFactory<R> {
+        @Override
+        public OutputSink<R> open(String attemptName, long memoryBytes) {
+            OutputSink<R> sink = sinks.open(attemptName, memoryBytes);
+            int task = TaskContext.getPartitionId();
+            return new OutputSink<>() {
+                private long rows;
+
+                @Override
+                public void accept(OutputBatch piece) {
+                    rows += piece.rows();
+                    requireWithin(maxRows, rows);
+                    made.add(new RowsByTask.Count(task, rows));
+                    sink.accept(piece);
+                }
+
+                @Override
+                public R finish() {
+                    return sink.finish();
+                }
+
+                @Override
+                public void close() {
+                    sink.close();
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.evenjoin.spark.operator
+
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+import scala.util.Random
+
+import io.evenjoin.core.batch.{Batch, Volume}
+import io.evenjoin.core.spec.Tuning
+import io.evenjoin.spark.rows.{Determinism, Expressions, RowBatcher, RowOrder}
+import io.evenjoin.spark.run.JoinInput
+import io.evenjoin.spark.scan.ParquetScan
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+import org.apache.spark.sql.types.StructType
+
+/**
+ * One child of the operator, read as batches.
+ *
+ * @param droppedIfNull keys whose null rows the join drops by itself
+ */
+final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends JoinInput with PredicateHelper {
+  private val files = filesUnder(child, droppedIfNull)
+  private lazy val parquet = files.flatMap(ParquetScan.of(_).toScala)
+
+  override def scan(columns: java.util.List[Attribute], tuning: Tuning, coverage: JoinInput.Coverage): RDD[Batch] = {
+    val stored = if (files.isEmpty) columns else Expressions.list(columns.asScala.toSeq.map(origin(child, _)))
+    parquet.map(_.batches(stored, tuning, coverage)).getOrElse(throughSpark(stored, tuning.batchRows, coverage))
+  }
+
+  override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
+    parquet.map(_.sizesByTask(tuning)).toJava
+
+  override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
+
+  /** Gives the nodes that never ran the metrics that they would have had. The scan's listing has set those of its files. */
+  def show(rows: Long): Unit = files.foreach { scan =>
+    val bypassed = child.collect { case node if parquet.nonEmpty || (node ne scan) => node.metrics }
+    bypassed.flatMap(_.get("numOutputRows")).foreach(_.set(rows))
+    JoinMetrics.post(child.session.sparkContext, bypassed.flatMap(_.values).filter(_.value > 0))
+  }
+
+  private def throughSpark(columns: java.util.List[Attribute], batchRows: Int, coverage: JoinInput.Coverage): RDD[Batch] = {
+    val source = child.session.withActive(files.map(narrowed(_, AttributeSet(columns.asScala), coverage)).getOrElse(child))
+    val input = Expressions.list(source.output)
+    val fields = Expressions.list(columns.asScala.toSeq.map(Expressions.bind(_, input).asInstanceOf[BoundReference]))
+    val rows =
+      if (source.supportsColumnar) source.executeColumnar().flatMap(_.rowIterator.asScala) else source.execute()
+    val ordered = if (coverage == JoinInput.Coverage.SAMPLE || hasFixedOrder(source, rows)) rows else sorted(rows, source.schema)
+    ordered.mapPartitions(each => new RowBatcher(fields, batchRows).batches(each.asJava).asScala)
+  }
+
+  /** Spark knows that a shuffle has no order. It takes one for granted in a database's rows, and where spills decide it. */
+  private def hasFixedOrder(source: SparkPlan, rows: RDD[InternalRow]): Boolean =
+    Determinism.keepsOrder(rows) && !source.exists {
+      case _: RowDataSourceScanExec | _: BaseAggregateExec | _: SortExec => true
+      case _ => false
+    }
+
+  private def sorted(rows: RDD[InternalRow], schema: StructType): RDD[InternalRow] = {
+    val order = new RowOrder(schema, Random.nextLong())
+    rows.mapPartitions(order.sort)
+  }
+
+  /** Looks through the wrappers that would turn a file scan's columns into rows, rename them, and change nothing else. */
+  private def filesUnder(plan: SparkPlan, notNull: Seq[Expression]): Option[FileSourceScanExec] = plan match {
+    case scan: FileSourceScanExec => Some(scan)
+    case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowExec => filesUnder(plan.children.head, notNull)
+    case ProjectExec(list, below) if list.map(unaliased).forall(_.isInstanceOf[Attribute]) =>
+      filesUnder(below, notNull.map(replaceAlias(_, getAliasMap(list))))
+    case FilterExec(condition, below) if splitConjunctivePredicates(condition).forall(isImplied(_, notNull)) =>
+      filesUnder(below, notNull)
+    case _ => None
+  }
+
+  private def unaliased(column: NamedExpression): Expression = trimAliases(column)
+
+  private def isImplied(conjunct: Expression, notNull: Seq[Expression]): Boolean = conjunct match {
+    case IsNotNull(column) => notNull.exists(_.semanticEquals(column))
+    case _ => false
+  }
+
+  /** The scan's own column behind one that may have been renamed on the way up. */
+  private def origin(plan: SparkPlan, column: Attribute): Attribute = plan match {
+    case _: FileSourceScanExec => column
+    case ProjectExec(list, below) => origin(below, unaliased(list.find(_.exprId == column.exprId).get).asInstanceOf[Attribute])
+    case _ => origin(plan.children.head, column)
+  }
+
+  /**
+   * The profile reads only the keys, through a copy whose metrics nobody sees. Partition and metadata columns cost nothing,
+   * and stay.
+   */
+  private def narrowed(scan: FileSourceScanExec, wanted: AttributeSet, coverage: JoinInput.Coverage): FileSourceScanExec = {
+    val (stored, free) = scan.output.splitAt(scan.requiredSchema.length)
+    if (stored.forall(wanted.contains) && coverage == JoinInput.Coverage.ALL) {
+      scan
+    } else {
+      val kept = stored.indices.filter(index => wanted.contains(stored(index)))
+      scan.copy(
+        output = kept.map(stored) ++ free,
+        requiredSchema = StructType(kept.map(scan.requiredSchema.fields)),
+        dataFilters = scan.dataFilters.filter(_.references.subsetOf(wanted)))
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.spark.operator.JoinPolicy
+import org.apache.spark.sql.{ExtendedExplainGenerator, SparkSession}
+import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.execution.{CommandResultExec, SparkPlan}
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
+import org.apache.spark.sql.execution.joins.BaseJoinExec
+import org.apache.spark.sql.internal.SQLConf
+
+/** Ends EXPLAIN with why each join, and each write over one of our joins, stays Spark's. */
+final class FallbackReasons extends ExtendedExplainGenerator with AdaptiveSparkPlanHelper {
+  override def title: String = "evenjoin"
+
+  override def generateExtendedInfo(plan: SparkPlan): String =
+    reasons(plan).reduceOption(_ + "\n" + _).getOrElse("No join stays Spark's.")
+
+  private def reasons(plan: SparkPlan): Seq[String] = collectWithSubqueries(plan) {
+    case operator: BaseJoinExec =>
+      operator.logicalLink.flatMap(_.collectFirst { case join: Join => join }).flatMap { join =>
+        val on = join.condition.fold("")(" on " + _.sql)
+        JoinPolicy.objection(join).map(why => s"${operator.nodeName}$on stays Spark's: $why.")
+      }
+    case finished: CommandResultExec => reasons(finished.commandPhysicalPlan)
+    case operator => WriteReasons.of(operator)
+  }.flatten.distinct
+}
+
+object FallbackReasons {
+
+  /** Spares the user a second setting. Spark heads every plan with our title from then on, so wait for a first join. */
+  def showIn(session: SparkSession): Unit = {
+    val setting = SQLConf.EXTENDED_EXPLAIN_PROVIDERS.key
+    val providers = session.conf.get(setting, "").split(',').map(_.trim).filter(_.nonEmpty)
+    if (!providers.contains(classOf[FallbackReasons].getName)) {
+      session.conf.set(setting, (providers :+ classOf[FallbackReasons].getName).mkString(","))
+    }
+  }
+}

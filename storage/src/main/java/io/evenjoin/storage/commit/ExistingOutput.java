@@ -1,0 +1,70 @@
+package io.evenjoin.storage.commit;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Store;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * What an existing output folder holds, apart from markers such as {@code _SUCCESS} and the folders of appends.
+ * A result's file names carry its
+ * job's id, so equal occupants are the same result.
+ */
+record ExistingOutput(Set<Store.Entry> entries) {
+    private static final Pattern MARKER =
+            Pattern.compile("_SUCCESS|_manifest\\.json|_(common_)?metadata|_(started|committed)_\\w+|\\..*\\.crc");
+
+    static Optional<ExistingOutput> of(Store store, String folder) throws IOException {
+        return PartitionFolders.list(store, folder).map(ExistingOutput::of);
+    }
+
+    static ExistingOutput of(List<Store.Entry> listing) {
+        return new ExistingOutput(
+                listing.stream().filter(entry -> !isMarker(entry)).collect(toSet()));
+    }
+
+    boolean isExactly(List<DataFile> files) {
+        return entries.stream()
+                .filter(entry -> !isAside(entry))
+                .collect(toSet())
+                .equals(files.stream()
+                        .map(file -> new Store.Entry(file.name(), false, file.bytes()))
+                        .collect(toSet()));
+    }
+
+    /** Something that is no part of a result or of a Parquet table, and that overwriting must therefore not destroy. */
+    Optional<String> stranger() {
+        return entries.stream()
+                .filter(entry ->
+                        entry.folder() || !(entry.name().endsWith(".parquet") || FileKind.isPacked(entry.name())))
+                .map(Store.Entry::name)
+                .sorted()
+                .findFirst();
+    }
+
+    /** The first of its partition folders that holds anything. */
+    Optional<String> partition() {
+        return entries.stream()
+                .map(Store.Entry::name)
+                .filter(path -> path.contains("/"))
+                .map(path -> path.substring(0, path.indexOf('/')))
+                .sorted()
+                .findFirst();
+    }
+
+    private static boolean isMarker(Store.Entry entry) {
+        String name = DataFile.baseName(entry.name());
+        return JobFolder.belongsToAnAppend(name)
+                || (!entry.folder() && MARKER.matcher(name).matches());
+    }
+
+    /** Someone's file, such as {@code _notes.txt}, that no reader takes for data. */
+    private static boolean isAside(Store.Entry entry) {
+        return !entry.folder() && DataFile.baseName(entry.name()).startsWith("_") && !FileKind.isPacked(entry.name());
+    }
+}

@@ -1,0 +1,79 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.storage.parquet.FileSource;
+import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.conf.Configuration;
+
+/**
+ * A staging folder on a local disk or HDFS. Tasks cannot create it, and so can write nothing once it is gone.
+ *
+ * @param hadoopSettings those that are not Hadoop's defaults. They are few enough to travel with each task, whereas a
+ *     broadcast might have to be fetched from a worker that has since been cut off.
+ */
+public record StagingFolder(URI root, String folder, String jobId, Map<String, String> hadoopSettings)
+        implements StagingArea {
+    public static StagingFolder of(URI root, String folder, String jobId, Configuration hadoop) {
+        Map<String, String> settings = new HashMap<>();
+        if (!Store.isLocal(root)) {
+            hadoop.forEach(setting -> settings.put(setting.getKey(), setting.getValue()));
+            Defaults.HADOOP.forEach(setting -> settings.remove(setting.getKey(), setting.getValue()));
+        }
+        return new StagingFolder(root, folder, jobId, settings);
+    }
+
+    /** @param attemptName unique within the job */
+    public FileSource filesOf(String attemptName) {
+        return filesOf(FileKind.PLAIN, attemptName);
+    }
+
+    @Override
+    public FileSource filesOf(FileKind kind, String attemptName) {
+        AtomicInteger files = new AtomicInteger();
+        return () -> {
+            // With the job's id in every name, a reader that listed an overwritten result can open no file of the new.
+            String name = kind.name(attemptName + "-" + files.getAndIncrement() + "-" + jobId);
+            return new NewFile(name, Store.at(root, this::hadoop).create(folder + "/" + name));
+        };
+    }
+
+    @Override
+    public long writtenBytes() {
+        try {
+            return Store.at(root, this::hadoop).list(folder).orElse(List.of()).stream()
+                    .mapToLong(Store.Entry::bytes)
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public boolean isLocal() {
+        return Store.isLocal(root);
+    }
+
+    private Configuration hadoop() {
+        Configuration hadoop = new Configuration(Defaults.HADOOP);
+        hadoop.setClassLoader(StagingFolder.class.getClassLoader());
+        hadoopSettings.forEach(hadoop::set);
+        return hadoop;
+    }
+
+    /** Parsed once in a process, and never for a local disk. No machine's own site files count. */
+    private static final class Defaults {
+        static final Configuration HADOOP = new Configuration(false);
+
+        static {
+            HADOOP.addResource("core-default.xml");
+            HADOOP.size();
+        }
+    }
+}

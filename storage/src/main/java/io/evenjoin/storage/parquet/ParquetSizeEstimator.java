@@ -1,0 +1,47 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.size.Size;
+import io.evenjoin.core.size.TileSizeEstimator;
+import java.io.OutputStream;
+
+/** Weighs pieces by writing them to nowhere. */
+public record ParquetSizeEstimator(ResultLayout layout) implements TileSizeEstimator {
+    @Override
+    public int blockRows() {
+        return TileWriter.stripRows(layout.limits().maxGroupRows());
+    }
+
+    @Override
+    public Size weigh(OutputBatches pieces, double taskRows) {
+        long overheadBytes = ResultWriter.writeEmpty(layout, new Nowhere()).bytes();
+        Nowhere files = new Nowhere();
+        try (ResultWriter writer = new ResultWriter(layout, files)) {
+            // Row groups grow as a task goes on.
+            writer.assumeEarlierRows((long) Math.min(taskRows / 2, Long.MAX_VALUE / 2.0));
+            long rows = 0;
+            for (OutputBatch piece; !files.hasGroup && (piece = pieces.next()) != null; rows += piece.rows()) {
+                writer.accept(piece);
+            }
+            long bytes = writer.finish().stream()
+                    .mapToLong(file -> file.bytes() - overheadBytes)
+                    .sum();
+            return new Size((double) rows, (double) bytes);
+        }
+    }
+
+    private static final class Nowhere implements FileSource {
+        private boolean hasGroup;
+
+        @Override
+        public NewFile create() {
+            return new NewFile("trial", OutputStream.nullOutputStream());
+        }
+
+        @Override
+        public void written(long rows, long bytes) {
+            hasGroup = true;
+        }
+    }
+}

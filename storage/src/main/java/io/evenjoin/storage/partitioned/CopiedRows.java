@@ -1,0 +1,108 @@
+package io.evenjoin.storage.partitioned;
+
+import static io.evenjoin.core.result.RowPairs.PADDING;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.BatchSerializer;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.result.Tile.Chunk;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Copies of some rows of both sides, which outlast the piece that they came in. They stand either for their product, or
+ * for pairs: the first left row beside the first right row, and so on.
+ */
+final class CopiedRows {
+    private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES;
+
+    private final Both<List<ColumnType>> shapes;
+    private final Both<BatchBuilder> sides;
+    private boolean product;
+
+    CopiedRows(Both<List<ColumnType>> shapes) {
+        this.shapes = shapes;
+        this.sides = shapes.map(ofSide -> new BatchBuilder(ofSide, 0));
+    }
+
+    void addPairs(Chunk left, Chunk right) {
+        copy(Side.LEFT, left);
+        copy(Side.RIGHT, right);
+    }
+
+    void setProduct(Chunk left, Chunk right) {
+        clear(true);
+        addPairs(left, right);
+    }
+
+    byte[] pack(BatchSerializer packer) {
+        Both<Batch> batches = sides.map(BatchBuilder::build);
+        Both<byte[]> packed = batches.map(batch -> packer.pack(batch, 0, batch.rows()));
+        ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + packed.left().length + packed.right().length);
+        bytes.put((byte) (product ? 1 : 0));
+        for (Side side : Side.values()) {
+            bytes.putInt(batches.on(side).rows()).putInt(packed.on(side).length).put(packed.on(side));
+        }
+        return bytes.array();
+    }
+
+    /** The piece is valid until this slab next changes. */
+    OutputBatch unpack(ByteBuffer bytes) {
+        clear(bytes.get() == 1);
+        for (Side side : Side.values()) {
+            int rows = bytes.getInt();
+            byte[] ofSide = new byte[bytes.getInt()];
+            bytes.get(ofSide);
+            sides.on(side).unpack(ofSide, rows);
+        }
+        return piece(sides.left().build(), sides.right().build());
+    }
+
+    private OutputBatch piece(Batch left, Batch right) {
+        int rows = Math.max(left.rows(), right.rows());
+        int[] all = IntStream.range(0, rows).toArray();
+        if (product && left.rows() > 1 && right.rows() > 1) {
+            return new Tile(new Chunk(left, all, 0, left.rows()), new Chunk(right, all, 0, right.rows()));
+        }
+        // A product with a single row on one side is no tile, but that row beside each of the others.
+        return new RowPairs(
+                left, left.rows() == 1 ? new int[rows] : all, right, right.rows() == 1 ? new int[rows] : all, rows);
+    }
+
+    private void clear(boolean forProduct) {
+        product = forProduct;
+        sides.left().clear();
+        sides.right().clear();
+    }
+
+    private void copy(Side side, Chunk rows) {
+        BatchBuilder copies = sides.on(side);
+        int[] positions = rows.positions();
+        for (int from = rows.from(), to = from; from < rows.to(); from = to) {
+            boolean padding = positions[from] == PADDING;
+            while (to < rows.to() && (positions[to] == PADDING) == padding) {
+                to++;
+            }
+            if (padding) {
+                appendNulls(side, to - from);
+            } else {
+                copies.gather(rows.batch(), positions, from, to);
+            }
+        }
+    }
+
+    private void appendNulls(Side side, int rows) {
+        for (int column = 0; column < shapes.on(side).size(); column++) {
+            for (int row = 0; row < rows; row++) {
+                sides.on(side).column(column).appendNull();
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.core.batch.Words;
+import java.util.Arrays;
+
+/**
+ * Parquet's hybrid of run lengths and bit packing, for levels, dictionary indexes and booleans. Each run starts with a
+ * varint:
+ *
+ * <pre>
+ *   count  &lt;&lt; 1 | 0    then one value, which is repeated
+ *   groups &lt;&lt; 1 | 1    then 8 packed values for each group
+ * </pre>
+ */
+final class RleBitPackingDecoder implements Decoder {
+    private final Cursor input;
+    private final int widthBits;
+    private long leftInRun;
+    private boolean packed;
+    private long repeatedValue;
+    private long nextBit;
+
+    RleBitPackingDecoder(Cursor input, int widthBits) {
+        MalformedFileException.unless(widthBits <= Integer.SIZE, "packed values are wider than 32 bits");
+        this.input = input;
+        this.widthBits = widthBits;
+    }
+
+    /** Reads values of up to 56 bits. */
+    static void unpack(byte[] bytes, long firstBit, int widthBits, long[] values, int from, int to) {
+        long mask = (1L << widthBits) - 1;
+        long bit = firstBit;
+        for (int i = from; i < to; i++) {
+            values[i] = Words.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask;
+            bit += widthBits;
+        }
+    }
+
+    @Override
+    public void read(long[] values, int count) {
+        int done = 0;
+        while (done < count) {
+            ensureRun();
+            int taken = (int) Math.min(leftInRun, count - done);
+            if (packed) {
+                unpack(input.bytes(), nextBit, widthBits, values, done, done + taken);
+                nextBit += (long) taken * widthBits;
+            } else {
+                Arrays.fill(values, done, done + taken, repeatedValue);
+            }
+            leftInRun -= taken;
+            done += taken;
+        }
+    }
+
+    /** Skips the next values if one run says that they all equal this one. */
+    boolean skipIfAll(long value, int count) {
+        ensureRun();
+        boolean all = !packed && repeatedValue == value && leftInRun >= count;
+        if (all) {
+            leftInRun -= count;
+        }
+        return all;
+    }
+
+    private void ensureRun() {
+        while (leftInRun == 0) {
+            long header = input.readVarint();
+            long length = (header & 0xffffffffL) >>> 1;
+            packed = (header & 1) == 1;
+            if (packed) {
+                // Some writers leave out the padding of the last group.
+                long bytes = Math.min(length * widthBits, input.remaining());
+                nextBit = (long) input.advance(bytes) * Byte.SIZE;
+                leftInRun = widthBits == 0 ? length * Byte.SIZE : bytes * Byte.SIZE / widthBits;
+            } else {
+                repeatedValue = input.readNumber((widthBits + 7) / Byte.SIZE);
+                leftInRun = length;
+            }
+        }
+    }
+}

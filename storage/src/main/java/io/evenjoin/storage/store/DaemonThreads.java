@@ -1,0 +1,31 @@
+package io.evenjoin.storage.store;
+
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.LoggerFactory;
+
+/** Threads that may be stuck on a disk or a network, and must not keep the process alive. */
+public final class DaemonThreads {
+    private DaemonThreads() {}
+
+    /** For something whose content no longer matters. */
+    public static void closeInBackground(AutoCloseable abandoned) {
+        Runnable close = () -> {
+            try {
+                abandoned.close();
+            } catch (Exception e) {
+                LoggerFactory.getLogger(DaemonThreads.class).debug("Could not close", e);
+            }
+        };
+        named("evenjoin-close").newThread(close).start();
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // It would inherit a task's low one.
+    public static ThreadFactory named(String name) {
+        return work -> {
+            Thread thread = new Thread(work, name);
+            thread.setDaemon(true);
+            thread.setPriority(Thread.NORM_PRIORITY);
+            return thread;
+        };
+    }
+}
