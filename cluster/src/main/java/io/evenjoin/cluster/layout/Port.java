@@ -1,5 +1,7 @@
 package io.evenjoin.cluster.layout;
 
+import java.time.Instant;
+
 /** Every port of a cluster, in order from its first. Nodes differ by address, so all use the same ports. */
 public enum Port {
     MASTER,
@@ -24,4 +26,16 @@ public enum Port {
     static final int FIRST_SHARED = 20;
 
     static final int COUNT = 200;
+
+    private static final int FIRST_DRIVER = 80;
+    private static final int DRIVER_PORTS = 100;
+
+    /**
+     * The offset at which a driver that starts now looks for a free port. It changes every two seconds, because the master
+     * knows an application by its driver's address: when a connection of an earlier driver on the same port closes late, as
+     * after a network cut, the master drops the new application without telling it.
+     */
+    static int ofDriver(Instant start) {
+        return FIRST_DRIVER + Math.floorMod(start.getEpochSecond() / 2, DRIVER_PORTS);
+    }
 }

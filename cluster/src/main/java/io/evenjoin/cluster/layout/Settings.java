@@ -5,6 +5,7 @@ import static io.evenjoin.cluster.layout.Cluster.NAME_SERVICE;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
@@ -49,7 +50,7 @@ public final class Settings {
         String firstSharedPort = Integer.toString(cluster.firstPort() + Port.FIRST_SHARED);
         settings.put("spark.master", cluster.masterUrl());
         settings.put("spark.driver.host", client.host());
-        settings.put("spark.driver.port", firstSharedPort);
+        settings.put("spark.driver.port", Integer.toString(cluster.firstPort() + Port.ofDriver(Instant.now())));
         settings.put("spark.blockManager.port", firstSharedPort);
         settings.put("spark.port.maxRetries", Integer.toString(Port.COUNT - Port.FIRST_SHARED - 1));
         cluster.secret().ifPresent(secret -> settings.put("spark.authenticate.secret", secret));
