@@ -2,7 +2,7 @@ package io.evenjoin.cli.session;
 
 import io.evenjoin.reference.JobRunner;
 import io.evenjoin.spark.failure.JobMonitor;
-import io.evenjoin.spark.run.TaskResults;
+import io.evenjoin.spark.stage.TaskResults;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.spark.run.SinkFactory;
-import io.evenjoin.spark.run.TaskMemory;
+import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.ResultWriter;

@@ -7,8 +7,8 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.{JoinProgress, JoinReport}
 import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.core.spec.{JoinType, Packing}
+import io.evenjoin.spark.execution.{JoinInput, JoinRun}
 import io.evenjoin.spark.rows.{Expressions, Operands}
-import io.evenjoin.spark.run.{JoinInput, JoinRun}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}

@@ -1,0 +1,30 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.spec.Tuning;
+import java.util.List;
+import java.util.Optional;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+
+/** One input of a join. */
+public interface JoinInput {
+    enum Coverage {
+        ALL,
+        /** A table that knows its {@link JoinInput#sizesByPartition} may leave out rows, evenly over each partition. */
+        SAMPLE
+    }
+    /**
+     * These columns of every row, in batches of the tuning's size, each valid until the next is asked for. The
+     * partitions are the same whatever the columns. Under {@link Coverage#ALL}, a partition that is computed again has its
+     * rows in the same order.
+     */
+    RDD<Batch> scan(List<Attribute> columns, Tuning tuning, Coverage coverage);
+
+    /** How many rows each partition has, and about how many bytes, if that is known without reading them. */
+    Optional<List<Volume>> sizesByPartition(Tuning tuning);
+
+    /** Its size in files, or zero if that is unknown. */
+    long storedBytes();
+}

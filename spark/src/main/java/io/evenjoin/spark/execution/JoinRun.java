@@ -1,0 +1,295 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.aggregate.PartialAggregate;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.join.PairFilter;
+import io.evenjoin.core.key.KeyHash;
+import io.evenjoin.core.plan.Forecaster;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.plan.TaskCost;
+import io.evenjoin.core.profile.ExactKeyCounts;
+import io.evenjoin.core.profile.KeySampler;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.Forecast;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.round.Rounds;
+import io.evenjoin.core.round.RowAccounting;
+import io.evenjoin.core.size.Cluster;
+import io.evenjoin.core.size.Draw;
+import io.evenjoin.core.size.ResultSizeEstimator;
+import io.evenjoin.core.size.RowSample;
+import io.evenjoin.core.size.Sampler;
+import io.evenjoin.core.size.SizeForecast;
+import io.evenjoin.core.size.TileSizeEstimator;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.Packing;
+import io.evenjoin.spark.execution.JoinInput.Coverage;
+import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.rows.Operands;
+import io.evenjoin.spark.rows.OutputRows;
+import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.stage.LiveWorkers;
+import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.StageRunner;
+import io.evenjoin.spark.stage.Timeline;
+import io.evenjoin.spark.stage.WorkRdd;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.internal.SQLConf;
+import org.slf4j.LoggerFactory;
+
+/** One execution of the operator, on the driver. */
+public final class JoinRun implements AutoCloseable {
+    /** Rows take about this many times more room in memory than in Parquet. */
+    private static final double EXPANSION = 2.5;
+
+    private final SparkContext spark;
+    private final Operands operands;
+    private final Both<JoinInput> tables;
+    private final LiveWorkers workers;
+    private final JoinSpec spec;
+    private final RowAccounting ledger;
+    private final Timeline timeline;
+    private final StageRunner runner;
+    private final Runnable check;
+    private List<Long> rowsByScanTask = List.of();
+    private DoubleConsumer pairsWatcher = pairs -> {};
+
+    private interface Pass<T> extends Serializable {
+        T over(Rows rows, SideLayout layout);
+    }
+
+    /** @param check runs after the last round, and may fail the join before its result is released */
+    public JoinRun(
+            SparkContext spark,
+            SQLConf conf,
+            Operands operands,
+            Both<JoinInput> tables,
+            Packing packing,
+            JoinProgress progress,
+            Runnable check) {
+        this.check = check;
+        this.spark = spark;
+        this.operands = operands;
+        this.tables = tables;
+        workers = new LiveWorkers(spark);
+        long seed = Setting.SEED.number(conf);
+        KeyHash hash = seed == 0 ? KeyHash.random() : KeyHash.of(seed);
+        spec = operands.spec(Tunings.of(spark, conf, workers.now().size()), packing, hash);
+        ledger = new RowAccounting(spec);
+        timeline = new Timeline(spark, spec, progress);
+        runner = new StageRunner(spark, conf, workers, ledger.loads(), timeline);
+    }
+
+    public Profile profile() {
+        int stride = spec.tuning().sampleStride();
+        KeyHash hash = spec.hash();
+        Both<SideLayout> keys = operands.layouts().map(SideLayout::keysOnly);
+        Scans scans = Scans.of(spark, tables, keys, spec.tuning(), Coverage.SAMPLE);
+        List<Profile> parts = new ArrayList<>(passOver("profile", scans, keys, (rows, layout) -> {
+            KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride);
+            rows.batches().forEachRemaining(sampler::add);
+            return sampler.profile();
+        }));
+        for (int task = 0; task < parts.size(); task++) {
+            parts.set(task, scans.knownRows(task).map(parts.get(task)::scaledTo).orElse(parts.get(task)));
+        }
+        rowsByScanTask = parts.stream()
+                .map(part -> part.rows().left() + part.rows().right())
+                .toList();
+        return Profile.merge(parts);
+    }
+
+    public SizeForecast predict(Profile profile, TileSizeEstimator scale) {
+        List<ExactKeyCounts> byTask = census(profile);
+        ExactKeyCounts census = ExactKeyCounts.merge(byTask);
+        Forecast forecast = new Forecaster(planner(profile), profile)
+                .forecast(census, workers.now().size());
+        return new ResultSizeEstimator(planner(profile), scale, new SampleStages(), forecast, census)
+                .weigh(byTask.size());
+    }
+
+    /** The watcher is told after each routing how many pairs the heavy keys' tiles will visit in all. It may predict, and throw. */
+    public void watchPlannedPairs(DoubleConsumer watcher) {
+        pairsWatcher = watcher;
+    }
+
+    /** Runs the join into sinks, one for each attempt of a task. */
+    public <R extends Serializable> JoinOutcome<R> join(Profile profile, SinkFactory<R> sinks) {
+        SparkStages<R> stages = stages(new SinkOutput<>(sinks));
+        try {
+            Rounds.run(planner(profile), profile, stages, ledger);
+            check.run();
+            return new JoinOutcome<>(stages.receipts(), report(stages));
+        } finally {
+            stages.removeShuffles();
+        }
+    }
+
+    /**
+     * The result as a lazy RDD, after which this run is closed. Which rounds there are, and what must be padded, is known
+     * only once the tiles have run; so they run once now, writing nothing, and the RDD runs them again.
+     */
+    public RDD<InternalRow> rows(List<Attribute> output, Consumer<JoinReport> reader) {
+        SparkStages<Boolean> stages = runAndClose(new SinkOutput<>((attempt, memoryBytes) -> new Discard()), reader);
+        TaskWork work = stages.work();
+        return new MappedRdd<>(
+                stages.replay(),
+                (tiles, context) -> new OutputRows(
+                        work.join(tiles, outcome -> {}, context),
+                        work.operands().layouts(),
+                        output));
+    }
+
+    /** Runs the join, of {@link Packing#FOLDED}, and closes this run. A group may be in many of the folded rows. */
+    public RDD<InternalRow> folded(PartialAggregate fold, List<Attribute> output, Consumer<JoinReport> reader) {
+        PartialAggregateOutput folds = new PartialAggregateOutput(fold);
+        runAndClose(folds, reader);
+        return folds.rows(spark, output, spec.tuning().cores());
+    }
+
+    public JoinSpec spec() {
+        return spec;
+    }
+
+    /** Those whose tiles have been laid out so far, heaviest first. */
+    public List<HotKey> hotKeys() {
+        return ledger.hotKeys();
+    }
+
+    @Override
+    public void close() {
+        timeline.close();
+    }
+
+    /** The shuffles stay, for as long as an RDD may need them. */
+    private SparkStages<Boolean> runAndClose(TaskOutput<Boolean> outlet, Consumer<JoinReport> reader) {
+        try (this) {
+            SparkStages<Boolean> stages = stages(outlet);
+            Profile profile = profile();
+            Rounds.run(planner(profile), profile, stages, ledger);
+            check.run();
+            reader.accept(report(stages));
+            return stages;
+        }
+    }
+
+    private List<ExactKeyCounts> census(Profile profile) {
+        ExactKeyCounts.Request request = new Forecaster(planner(profile), profile).request();
+        return passOver(
+                "count",
+                operands.layouts().map(SideLayout::keysOnly),
+                (rows, layout) ->
+                        ExactKeyCounts.take(request, rows.side(), layout.key(), layout.labels(), rows.batches()));
+    }
+
+    private <T> List<T> passOver(String stage, Both<SideLayout> layouts, Pass<T> pass) {
+        return passOver(stage, Scans.of(spark, tables, layouts, spec.tuning(), Coverage.ALL), layouts, pass);
+    }
+
+    private <T> List<T> passOver(String stage, Scans scans, Both<SideLayout> layouts, Pass<T> pass) {
+        MappedRdd<Rows, T> tasks = new MappedRdd<>(scans.partitions(), (partition, context) -> {
+            Rows rows = partition.next();
+            return List.of(pass.over(rows, layouts.on(rows.side()))).iterator();
+        });
+        return runner.collect(stage, tasks, scans.demands(rowsByScanTask));
+    }
+
+    private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> outlet) {
+        Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning(), Coverage.ALL);
+        return new SparkStages<>(
+                spark,
+                runner,
+                new SparkStages.Setup<>(
+                        spec,
+                        operands,
+                        scans,
+                        scans.demands(rowsByScanTask),
+                        outlet,
+                        pairsWatcher.andThen(timeline::expect)));
+    }
+
+    public Planner planner(Profile profile) {
+        return new Planner(spec, Both.of(side -> rowBytes(side, profile.rows().on(side))));
+    }
+
+    private double rowBytes(Side side, long rows) {
+        double byTypes = operands.layouts().on(side).columns().stream()
+                .mapToInt(column -> Math.max(Long.BYTES, column.dataType().defaultSize()))
+                .sum();
+        return Math.max(byTypes, rows == 0 ? 0 : EXPANSION * tables.on(side).storedBytes() / rows);
+    }
+
+    private JoinReport report(SparkStages<?> stages) {
+        JoinReport report = new JoinReport(
+                ledger.counts(),
+                ledger.loads().report(workers.attendance()),
+                ledger.hotKeys(),
+                timeline.spans(),
+                ledger.rounds(),
+                ledger.spilledBytes(),
+                stages.shuffledBytes(),
+                ledger.sentRatio(stages.copies().refetchedBytes()),
+                spec.hash().seed());
+        report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
+        return report;
+    }
+
+    private final class SampleStages implements Cluster {
+        @Override
+        public List<Map<Draw, RowSample>> scan(String stage, Sampler sampler) {
+            return passOver(
+                    stage,
+                    operands.layouts(),
+                    (rows, layout) -> sampler.take(TaskContext.getPartitionId(), rows.side(), rows.batches()));
+        }
+
+        @Override
+        public <T> List<T> run(String stage, List<? extends Trial<T>> trials) {
+            Operands shipped = operands;
+            MappedRdd<Trial<T>, T> tasks = new MappedRdd<>(
+                    new WorkRdd<>(
+                            spark,
+                            List.of(),
+                            trials.stream().map(List::<Trial<T>>of).toList()),
+                    (trial, context) -> {
+                        PairFilter condition = shipped.filter();
+                        return List.of(trial.next().run(pairs -> {
+                                    context.killTaskIfInterrupted();
+                                    return condition.retain(pairs);
+                                }))
+                                .iterator();
+                    });
+            return runner.collect(stage, tasks, Collections.nCopies(trials.size(), new TaskCost(1, 0, List.of())));
+        }
+    }
+
+    private static final class Discard implements OutputSink<Boolean> {
+        @Override
+        public void accept(OutputBatch piece) {}
+
+        @Override
+        public Boolean finish() {
+            return true;
+        }
+
+        @Override
+        public void close() {}
+    }
+}

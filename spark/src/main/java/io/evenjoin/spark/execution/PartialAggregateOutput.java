@@ -1,0 +1,131 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.aggregate.PartialAggregate;
+import io.evenjoin.core.aggregate.PartialAggregator;
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.BatchSerializer;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.rows.JavaSerialized;
+import io.evenjoin.spark.rows.RowView;
+import io.evenjoin.spark.rows.ValueEncoding;
+import io.evenjoin.spark.shim.TaskMemory;
+import io.evenjoin.spark.stage.MappedRdd;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.rdd.UnionRDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.storage.StorageLevel;
+import scala.Option;
+
+/**
+ * Folds each task's pieces, and leaves the groups in Spark's cache on that worker's disk. So the tiles are joined once,
+ * and again only if the cache is lost.
+ *
+ * <pre>
+ *   tiles --> cached: groups, groups, ..., the attempt --+--> the attempt --> the driver's books
+ *                                                        +--> the groups --> rows, once all rounds have ended
+ * </pre>
+ */
+final class PartialAggregateOutput implements TaskOutput<Boolean> {
+    /** Millions of groups. Among more, few rows of a task would share one. */
+    private static final long MAX_MEMORY_BYTES = 256 << 20;
+
+    private final PartialAggregate fold;
+    private final List<RDD<Object>> stages = new ArrayList<>();
+
+    /** No record, since Spark may be set to cache with Kryo. */
+    private static final class Groups implements Serializable {
+        private static final long serialVersionUID = 1;
+
+        private final int rows;
+        private final byte[] packed;
+
+        Groups(Batch batch) {
+            rows = batch.rows();
+            packed = new BatchSerializer().pack(batch, 0, rows);
+        }
+    }
+
+    PartialAggregateOutput(PartialAggregate fold) {
+        this.fold = fold;
+    }
+
+    @Override
+    public MappedRdd<Object, Attempt<Boolean>> attempts(RDD<TilePlan> tasks, TaskWork work) {
+        PartialAggregate shipped = fold;
+        RDD<Object> cached = new MappedRdd<TilePlan, Object>(
+                        tasks, (tiles, context) -> fold(shipped, work, tiles, context))
+                .persist(StorageLevel.DISK_ONLY());
+        stages.add(cached);
+        return new MappedRdd<>(
+                cached, (values, context) -> Iterators.flatMap(values, PartialAggregateOutput::attemptIn));
+    }
+
+    /** In few partitions, since what comes next merges the groups of each, and shuffles those that remain. */
+    RDD<InternalRow> rows(SparkContext spark, List<Attribute> output, int partitions) {
+        RDD<Object> all = new UnionRDD<>(spark, Expressions.seq(stages), MappedRdd.anyTag());
+        return new MappedRdd<>(all.coalesce(partitions, false, Option.empty(), null), (values, context) -> {
+            RowView view = new RowView(output, column -> true);
+            UnsafeProjection projection = Expressions.projection(output.stream()
+                    .map(column -> Expressions.bind(column, output))
+                    .toList());
+            TaskMemory memory = TaskMemory.reserve(context, 0);
+            return Iterators.flatMap(values, value -> {
+                Batch batch = groupsIn(value, output);
+                memory.growTo(2 * batch.sizeBytes(0, batch.rows())); // Packed and unpacked.
+                return Iterators.map(
+                        IntStream.range(0, batch.rows()).iterator(), row -> projection.apply(view.at(batch, row)));
+            });
+        });
+    }
+
+    private static Iterator<Object> fold(
+            PartialAggregate fold, TaskWork work, Iterator<TilePlan> tiles, TaskContext context) {
+
+        List<TileOutcome> outcomes = new ArrayList<>();
+        OutputBatches pieces = work.join(tiles, outcomes::add, context);
+        TaskMemory memory = TaskMemory.reserve(context, Math.min(work.sinkMemoryBytes(), MAX_MEMORY_BYTES));
+        OutputBatches watched = () -> {
+            context.killTaskIfInterrupted();
+            return pieces.next();
+        };
+        List<Supplier<Iterator<Object>>> parts = List.of(
+                () -> Iterators.map(new PartialAggregator(fold, work.spec(), watched, memory.getUsed()), Groups::new),
+                () -> {
+                    memory.close();
+                    return List.<Object>of(new JavaSerialized<>(Attempt.ended(outcomes, true, context)))
+                            .iterator();
+                });
+        return Iterators.flatMap(parts.iterator(), Supplier::get);
+    }
+
+    @SuppressWarnings("unchecked")
+    private static Iterator<Attempt<Boolean>> attemptIn(Object value) {
+        return value instanceof JavaSerialized<?> attempt
+                ? List.of((Attempt<Boolean>) attempt.thaw()).iterator()
+                : Collections.emptyIterator();
+    }
+
+    private static Batch groupsIn(Object value, List<Attribute> output) {
+        BatchBuilder builder = new BatchBuilder(ValueEncoding.shapes(output), 0);
+        if (value instanceof Groups groups) {
+            builder.unpack(groups.packed, groups.rows);
+        }
+        return builder.build();
+    }
+}

@@ -1,0 +1,38 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.spark.stage.MappedRdd;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+
+/** Gives each attempt's pieces to a sink of its own. */
+record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializable {
+    @Override
+    public MappedRdd<TilePlan, Attempt<R>> attempts(RDD<TilePlan> tasks, TaskWork work) {
+        return new MappedRdd<>(
+                tasks,
+                (tiles, context) -> List.of(attempt(work, tiles, context)).iterator());
+    }
+
+    private Attempt<R> attempt(TaskWork work, Iterator<TilePlan> tiles, TaskContext context) {
+        List<TileOutcome> outcomes = new ArrayList<>();
+        String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
+        OutputBatches pieces = work.join(tiles, outcomes::add, context);
+        try (OutputSink<R> sink = sinks.open(name, work.sinkMemoryBytes())) {
+
+            for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
+                context.killTaskIfInterrupted();
+                sink.accept(piece);
+            }
+            return Attempt.ended(outcomes, sink.finish(), context);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.Task;
+import io.evenjoin.core.plan.TaskCost;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.round.Stages;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.execution.TaskOutput.Attempt;
+import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.rows.Operands;
+import io.evenjoin.spark.shuffle.BucketCache;
+import io.evenjoin.spark.shuffle.MapReports;
+import io.evenjoin.spark.shuffle.ShuffleFiles;
+import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.StageProgress;
+import io.evenjoin.spark.stage.StageRunner;
+import io.evenjoin.spark.stage.WorkRdd;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.RDD;
+import scala.Option;
+import scala.Product2;
+
+/** Runs the stages of core's rounds as Spark jobs, and keeps the receipts of the attempts that won. */
+final class SparkStages<R extends Serializable> implements Stages {
+    private final SparkContext spark;
+    private final StageRunner runner;
+    private final Setup<R> setup;
+    private final List<ShuffleDependency<Integer, Frame, Frame>> shuffles = new ArrayList<>();
+    private final List<R> receipts = new ArrayList<>();
+    private final List<List<TilePlan>> replay = new ArrayList<>();
+    private final BucketCache copies;
+    private long shuffledBytes;
+
+    record Setup<R>(
+            JoinSpec spec,
+            Operands operands,
+            Scans scans,
+            List<TaskCost> scanDemands,
+            TaskOutput<R> outlet,
+            DoubleConsumer expectedPairs) {}
+
+    SparkStages(SparkContext spark, StageRunner runner, Setup<R> setup) {
+        this.spark = spark;
+        this.runner = runner;
+        this.setup = setup;
+        copies = BucketCache.of(spark);
+    }
+
+    @Override
+    public ShuffleCounts routeInput(Routes routes) {
+        return route(
+                routes,
+                new MappedRdd<>(
+                        setup.scans().partitions(),
+                        (rows, context) -> List.of(List.of(rows.next())).iterator()),
+                setup.scanDemands());
+    }
+
+    @Override
+    public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
+        TaskWork work = work();
+        RDD<Fetch> fetches = new WorkRdd<>(
+                spark,
+                shuffles,
+                sources.stream().map(source -> List.of(source.fetch())).toList());
+        ShuffleCounts counts = route(
+                routes,
+                new MappedRdd<>(
+                        fetches,
+                        (fetch, context) ->
+                                List.of(work.reread(fetch.next(), context)).iterator()),
+                sources.stream().map(Source::demand).toList());
+        copies.removeAll();
+        return counts;
+    }
+
+    @Override
+    public void expect(double pairs) {
+        setup.expectedPairs().accept(pairs);
+    }
+
+    @Override
+    public List<Finished> join(String stage, List<Task> tasks) {
+        MappedRdd<?, Attempt<R>> attempts = setup.outlet()
+                .attempts(
+                        new WorkRdd<>(
+                                spark, shuffles, tasks.stream().map(Task::tiles).toList()),
+                        work());
+        List<Attempt<R>> winners =
+                runner.collect(stage, attempts, tasks.stream().map(Task::demand).toList());
+        for (int task = 0; task < tasks.size(); task++) {
+            receipts.add(winners.get(task).receipt());
+            shuffledBytes += winners.get(task).fetchedBytes();
+            replay.add(
+                    frozen(tasks.get(task).tiles(), winners.get(task).finished().outcomes()));
+        }
+        return winners.stream().map(Attempt::finished).toList();
+    }
+
+    List<R> receipts() {
+        return receipts;
+    }
+
+    BucketCache copies() {
+        return copies;
+    }
+
+    long shuffledBytes() {
+        return shuffledBytes;
+    }
+
+    /** The tiles of every round and stage as one RDD. Joining them again gives the same rows. */
+    RDD<TilePlan> replay() {
+        return new WorkRdd<>(spark, shuffles, replay);
+    }
+
+    TaskWork work() {
+        return new TaskWork(
+                setup.spec(),
+                setup.operands(),
+                new Shuffles(
+                        shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()),
+                copies,
+                spark.longAccumulator(StageProgress.PAIRS_TRIED));
+    }
+
+    void removeShuffles() {
+        copies.removeAll();
+        ShuffleFiles.remove(
+                spark, shuffles.stream().map(ShuffleDependency::shuffleId).toList());
+    }
+
+    private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> demands) {
+        ShuffleCounts counts = new ShuffleCounts(routes, demands.size());
+        MapReports reports = new MapReports(counts);
+        reports.register(spark, Option.empty(), false);
+        TaskWork work = work();
+        MappedRdd<List<Rows>, Product2<Integer, Frame>> mappers =
+                new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
+        shuffles.add(runner.shuffle(
+                "route " + routes.round(), mappers, demands, placed -> Shuffles.of(placed, routes.slots())));
+        return counts;
+    }
+
+    private static List<TilePlan> frozen(List<TilePlan> tiles, List<TileOutcome> outcomes) {
+        return IntStream.range(0, tiles.size())
+                .boxed()
+                .flatMap(tile -> outcomes.get(tile).replayOf(tiles.get(tile)).stream())
+                .toList();
+    }
+}

@@ -1,0 +1,140 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.join.PairFilter;
+import io.evenjoin.core.join.SpillableBuffer;
+import io.evenjoin.core.join.TaskResources;
+import io.evenjoin.core.join.TileJoin;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.shuffle.Mapper;
+import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.rows.Operands;
+import io.evenjoin.spark.shim.ExecutorDisk;
+import io.evenjoin.spark.shim.TaskMemory;
+import io.evenjoin.spark.shuffle.BucketCache;
+import io.evenjoin.spark.shuffle.MapReports;
+import io.evenjoin.spark.shuffle.ShuffleBlockReader;
+import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.stage.LiveWorkers;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.spark.TaskContext;
+import org.apache.spark.util.LongAccumulator;
+import scala.Product2;
+
+/** What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle. */
+record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache copies, LongAccumulator pairsTried)
+        implements Serializable {
+    /** With less a task would only crawl, so it reserves this much before anything else. */
+    private static final long MIN_WORKSPACE_BYTES = 4 << 20;
+
+    /** One side's rows for a mapper; see {@link Mapper.Input}. */
+    record Rows(Side side, Iterator<Batch> batches) {}
+
+    Iterator<Product2<Integer, Frame>> route(
+            Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
+        TaskMemory memory = TaskMemory.reserve(context, Mapper.memoryBytes(spec, routes));
+        List<Mapper> mappers = new ArrayList<>();
+        Iterator<Frame> blocks = Iterators.flatMap(inputs.iterator(), rows -> {
+            Mapper.Input input = new Mapper.Input(
+                    rows.side(),
+                    rows.batches(),
+                    operands.layouts().on(rows.side()).labels());
+            mappers.add(new Mapper(spec, routes, context.partitionId(), input));
+            return mappers.get(mappers.size() - 1);
+        });
+        Iterator<Frame> parcels = ShuffleBlockReader.withEndMarkers(blocks, context.partitionId());
+        return Iterators.thenRun(Iterators.map(parcels, block -> Shuffles.record(block, context)), () -> {
+            reports.add(new MapReports.Entry(LiveWorkers.self().name(), Mapper.report(context.partitionId(), mappers)));
+            memory.close();
+        });
+    }
+
+    /** Rows of an earlier round, in their stable order. The workspace lasts as long as the task. */
+    List<Rows> reread(Fetch fetch, TaskContext context) {
+        long bytes = Math.min(3 * fetch.bytes(), spec.tuning().taskMemoryBytes() / 3);
+        long kept = keepMinimum(context);
+        TaskResources workspace =
+                workspace(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), context);
+        Iterator<Frame> blocks = copies.find(fetch, context).orElseGet(() -> shuffles.read(fetch, context));
+        Both<SpillableBuffer> spools = SpillableBuffer.receive(spec, fetch, blocks, workspace);
+        copies.count(fetch, context);
+        return List.of(
+                new Rows(Side.LEFT, spools.left().batches()),
+                new Rows(Side.RIGHT, spools.right().batches()));
+    }
+
+    /** What {@link #join} leaves of the task's memory for whatever takes its pieces. */
+    long sinkMemoryBytes() {
+        return spec.tuning().taskMemoryBytes() / 3;
+    }
+
+    /** The pieces of each tile in turn. */
+    OutputBatches join(Iterator<TilePlan> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
+        PairFilter condition = operands.filter();
+
+        long kept = keepMinimum(context);
+        return OutputBatches.ofEach(() -> tiles, tile -> {
+            long wanted =
+                    TaskResources.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
+            TaskMemory memory =
+                    TaskMemory.reserve(context, Math.min(wanted, spec.tuning().taskMemoryBytes() * 2 / 3) - kept);
+            TaskResources workspace = workspace(kept + memory.getUsed(), context);
+            TileJoin join = new TileJoin(spec, counting(condition, tile), tile, workspace);
+            Iterator<Frame> blocks = shuffles.read(tile.fetch(), context);
+            // With all the memory that it wanted, the workspace has room for the blocks until the tile ends.
+            List<Frame> held = new ArrayList<>();
+            if (copies.wanted()
+                    && tile instanceof TilePlan.Bucket
+                    && tile.fetch().round() == 1
+                    && kept + memory.getUsed() >= wanted) {
+                blocks.forEachRemaining(held::add);
+            }
+            return join.join(held.isEmpty() ? blocks : held.iterator()).thenRun(() -> {
+                if (!held.isEmpty() && join.outcome().passesRowsOn()) {
+                    copies.keep(tile.fetch(), held);
+                }
+                outcomes.accept(join.outcome());
+
+                workspace.close();
+                memory.close();
+            });
+        });
+    }
+
+    /** Counts pairs as the tile's plan did: by its candidates, or by its output once that is known and it needs no budget. */
+    private PairFilter counting(PairFilter condition, TilePlan tile) {
+        boolean byOutput =
+                tile instanceof TilePlan.Chunks chunks && chunks.budget().equals(Volume.UNLIMITED);
+        return candidates -> {
+            int passed = condition.retain(candidates);
+            pairsTried.add(byOutput ? passed : candidates.count());
+            return passed;
+        };
+    }
+
+    private long keepMinimum(TaskContext context) {
+        return TaskMemory.keepMinimum(
+                context, Math.min(MIN_WORKSPACE_BYTES, spec.tuning().taskMemoryBytes() / 3));
+    }
+
+    private static TaskResources workspace(long memoryBytes, TaskContext context) {
+        TaskResources workspace = new TaskResources(memoryBytes, new ExecutorDisk(), context::killTaskIfInterrupted);
+        context.addTaskCompletionListener(ended -> {
+            workspace.close();
+        });
+        return workspace;
+    }
+}

@@ -1,0 +1,55 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.stage.LiveWorkers;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.internal.SQLConf;
+
+/** Works out the sizes of a join from the settings and the cluster. */
+final class Tunings {
+    /** As Spark's memory manager has them. */
+    private static final long RESERVED_BYTES = 300L << 20;
+
+    private static final double DEFAULT_MEMORY_FRACTION = 0.6;
+
+    /** The limit of those settings that arrays are sized by. */
+    private static final int MAX_ALLOCATED_FOR = 1 << 20;
+
+    private Tunings() {}
+
+    static Tuning of(SparkContext spark, SQLConf conf, int workers) {
+        int cores = spark.defaultParallelism();
+        long heapBytes = spark.isLocal() ? Runtime.getRuntime().maxMemory() : (long) spark.executorMemory() << 20;
+        double poolBytes =
+                (heapBytes - RESERVED_BYTES) * spark.conf().getDouble("spark.memory.fraction", DEFAULT_MEMORY_FRACTION);
+        long coreShareBytes = (long) (poolBytes / LiveWorkers.coresPerWorker(spark, workers));
+        int plannedCores =
+                Setting.CORES.number(conf) == 0 ? cores : (int) within(1, MAX_ALLOCATED_FOR, Setting.CORES, conf);
+        return new Tuning(
+                plannedCores,
+                Setting.TASK_MEMORY_BYTES.number(conf) == 0
+                        ? coreShareBytes
+                        : within(1024, Long.MAX_VALUE, Setting.TASK_MEMORY_BYTES, conf),
+                (int) within(1, MAX_ALLOCATED_FOR, Setting.BATCH_ROWS, conf),
+                (int) within(1, Integer.MAX_VALUE, Setting.MIN_TASK_ROWS, conf),
+                (int) within(2, MAX_ALLOCATED_FOR, Setting.MAX_FAN_OUT, conf),
+                (int) within(1, Integer.MAX_VALUE, Setting.SAMPLE_STRIDE, conf),
+                Setting.MAX_BUCKETS.number(conf) == 0
+                        ? Tuning.usualMaxBuckets(plannedCores)
+                        : (int) within(1, MAX_ALLOCATED_FOR, Setting.MAX_BUCKETS, conf));
+    }
+
+    private static long within(long least, long most, Setting setting, SQLConf conf) {
+        long value = setting.number(conf);
+        if (value < least || value > most) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    setting.key() + " is " + value + ".",
+                    "Give it a value from " + least + " to " + most + ".");
+        }
+        return value;
+    }
+}

@@ -1,7 +1,0 @@
-package io.evenjoin.spark.run;
-
-import io.evenjoin.core.report.JoinReport;
-import java.util.List;
-
-/** @param receipts those of the winning attempts, and no others */
-public record JoinOutcome<R>(List<R> receipts, JoinReport report) {}

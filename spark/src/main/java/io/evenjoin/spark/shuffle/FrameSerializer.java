@@ -1,0 +1,140 @@
+package io.evenjoin.spark.shuffle;
+
+import io.evenjoin.core.shuffle.Frame;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.Serializable;
+import java.nio.ByteBuffer;
+import org.apache.spark.serializer.DeserializationStream;
+import org.apache.spark.serializer.SerializationStream;
+import org.apache.spark.serializer.Serializer;
+import org.apache.spark.serializer.SerializerInstance;
+import org.apache.spark.unsafe.Platform;
+import org.slf4j.LoggerFactory;
+import scala.reflect.ClassTag;
+
+/**
+ * Puts blocks through Spark's shuffle as they are. The key is a block's slot, which its header already has. Spark tells
+ * the end of a stream and a failed fetch by the IOException, so those are thrown unwrapped.
+ */
+final class FrameSerializer extends Serializer implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public boolean supportsRelocationOfSerializedObjects() {
+        return true;
+    }
+
+    @Override
+    public SerializerInstance newInstance() {
+        return new Instance();
+    }
+
+    private static final class Instance extends SerializerInstance {
+        @Override
+        public SerializationStream serializeStream(OutputStream output) {
+            return new Writer(new DataOutputStream(output));
+        }
+
+        @Override
+        public DeserializationStream deserializeStream(InputStream input) {
+            return new Reader(new DataInputStream(new BufferedInputStream(input)));
+        }
+
+        @Override
+        public <T> ByteBuffer serialize(T value, ClassTag<T> tag) {
+            throw new UnsupportedOperationException("streams only");
+        }
+
+        @Override
+        public <T> T deserialize(ByteBuffer bytes, ClassTag<T> tag) {
+            throw new UnsupportedOperationException("streams only");
+        }
+
+        @Override
+        public <T> T deserialize(ByteBuffer bytes, ClassLoader loader, ClassTag<T> tag) {
+            throw new UnsupportedOperationException("streams only");
+        }
+    }
+
+    private static final class Writer extends SerializationStream {
+        private final DataOutputStream output;
+
+        Writer(DataOutputStream output) {
+            this.output = output;
+        }
+
+        @Override
+        public <T> SerializationStream writeKey(T slot, ClassTag<T> tag) {
+            return this;
+        }
+
+        @Override
+        public <T> SerializationStream writeObject(T block, ClassTag<T> tag) {
+            unwrapped(() -> ((Frame) block).writeTo(output));
+            return this;
+        }
+
+        @Override
+        public void flush() {
+            unwrapped(output::flush);
+        }
+
+        @Override
+        public void close() {
+            unwrapped(output::close);
+        }
+    }
+
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+    private static final class Reader extends DeserializationStream {
+        private final DataInputStream input;
+
+        Reader(DataInputStream input) {
+            this.input = input;
+        }
+
+        @Override
+        public <T> T readKey(ClassTag<T> tag) {
+            return null;
+        }
+
+        @Override
+        public <T> T readObject(ClassTag<T> tag) {
+            try {
+                return (T) Frame.readFrom(input);
+            } catch (IOException e) {
+                Platform.throwException(e instanceof EOFException ? e : endAt(e));
+                throw new AssertionError("not reached", e);
+            }
+        }
+
+        /** Only the {@link ShuffleBlockReader} can tell Spark whose output is damaged. It finds that the parcel ends too soon. */
+        private static EOFException endAt(IOException damage) {
+            LoggerFactory.getLogger(FrameSerializer.class).warn("A shuffle block cannot be read", damage);
+            return new EOFException();
+        }
+
+        @Override
+        public void close() {
+            unwrapped(input::close);
+        }
+    }
+
+    private interface Io {
+        void run() throws IOException;
+    }
+
+    private static void unwrapped(Io io) {
+        try {
+            io.run();
+        } catch (IOException e) {
+            Platform.throwException(e);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.evenjoin.spark.stage;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.evenjoin.core.plan.LoadCap;
+import io.evenjoin.core.plan.Worker;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The driver's view of one running stage, from which it says which executors must decline a task; see {@link PlacedRdd}.
+ *
+ * <p>A task waits only for workers that are available: those that run a task of this stage, or lately did. So a worker
+ * that Spark has excluded, or that another query keeps busy, delays a stage by no more than the given wait.
+ */
+final class TaskPlacement {
+    private final Optional<LoadCap> loadCap;
+    private final long waitMillis;
+    private final LongSupplier clockMillis;
+    private final Map<String, Worker> live = new HashMap<>();
+    private final Map<String, Long> lastActiveMillis = new HashMap<>();
+    private final Map<Long, Attempt> running = new HashMap<>();
+    private final Map<Integer, List<String>> decliningByTask = new HashMap<>();
+    private final Map<Integer, Long> firstDeclinedMillis = new HashMap<>();
+    private final LongSummaryStatistics taskMillis = new LongSummaryStatistics();
+    private final BitSet finished = new BitSet();
+    private boolean paused;
+    private boolean ended;
+
+    private record Attempt(int task, Worker worker, long startMillis) {}
+
+    /** @param loadCap none if the stage began without workers, as it may under dynamic allocation */
+    TaskPlacement(Optional<LoadCap> loadCap, Duration wait, LongSupplier clockMillis) {
+        this.loadCap = loadCap;
+        this.waitMillis = wait.toMillis();
+        this.clockMillis = clockMillis;
+    }
+
+    /** Once the stage has ended, Spark alone places the tasks that make lost output again. */
+    synchronized Optional<Worker> preferred(int task) {
+        return loadCap.filter(any -> !ended).map(cap -> cap.preferred(task)).filter(live::containsValue);
+    }
+
+    /** Returns the ids of the executors that must decline this attempt of a task. */
+    synchronized List<String> launch(int task) {
+        List<String> declining = live.values().stream()
+                .filter(admits(task).negate())
+                .map(Worker::id)
+                .toList();
+        decliningByTask.put(task, declining);
+        return declining;
+    }
+
+    /** @param tooFew whether they are fewer than the job's quorum; then they all decline, or they would get all the load */
+    synchronized void setWorkers(List<Worker> workers, boolean tooFew) {
+        live.clear();
+        for (Worker worker : workers) {
+            live.put(worker.id(), worker);
+            lastActiveMillis.putIfAbsent(worker.id(), clockMillis.getAsLong());
+        }
+        paused = tooFew;
+    }
+
+    synchronized void started(long attemptId, int task, Worker executor) {
+        Worker worker = live.getOrDefault(executor.id(), executor);
+        if (decliningByTask.getOrDefault(task, List.of()).contains(worker.id())) {
+            firstDeclinedMillis.putIfAbsent(task, clockMillis.getAsLong());
+        } else {
+            running.put(attemptId, new Attempt(task, worker, clockMillis.getAsLong()));
+            loadCap.ifPresent(cap -> cap.assign(task, worker));
+        }
+    }
+
+    synchronized void ended(long attemptId, int task, boolean succeeded) {
+        Attempt attempt = running.remove(attemptId);
+        if (succeeded) {
+            finished.set(task);
+            decliningByTask.remove(task);
+        }
+        if (attempt != null) {
+            lastActiveMillis.put(attempt.worker().id(), clockMillis.getAsLong());
+            if (succeeded) {
+                taskMillis.accept(clockMillis.getAsLong() - attempt.startMillis());
+                loadCap.ifPresent(cap -> cap.assign(task, attempt.worker()));
+            } else if (!finished.get(task) && attemptsOf(task).findAny().isEmpty()) {
+                loadCap.ifPresent(cap -> cap.assign(task, cap.preferred(task)));
+            }
+        }
+    }
+
+    /** Those of this many tasks of which no attempt has succeeded. */
+    synchronized List<Integer> unfinished(int tasks) {
+        return IntStream.range(0, tasks)
+                .filter(task -> !finished.get(task))
+                .boxed()
+                .toList();
+    }
+
+    synchronized void end() {
+        ended = true;
+    }
+
+    private Predicate<Worker> admits(int task) {
+        if (ended || paused || loadCap.isEmpty()) {
+            return worker -> ended || !paused;
+        }
+        Set<Worker> available = available();
+        // Spark starts no speculative attempt beside the attempt that is late.
+        boolean speculative =
+                available.removeAll(attemptsOf(task).map(Attempt::worker).collect(toSet()));
+        boolean urgent = speculative || !available.contains(loadCap.get().preferred(task)) || isOverdue(task);
+        return urgent
+                ? loadCap.get().admitsUrgently(task, live.size(), available)
+                : loadCap.get().admits(task, live.size());
+    }
+
+    private Set<Worker> available() {
+        Set<Worker> busy = running.values().stream().map(Attempt::worker).collect(toSet());
+        long sinceMillis = clockMillis.getAsLong() - waitMillis;
+        return live.values().stream()
+                .filter(worker -> busy.contains(worker) || lastActiveMillis.get(worker.id()) > sinceMillis)
+                .collect(toSet());
+    }
+
+    /** Whether the task could have been done by now, had it not been declined. */
+    private boolean isOverdue(int task) {
+        return firstDeclinedMillis.containsKey(task)
+                && (double) (clockMillis.getAsLong() - firstDeclinedMillis.get(task)) > taskMillis.getAverage();
+    }
+
+    private Stream<Attempt> attemptsOf(int task) {
+        return running.values().stream().filter(attempt -> attempt.task() == task);
+    }
+}

@@ -1,0 +1,57 @@
+package io.evenjoin.spark.stage;
+
+import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.rows.JavaSerialized;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import org.apache.spark.SimpleFutureAction;
+import org.apache.spark.rdd.RDD;
+import scala.collection.Iterator;
+import scala.runtime.AbstractFunction1;
+import scala.runtime.BoxedUnit;
+
+/** Collects the one value of each partition of an RDD, over as many Spark jobs as that takes. A task's first value wins. */
+public final class TaskResults<T> {
+    private final RDD<T> tasks;
+    private final Map<Integer, JavaSerialized<T>> results = new ConcurrentSkipListMap<>();
+
+    public TaskResults(RDD<T> tasks) {
+        this.tasks = tasks;
+    }
+
+    /** Starts a job for the partitions that have no value yet. */
+    public SimpleFutureAction<?> submitUnfinished() {
+        List<Integer> unfinished = IntStream.range(0, tasks.getNumPartitions())
+                .filter(task -> !results.containsKey(task))
+                .boxed()
+                .toList();
+        return tasks.context()
+                .submitJob(
+                        tasks,
+                        new OnlyValue<T>(),
+                        Expressions.<Object>seq(unfinished),
+                        (index, value) -> {
+                            results.putIfAbsent(unfinished.get((Integer) index), value);
+                            return BoxedUnit.UNIT;
+                        },
+                        () -> BoxedUnit.UNIT);
+    }
+
+    /** In the order of the partitions. */
+    public List<T> values() {
+        return results.values().stream().map(JavaSerialized::thaw).toList();
+    }
+
+    private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, JavaSerialized<T>>
+            implements Serializable {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public JavaSerialized<T> apply(Iterator<T> values) {
+            return new JavaSerialized<>(values.next());
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.evenjoin.spark.stage;
+
+import io.evenjoin.spark.rows.Expressions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.spark.Dependency;
+import org.apache.spark.Partition;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import scala.collection.Iterator;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** Hands each task its items of work. It depends on the shuffles that they read, so Spark recomputes what is lost. */
+public final class WorkRdd<T> extends RDD<T> {
+    private static final long serialVersionUID = 1;
+
+    private final transient List<List<T>> work;
+
+    private record Items(int index, List<?> items) implements Partition {}
+
+    public WorkRdd(SparkContext spark, List<? extends Dependency<?>> shuffles, List<List<T>> work) {
+        super(spark, Expressions.<Dependency<?>>seq(shuffles), MappedRdd.anyTag());
+        this.work = work;
+    }
+
+    @Override
+    public Partition[] getPartitions() {
+        return IntStream.range(0, work.size())
+                .mapToObj(index -> new Items(index, work.get(index)))
+                .toArray(Partition[]::new);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public Iterator<T> compute(Partition partition, TaskContext context) {
+        return CollectionConverters.asScala(((List<T>) ((Items) partition).items()).iterator());
+    }
+}

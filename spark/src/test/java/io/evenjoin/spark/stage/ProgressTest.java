@@ -1,0 +1,73 @@
+package io.evenjoin.spark.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.spark.operator.PlannedJoin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProgressTest {
+    private static final Semaphore SEEN = new Semaphore(0);
+    private static final AtomicLong ROWS_TO_PAUSE = new AtomicLong();
+
+    /**
+     * The running task stops after a twentieth of the join's pairs, until the driver has shown about that much of the way
+     * from 45% to 94%. The band's key is cut by range, and so is joined only in the second round.
+     */
+    @ParameterizedTest
+    @CsvSource({"r.t <= l.t, 4501500", "(l.t + r.t) % 100 = 0, 90000"})
+    void followsThePairsInsideARunningTask(String condition, long pairs) throws Exception {
+        List<Double> shown = new ArrayList<>();
+        SEEN.drainPermits();
+        ROWS_TO_PAUSE.set(pairs / 20);
+        try (SparkSession spark = SparkSession.builder()
+                .master("local[1]")
+                .config("spark.ui.enabled", "false")
+                .config("spark.executor.heartbeatInterval", "100ms")
+                .config("spark.log.level", "OFF")
+                .getOrCreate()) {
+            String side = "(SELECT id div 3000 k, id t FROM range(3000))";
+            JoinOutcome<Boolean> outcome = PlannedJoin.of(
+                            spark.sql("FROM %1$s l JOIN %1$s r ON l.k = r.k AND %2$s".formatted(side, condition)))
+                    .run((attempt, memoryBytes) -> new PausingSink(), (stage, fraction) -> {
+                        shown.add(fraction);
+                        if (stage.matches("(join|spread) .*") && fraction > 0.468 && fraction < 0.5) {
+                            SEEN.release();
+                        }
+                    });
+            assertThat(outcome.receipts()).as("seen, among %s", shown).contains(true);
+            assertThat(shown).isSorted();
+        }
+    }
+
+    private static final class PausingSink implements OutputSink<Boolean> {
+
+        private boolean seen;
+
+        @Override
+        public void accept(OutputBatch piece) {
+            long rowsToPause = ROWS_TO_PAUSE.getAndAdd(-piece.rows());
+            if (rowsToPause > 0 && rowsToPause <= piece.rows()) {
+                seen = Uninterruptibles.tryAcquireUninterruptibly(SEEN, 30, TimeUnit.SECONDS);
+            }
+        }
+
+        @Override
+        public Boolean finish() {
+            return seen;
+        }
+
+        @Override
+        public void close() {}
+    }
+}

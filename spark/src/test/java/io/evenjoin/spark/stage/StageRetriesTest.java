@@ -1,0 +1,31 @@
+package io.evenjoin.spark.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.spark.SparkException;
+import org.junit.jupiter.api.Test;
+
+class StageRetriesTest {
+    @Test
+    void outlivesAMachinesFailureOnlyWhileTasksFinishAndNoOtherFailure() {
+        StageRetries retries = new StageRetries(Duration.ofHours(1));
+        Exception timeOut = new SparkException("given up", new SocketTimeoutException());
+
+        assertThat(retries.shouldResubmit(timeOut, 1)).isTrue();
+        assertThat(retries.shouldResubmit(timeOut, 1)).isFalse();
+        assertThat(retries.shouldResubmit(new SparkException("given up", new ArithmeticException()), 2))
+                .isFalse();
+    }
+
+    @Test
+    void waitsForHiddenInputUntilItsTimeout() {
+        Exception hidden = new SparkException("given up", new BlockMissingException("/left/1", "no copy", 0));
+
+        assertThat(new StageRetries(Duration.ofHours(1)).shouldResubmit(hidden, 0))
+                .isTrue();
+        assertThat(new StageRetries(Duration.ZERO).shouldResubmit(hidden, 0)).isFalse();
+    }
+}
