@@ -99,6 +99,29 @@ class LostExecutorsTest {
         assertThat(digest(spark.read().parquet(path("out")))).isEqualTo(digestBySpark("SELECT l.id a, r.id b" + from));
     }
 
+    /** Each sum has a term from each file, and they arrive in another order after the loss. */
+    @Test
+    void aSideWhoseSumsRoundOtherwiseSurvivesALoss() {
+        String query = """
+                SELECT g + cast(round(s * 7) AS BIGINT) a, r.id b %s
+                FROM (SELECT id %% 400 g, least(id %% 400 %% 3, 1) * (id %% 400) k, sum(id / 7D) s FROM l GROUP BY 1, 2) l
+                FULL JOIN r ON l.k = r.k""";
+        Dataset<Row> joined = spark.sql(query.formatted(", dies_once(g + r.id) alive"));
+        assertThat(plan(joined)).contains("EvenJoin");
+
+        joined.write().parquet(path("out"));
+
+        assertThat(folder.resolve("died")).exists();
+        assertThat(digest(spark.read().parquet(path("out")))).isEqualTo(digestBySpark(query.formatted("")));
+    }
+
+    @Test
+    void aReportWhoseSidesWeSumFirstIsOurs() {
+        assertThat(plan(spark.sql(
+                        "SELECT l.id % 7, r.id % 5, sum(l.id / 7D) FROM l FULL JOIN r ON l.k = r.k GROUP BY ALL")))
+                .contains("EvenJoin FULL");
+    }
+
     @Test
     void aReportIsMadeAgainWhenItsPartialAggregatesAreLost() throws InterruptedException {
         String query = "SELECT l.id % 7 a, count(*) + sum(r.id) b FROM " + DISTINCT_SIDES + " GROUP BY 1";
@@ -135,7 +158,9 @@ class LostExecutorsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT k, sum(id / 7D) id FROM l GROUP BY k",
+                "SELECT k, sum(id / 7D) id FROM l GROUP BY k, id % 10",
+                "SELECT sum(id / 7D) k, id FROM l GROUP BY id",
+                "SELECT k, sum(id / 7D) id FROM l GROUP BY k HAVING sum(id / 7D) > 1",
                 "SELECT k, first(id) id FROM l GROUP BY k",
                 "SELECT k, row_number() OVER (PARTITION BY k ORDER BY id % 2) id FROM l",
                 "SELECT k, sum(id) OVER (PARTITION BY k ORDER BY id % 2 ROWS 1 PRECEDING) id FROM l",

@@ -35,8 +35,15 @@ public final class Mapper implements Iterator<Frame> {
     private long bytesRead;
     private long rowsDropped;
 
-    /** @param batches a rerun must yield the same rows in the same order */
-    public record Input(Side side, Iterator<Batch> batches, KeyLabels labels) {}
+    /**
+     * @param batches a rerun must yield the same rows in the same order
+     * @param exact whether it must also yield the same bytes; otherwise only the rows are counted, and not checksummed
+     */
+    public record Input(Side side, Iterator<Batch> batches, KeyLabels labels, boolean exact) {
+        public Input(Side side, Iterator<Batch> batches, KeyLabels labels) {
+            this(side, batches, labels, true);
+        }
+    }
 
     public Mapper(JoinSpec spec, Routes routes, int mapper, Input input) {
         this.input = input;
@@ -108,7 +115,7 @@ public final class Mapper implements Iterator<Frame> {
     /** The fingerprint covers every byte and its position, so that a rerun with any other value is noticed. */
     private void send(int slot, int rows, long bytes, byte[] packed) {
         long firstRow = sent[slot].rows();
-        long fingerprint = Key.mix(firstRow << Integer.SIZE ^ Frame.checksum(packed));
+        long fingerprint = input.exact() ? Key.mix(firstRow << Integer.SIZE ^ Frame.checksum(packed)) : 0;
         RowStats tally = new RowStats(rows, bytes, fingerprint);
         sent[slot] = sent[slot].plus(tally);
         ready.add(new Frame(new Frame.Header(input.side(), slot, mapper, firstRow, tally), packed));

@@ -51,7 +51,8 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache
             Mapper.Input input = new Mapper.Input(
                     rows.side(),
                     rows.batches(),
-                    operands.layouts().on(rows.side()).labels());
+                    operands.layouts().on(rows.side()).labels(),
+                    operands.exact().on(rows.side()));
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });

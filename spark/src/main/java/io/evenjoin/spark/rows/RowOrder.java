@@ -3,8 +3,10 @@ package io.evenjoin.spark.rows;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.expressions.XXH64;
@@ -21,9 +23,10 @@ import scala.collection.Iterator;
  * <p>A hot key's rows are routed by their position, and rows that come out of a shuffle have another position each time
  * that they are computed. Spark sorts likewise before a round-robin repartition.
  *
+ * @param sortedBy the bound columns whose bytes are hashed: all that a rerun repeats
  * @param seed of the hash. Should two different rows share a hash and swap places, the rerun is noticed to differ.
  */
-public record RowOrder(StructType schema, long seed) implements Serializable {
+public record RowOrder(StructType schema, List<Expression> sortedBy, long seed) implements Serializable {
     public Iterator<InternalRow> sort(Iterator<InternalRow> rows) {
         UnsafeProjection projection = UnsafeProjection.create(schema);
         try {
@@ -31,7 +34,7 @@ public record RowOrder(StructType schema, long seed) implements Serializable {
                             schema,
                             RecordBinaryComparator::new,
                             PrefixComparators.LONG,
-                            new RowHash(seed),
+                            new RowHash(Expressions.projection(sortedBy), seed),
                             SparkEnv.get().memoryManager().pageSizeBytes(),
                             /* canUseRadixSort= */ true)
                     .sort(rows.map(projection::apply));
@@ -42,15 +45,17 @@ public record RowOrder(StructType schema, long seed) implements Serializable {
 
     private static final class RowHash extends PrefixComputer {
         private final Prefix prefix = new Prefix();
+        private final UnsafeProjection columns;
         private final long seed;
 
-        RowHash(long seed) {
+        RowHash(UnsafeProjection columns, long seed) {
+            this.columns = columns;
             this.seed = seed;
         }
 
         @Override
         public Prefix computePrefix(InternalRow row) {
-            UnsafeRow bytes = (UnsafeRow) row;
+            UnsafeRow bytes = columns.apply(row);
             prefix.value =
                     XXH64.hashUnsafeWords(bytes.getBaseObject(), bytes.getBaseOffset(), bytes.getSizeInBytes(), seed);
             return prefix;

@@ -4,7 +4,7 @@ import io.evenjoin.core.aggregate.{AggregateCall, PartialAggregate}
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{JoinType, Packing}
-import io.evenjoin.spark.operator.{EvenJoinExec, OrderInsensitive}
+import io.evenjoin.spark.operator.{EvenJoinExec, OrderInsensitive, Repeatability}
 import io.evenjoin.spark.rows.{Expressions, ValueEncoding}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -48,7 +48,8 @@ final case class TotalOf(kind: AggregateCall.Kind, child: Expression) extends Un
 object AggregatingJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case AggregatingJoin(joinType, condition, groups, totals, narrow, output, left, right) =>
-      val operator = EvenJoinExec(joinType, condition, planLater(left), planLater(right))
+      val roundedSums = Repeatability.roundedSums(plan.children, condition)
+      val operator = EvenJoinExec(joinType, condition, planLater(left), planLater(right), roundedSums)
       Seq(EvenJoinAggregateExec(groups, totals, narrow, output, operator))
     case _ => Nil
   }

@@ -18,8 +18,15 @@ import org.apache.spark.sql.execution.metric.SQLMetric
 /**
  * The operator. It asks Spark for no distribution and promises none: it shuffles by itself, and a hot key's rows end up
  * in many partitions.
+ *
+ * @param roundedSums columns of its sides that may round otherwise after a lost executor; see [[Repeatability.roundedSums]]
  */
-case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPlan, right: SparkPlan)
+case class EvenJoinExec(
+    joinType: JoinType,
+    condition: Expression,
+    left: SparkPlan,
+    right: SparkPlan,
+    roundedSums: Seq[Attribute] = Nil)
     extends BinaryExecNode {
 
   override def output: Seq[Attribute] = EvenJoinNode.output(joinType, left.output, right.output)
@@ -37,7 +44,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   def sides: Both[SparkPlan] = new Both(left, right)
 
-  def operands: Operands = errorCheck.operands
+  def operands: Operands = errorCheck.operands.withExact(sides.map(side => !roundedSums.exists(side.outputSet.contains)))
 
   def newRun(packing: Packing, progress: JoinProgress): JoinRun = {
     tables = Both.of(side => table(sides.on(side), side))
@@ -73,7 +80,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
     val droppedIfNull =
       if (joinType.keepsUnmatched(side) || clause.keyCanFail(side)) Nil
       else layout.key.parts.asScala.filterNot(_.nullsEqual).map(_.column) ++ layout.key.required.asScala.map(_.toInt)
-    new PlanInput(child, droppedIfNull.map(layout.columns.get).toSeq)
+    new PlanInput(child, droppedIfNull.map(layout.columns.get).toSeq, roundedSums)
   }
 
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =

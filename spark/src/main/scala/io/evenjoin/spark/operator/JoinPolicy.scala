@@ -56,7 +56,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private def unrepeatable(join: Join): Option[String] =
     if (SparkSession.active.sparkContext.isLocal || hints(join).contains(EvenJoinHint.Ours.name)) None
     else
-      join.children.flatMap(Repeatability.doubt).headOption.map { part =>
+      join.condition.flatMap(Repeatability.doubt(join.children, _)).map { part =>
         s"a side may have other rows if a lost executor's work is done again, because of $part; the hint EVENJOIN takes that risk"
       }
 

@@ -20,8 +20,9 @@ import org.apache.spark.sql.types.StructType
  * One child of the operator, read as batches.
  *
  * @param droppedIfNull keys whose null rows the join drops by itself
+ * @param roundedSums columns that may differ in a rerun, and so must not decide the rows' order
  */
-final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends JoinInput with PredicateHelper {
+final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression], roundedSums: Seq[Attribute] = Nil) extends JoinInput with PredicateHelper {
   private val files = filesUnder(child, droppedIfNull)
   private lazy val parquet = files.flatMap(ParquetScan.of(_).toScala)
 
@@ -48,7 +49,7 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     val fields = Expressions.list(columns.asScala.toSeq.map(Expressions.bind(_, input).asInstanceOf[BoundReference]))
     val rows =
       if (source.supportsColumnar) source.executeColumnar().flatMap(_.rowIterator.asScala) else source.execute()
-    val ordered = if (coverage == JoinInput.Coverage.SAMPLE || hasFixedOrder(source, rows)) rows else sorted(rows, source.schema)
+    val ordered = if (coverage == JoinInput.Coverage.SAMPLE || hasFixedOrder(source, rows)) rows else sorted(rows, source)
     ordered.mapPartitions(each => new RowBatcher(fields, batchRows).batches(each.asJava).asScala)
   }
 
@@ -59,8 +60,10 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
       case _ => false
     }
 
-  private def sorted(rows: RDD[InternalRow], schema: StructType): RDD[InternalRow] = {
-    val order = new RowOrder(schema, Random.nextLong())
+  private def sorted(rows: RDD[InternalRow], source: SparkPlan): RDD[InternalRow] = {
+    val repeated = source.output.filterNot(AttributeSet(roundedSums).contains)
+    val sortedBy = repeated.map(Expressions.bind(_, Expressions.list(source.output)))
+    val order = new RowOrder(source.schema, Expressions.list(sortedBy), Random.nextLong())
     rows.mapPartitions(order.sort)
   }
 

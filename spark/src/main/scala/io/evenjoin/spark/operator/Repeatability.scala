@@ -22,13 +22,48 @@ trait OrderInsensitive
  * {{{
  *   SELECT rand(7) FROM files                    repeatable: a seed, and rows in a fixed order
  *   SELECT DISTINCT * FROM files                 repeatable: the same rows in another order, which RowOrder mends
- *   SELECT k, sum(real) FROM files GROUP BY k    may differ: the terms arrive in another order, and round otherwise
+ *   SELECT k, sum(real) FROM files GROUP BY k    may round otherwise, which does no harm unless the condition reads the sum
+ *   SELECT k, first(v) FROM files GROUP BY k     may differ: another row may come first
  * }}}
  */
-object Repeatability {
+object Repeatability extends AliasHelper {
 
-  /** The part of the plan that may give other rows when it runs again, if there is one. */
-  def doubt(plan: LogicalPlan): Option[String] = plan match {
+  /** The part of a join's sides that may give other rows when it runs again, if there is one. Rounded sums do not count. */
+  def doubt(sides: Seq[LogicalPlan], condition: Expression): Option[String] = {
+    val tolerated = AttributeSet(roundedSums(sides, condition))
+    val rest = sides.map(withoutStage).map {
+      case side: Aggregate => side.copy(aggregateExpressions = side.aggregateExpressions.filterNot(tolerated.contains))
+      case side => side
+    }
+    rest.flatMap(doubt).headOption
+  }
+
+  /**
+   * The sums and averages of floating-point numbers that may round otherwise in a rerun and yet do no harm. The condition
+   * does not read them, and the groups tell the side's rows apart without them, so each row still goes where it went before.
+   */
+  def roundedSums(sides: Seq[LogicalPlan], condition: Expression): Seq[Attribute] = sides.map(withoutStage).flatMap {
+    case side: Aggregate if side.groupingExpressions.forall(isOutputOf(side)) =>
+      side.aggregateExpressions
+        .collect { case sum @ Alias(call: AggregateExpression, _) if isFloatingSum(call.aggregateFunction) => sum.toAttribute }
+        .filterNot(condition.references.contains)
+    case _ => Nil
+  }
+
+  private def isOutputOf(aggregate: Aggregate)(group: Expression): Boolean =
+    aggregate.aggregateExpressions.exists(column => trimAliases(column).semanticEquals(group))
+
+  private def isFloatingSum(function: Expression): Boolean =
+    (function.isInstanceOf[Sum] || function.isInstanceOf[Average]) &&
+      function.children.exists(term => term.dataType == DoubleType || term.dataType == FloatType)
+
+  /** Adaptive execution replaces a part of the plan that has begun to run. */
+  private def withoutStage(plan: LogicalPlan): LogicalPlan = plan match {
+    case stage: LogicalQueryStage => withoutStage(stage.logicalPlan)
+    case _ => plan
+  }
+
+  private def doubt(plan: LogicalPlan): Option[String] = plan match {
     case stage: LogicalQueryStage => doubt(stage.logicalPlan)
     case cached: InMemoryRelation => doubt(cached.cacheBuilder.logicalPlan)
     case rdd: LogicalRDD => Option.unless(Determinism.keepsRows(rdd.rdd))("its RDD")
@@ -77,7 +112,7 @@ object Repeatability {
 
   private def isOrderSensitive(expression: Expression): Boolean = expression match {
     case _: Count | _: Min | _: Max | _: BitAggregate | _: HyperLogLogPlusPlus | _: Percentile | _: OrderInsensitive => false
-    case _: Sum | _: Average => expression.children.exists(term => term.dataType == DoubleType || term.dataType == FloatType)
+    case _: Sum | _: Average => isFloatingSum(expression)
     case _: RankLike | _: CumeDist => false
     case _: AggregateFunction | _: WindowFunction => true
     // Rows that tie in a window's order may swap places, and so enter each other's frames.

@@ -1,7 +1,8 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{EvenJoinExec, EvenJoinNode, JoinPolicy}
+import io.evenjoin.spark.operator.{EvenJoinExec, EvenJoinNode, JoinPolicy, Repeatability}
 import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
@@ -11,19 +12,20 @@ object EvenJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case join: Join =>
       SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
-      if (JoinPolicy.objection(join).isEmpty) Seq(operator(join)) else Nil
+      if (JoinPolicy.objection(join).nonEmpty) Nil
+      else Seq(operator(join, Repeatability.roundedSums(join.children, join.condition.get)))
     case write: InsertIntoHadoopFsRelationCommand =>
       val decision = WritePolicy.plan(write)
       decision.left.foreach(WriteReasons.note(write, _))
-      decision.toSeq.map(direct => EvenJoinWriteExec(direct, operator(direct.join)))
+      decision.toSeq.map(direct => EvenJoinWriteExec(direct, operator(direct.join, roundedSums = Nil)))
     case other =>
       WriteReasons.noteIfWrite(other)
       Nil
   }
 
-  private def operator(join: Join): SparkPlan = {
-    val plan =
-      EvenJoinExec(EvenJoinNode.typeOf(join.joinType).get, join.condition.get, planLater(join.left), planLater(join.right))
+  private def operator(join: Join, roundedSums: Seq[Attribute]): SparkPlan = {
+    val joinType = EvenJoinNode.typeOf(join.joinType).get
+    val plan = EvenJoinExec(joinType, join.condition.get, planLater(join.left), planLater(join.right), roundedSums)
     plan.setLogicalLink(join)
     plan
   }
