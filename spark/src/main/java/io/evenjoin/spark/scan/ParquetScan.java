@@ -10,6 +10,7 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.scan.Eligibility.Checked;
+import io.evenjoin.storage.scan.DictionaryRows;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.RowGroupSampler;
@@ -59,6 +60,9 @@ public final class ParquetScan {
     /** A smaller column chunk has too few pages to tell anything. */
     private static final long MIN_WEIGHED_BYTES = 4 << 20;
 
+    /** About a second's work for the driver. */
+    private static final long MAX_MEASURED_BYTES = 512 << 20;
+
     private final FileSourceScanExec scan;
     private final JavaSparkContext context;
     private final ScanListing listing;
@@ -87,7 +91,10 @@ public final class ParquetScan {
                 .flatMapToLong(file -> Arrays.stream(file.rowGroupBytes()))
                 .sum();
         long large = Math.max(MIN_WEIGHED_BYTES, bytes / context.defaultParallelism());
-        weighedFiles = inParallel(readableFiles, file -> PageSizes.refine(file, eligibility.fields(), large, settings));
+        DictionaryRows dictionaries = new DictionaryRows(
+                Math.min(MAX_MEASURED_BYTES, Runtime.getRuntime().maxMemory() / 3), settings);
+        weighedFiles = inParallel(
+                readableFiles, file -> PageSizes.refine(file, eligibility.fields(), large, dictionaries, settings));
         eligibility.columns().forEach(column -> flatByName.put(column.name(), column));
         checked.forEach(file -> file.declined().forEach(flatByName::remove));
     }

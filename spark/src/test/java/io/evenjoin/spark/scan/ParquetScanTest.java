@@ -6,6 +6,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.rows.Expressions;
@@ -280,6 +281,21 @@ class ParquetScanTest {
                 // Sixteen by the rows, and five more for the partition that has all the fat ones.
                 .hasSize(21)
                 .allMatch(rows -> rows < 640);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"md5(id::VARCHAR)", "repeat('y', 32)"})
+    void spreadsTheWideRowsOfADictionaryOverTheTasks(String text) throws SQLException {
+        writeInDuckDb(
+                "SELECT id, if(id < 2000, repeat(%s, 200), 'x') AS wide FROM range(100000) t(id)".formatted(text),
+                "FORMAT parquet");
+
+        List<Volume> tasks = scanOf(spark.read().parquet(table())).orElseThrow().sizesByTask(tuning(8, 100));
+
+        assertThat(tasks.stream().mapToDouble(Volume::bytes).sum()).isBetween(12.8e6, 15e6);
+        assertThat(tasks.subList(0, 5))
+                .as("those that share the 2,000 wide rows")
+                .allMatch(task -> task.rows() < 400);
     }
 
     private void assertSameRows(Dataset<Row> table) {

@@ -19,7 +19,7 @@ final class ChunkSizes {
     }
 
     /** A dictionary holds each value once. If the footer says how many it has, every row is taken to have their mean length. */
-    private static long byDictionary(ColumnMetaData chunk) {
+    static long byDictionary(ColumnMetaData chunk) {
         if (!chunk.isSetDictionary_page_offset()
                 || !chunk.isSetStatistics()
                 || chunk.getStatistics().getDistinct_count() <= 0) {

@@ -26,31 +26,42 @@ import org.apache.parquet.format.Type;
  */
 public final class PageSizes {
     private final InputParquetFile file;
+    private final Footer footer;
+    private final DictionaryRows dictionaries;
     private final Collection<String> fields;
     private final long minBytes;
     /** By the file's row number, how the width of the rows changes there. */
     private final NavigableMap<Long, Double> steps = new TreeMap<>();
 
-    private PageSizes(InputParquetFile file, Collection<String> fields, long minBytes) {
+    private PageSizes(
+            InputParquetFile file, Footer footer, DictionaryRows dictionaries, Collection<String> fields, long minBytes) {
         this.file = file;
+        this.footer = footer;
+        this.dictionaries = dictionaries;
         this.fields = fields;
         this.minBytes = minBytes;
     }
 
     /** The same file, with its row groups divided at the pages of each column that has at least so many bytes in one. */
-    public static FileRows refine(FileRows rows, Collection<String> fields, long minBytes, Configuration hadoop) {
+    public static FileRows refine(
+            FileRows rows,
+            Collection<String> fields,
+            long minBytes,
+            DictionaryRows dictionaries,
+            Configuration hadoop) {
         if (Arrays.stream(rows.rowGroupBytes()).allMatch(bytes -> bytes < minBytes)) {
             return rows;
         }
         return InputParquetFile.inspect(
                         rows.file(),
                         hadoop,
-                        (open, footer) -> Optional.of(new PageSizes(open, fields, minBytes).refine(rows, footer)))
+                        (open, footer) ->
+                                Optional.of(new PageSizes(open, footer, dictionaries, fields, minBytes).refine(rows)))
                 .filter(refined -> refined.rows() == rows.rows())
                 .orElse(rows);
     }
 
-    private FileRows refine(FileRows rows, Footer footer) {
+    private FileRows refine(FileRows rows) {
         long start = 0;
         for (RowGroup group : footer.rowGroups()) {
             add(start, group);
@@ -75,13 +86,16 @@ public final class PageSizes {
             boolean matters = bytes >= minBytes
                     && chunk.getMeta_data().getType() == Type.BYTE_ARRAY
                     && !chunk.isSetCrypto_metadata();
+            List<Volume> measured = matters ? dictionaries.sizes(file, footer, group, chunk.getMeta_data()) : List.of();
+            List<Volume> parts = matters && measured.isEmpty() ? pages(chunk, group.getNum_rows()) : measured;
             long row = start;
-            unexplained += (double) bytes;
-            for (Volume page : matters ? pages(chunk, group.getNum_rows()) : List.<Volume>of()) {
-                add(row, page);
-                row += (long) page.rows();
-                unexplained -= page.bytes();
+            for (Volume part : parts) {
+                add(row, part);
+                row += (long) part.rows();
             }
+            unexplained += measured.isEmpty()
+                    ? (double) bytes - parts.stream().mapToDouble(Volume::bytes).sum()
+                    : 0;
         }
         add(start, new Volume((double) group.getNum_rows(), Math.max(0, unexplained)));
     }
