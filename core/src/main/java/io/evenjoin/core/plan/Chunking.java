@@ -28,14 +28,15 @@ public record Chunking(List<List<ShuffleBlock>> chunks) {
         return new Chunking(List.copyOf(chunks.values()));
     }
 
-    /** Chunks of about {@code rows} rows or fewer, each of them on one worker's disk. */
-    public static Chunking inPlace(List<ShuffleBlock> parcels, long rows, ShuffleCounts counts) {
+    /** Chunks of about this size or less, each of them on one worker's disk. */
+    public static Chunking inPlace(List<ShuffleBlock> parcels, Volume most, ShuffleCounts counts) {
         List<List<ShuffleBlock>> chunks = new ArrayList<>();
         parcels.stream()
                 .collect(Collectors.groupingBy(counts::holder, TreeMap::new, Collectors.toList()))
                 .values()
-                .forEach(held ->
-                        chunks.addAll(even(held, (ShuffleCounts.total(held).rows() + rows - 1) / rows).chunks));
+                .forEach(held -> chunks.addAll(even(held, (long)
+                                Math.ceil(ShuffleCounts.total(held).volume().over(most)))
+                        .chunks));
         return new Chunking(chunks);
     }
 

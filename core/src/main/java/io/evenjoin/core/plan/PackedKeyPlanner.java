@@ -25,7 +25,8 @@ record PackedKeyPlanner(TaskLimits limits, ShuffleCounts counts) {
         int round = counts.routes().round();
         // No other key has this round and this slot.
         long product = (long) round << Integer.SIZE | parcels.left().get(0).id().slot();
-        Both<Chunking> chunks = parcels.map(ofSide -> Chunking.inPlace(ofSide, limits.taskRows(), counts));
+        Both<Chunking> chunks =
+                parcels.map(ofSide -> Chunking.inPlace(ofSide, limits.input(limits.taskRows()), counts));
         List<Task> tasks = new ArrayList<>();
         for (Side side : Side.values()) {
             for (List<ShuffleBlock> chunk : chunks.on(side).chunks()) {

@@ -50,9 +50,14 @@ public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volum
         return new TaskLimits(taskRows, factor * taskPairs, minTaskRows, taskInput, taskLoad.times(factor));
     }
 
+    /** What a task may read: so many rows, unless they are much wider than the job's others. */
+    public Volume input(long rows) {
+        return new Volume((double) rows, TOLERATED_WIDTH * taskInput.bytes());
+    }
+
     /** For a key of this size. If its rows are much wider than the others, fewer of them make a task. */
     TaskLimits forKey(Volume input) {
-        double rows = TOLERATED_WIDTH * taskInput.bytes() * input.rows() / Math.max(1, input.bytes());
+        double rows = input(taskRows).bytes() * input.rows() / Math.max(1, input.bytes());
         return new TaskLimits(
                 (long) Math.max(1, Math.min((double) taskRows, rows)), taskPairs, minTaskRows, taskInput, taskLoad);
     }

@@ -63,7 +63,7 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
             return new PackedKeyPlanner(limits, counts).pack(key, path, parcels);
         }
         if (path == KeyPath.HOT_IN_ONE) {
-            Chunking inPlace = Chunking.inPlace(parcels.on(hot), idealRows(key, grid, hot), counts);
+            Chunking inPlace = Chunking.inPlace(parcels.on(hot), limits.input(idealRows(key, grid, hot)), counts);
             if (broadcasts.admit(parcels.on(hot), parcels.on(hot.other()), inPlace, chunks.on(hot))) {
                 Both<Chunking> broadcast = Both.of(side -> side == hot ? inPlace : chunks.on(side));
                 return tiling(key, path, broadcast, Optional.of(hot));

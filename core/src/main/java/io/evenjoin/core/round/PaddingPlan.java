@@ -65,7 +65,7 @@ final class PaddingPlan {
                     ledger.settled(side, parcel.rows());
                 }
             }
-            Chunking.inPlace(unsettled, limits.taskRows(), counts)
+            Chunking.inPlace(unsettled, limits.input(limits.taskRows()), counts)
                     .chunks()
                     .forEach(chunk -> tasks.add(task(side, chunk)));
         }

@@ -1,6 +1,7 @@
 package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.plan.Chunking;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.plan.TaskCost;
@@ -36,7 +37,11 @@ record Repartition(Planner planner, TaskLimits limits, ShuffleCounts counts) {
     List<Source> sources(KeyCount key, Side side, List<ShuffleBlock> parcels, int lanesByRange) {
         long holders = parcels.stream().map(counts::holder).distinct().count();
         long gatheredRows = Math.min(MAX_GATHERED_TASKS * limits.taskRows(), lanesByRange * GOOD_PARCEL_ROWS);
-        long gatherers = lanesByRange == 0 ? holders : (key.rows(side) - 1) / gatheredRows + 1;
+        Volume gathered = new Volume(
+                (double) gatheredRows, MAX_GATHERED_TASKS * limits.taskInput().bytes());
+        long gatherers = lanesByRange == 0
+                ? holders
+                : (long) Math.ceil(ShuffleCounts.total(parcels).volume().over(gathered));
         if (gatherers * MIN_GAIN <= holders) {
             return Chunking.even(parcels, gatherers).chunks().stream()
                     .map(chunk -> source(side, chunk, List.of()))
@@ -45,7 +50,7 @@ record Repartition(Planner planner, TaskLimits limits, ShuffleCounts counts) {
         long rows = Math.min(
                 limits.taskRows(),
                 planner.parcelRows(key, side, limits) * planner.spec().tuning().maxFanOut());
-        return Chunking.inPlace(parcels, rows, counts).chunks().stream()
+        return Chunking.inPlace(parcels, limits.input(rows), counts).chunks().stream()
                 .map(chunk -> source(side, chunk, List.of(counts.holder(chunk.get(0)))))
                 .toList();
     }

@@ -60,6 +60,11 @@ class WorstLoadTest {
                         crowded(300, 1)),
                 attack("a crowd inside a hot key", NEAR, cold, crowded(6000, 0.1)),
                 attack("a burst inside a hot key", LEFT_IN_WINDOW, crowded(60_000, 0.004)),
+                attack(
+                        "wide rows that a window cuts again and pads",
+                        LEFT_IN_WINDOW,
+                        cold,
+                        wide(new Rows(400, 0, 0), new Rows(400, 1, 20_000))),
                 attack("a key of few, wide rows", NONE, cold, wide(new Rows(100, 1, 200_000), ONE_ROW)),
                 attack(
                         "wide rows at the start of a hot key",
