@@ -34,7 +34,11 @@ public final class PageSizes {
     private final NavigableMap<Long, Double> steps = new TreeMap<>();
 
     private PageSizes(
-            InputParquetFile file, Footer footer, DictionaryRows dictionaries, Collection<String> fields, long minBytes) {
+            InputParquetFile file,
+            Footer footer,
+            DictionaryRows dictionaries,
+            Collection<String> fields,
+            long minBytes) {
         this.file = file;
         this.footer = footer;
         this.dictionaries = dictionaries;
