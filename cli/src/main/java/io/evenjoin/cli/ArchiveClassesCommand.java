@@ -11,7 +11,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "archive-classes",
-        description = "Makes this installation start sooner. ./evenjoin and every node do so by themselves.",
+        description =
+                "Creates the class-data archive that speeds up start-up. The launcher and nodes run it as needed.",
         hidden = true)
 final class ArchiveClassesCommand implements Callable<Integer> {
     @Spec
@@ -21,7 +22,7 @@ final class ArchiveClassesCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         Console console = Console.of(command);
         new ClassArchive(Installation.current()).ensure(console::tell);
-        console.conclude(JsonSummary.withStatus("done"));
+        console.printSummary(JsonSummary.withStatus("done"));
         return 0;
     }
 }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Runs the very commands that it shows, so that each can be copied. */
+/** The {@code demo} command. It prints each command that it runs, so that a user can copy them. */
 @Command(name = "demo", description = "Generates skewed clicks and impressions, joins them, and verifies the result.")
 final class DemoCommand implements Callable<Integer> {
     @Spec
@@ -31,15 +31,15 @@ final class DemoCommand implements Callable<Integer> {
     private String scale = "0.1";
 
     @Option(names = "--out", paramLabel = "DIR", description = "Keeps the tables and the result there.")
-    private Optional<Path> kept = Optional.empty();
+    private Optional<Path> outFolder = Optional.empty();
 
     @Override
     public Integer call() throws IOException {
-        Path folder = kept.isPresent() ? kept.get() : Files.createTempDirectory("evenjoin-demo");
+        Path folder = outFolder.isPresent() ? outFolder.get() : Files.createTempDirectory("evenjoin-demo");
         try {
             return demonstrate(Console.of(command), folder);
         } finally {
-            if (kept.isEmpty()) {
+            if (outFolder.isEmpty()) {
                 PathUtils.deleteDirectory(folder);
             }
         }
@@ -69,11 +69,11 @@ final class DemoCommand implements Callable<Integer> {
                 return exitCode;
             }
         }
-        conclude(console, Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(out)));
+        printSummary(console, Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(out)));
         return 0;
     }
 
-    private static void conclude(Console console, Manifest manifest) {
+    private static void printSummary(Console console, Manifest manifest) {
         JoinReport report = manifest.report();
         console.out().println("""
 
@@ -86,7 +86,7 @@ final class DemoCommand implements Callable<Integer> {
                         Units.count(report.counts().right()),
                         Units.count(manifest.rows()),
                         HotKeyTable.of(report.hotKeys())));
-        console.conclude(JsonSummary.withStatus("verified")
+        console.printSummary(JsonSummary.withStatus("verified")
                 .with("rows", manifest.rows())
                 .withUptime()
                 .withRounded("load_ratio", report.loadRatio())

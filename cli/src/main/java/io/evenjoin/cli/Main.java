@@ -23,7 +23,10 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
-/** The command line. Every command talks to people on stderr, and ends stdout with one line of JSON, also on failure. */
+/**
+ * The entry point of the command line. Every command prints messages on stderr, and ends stdout with one line of JSON,
+ * also on failure.
+ */
 @Command(
         name = "evenjoin",
         description = "Joins two huge Parquet tables, however skewed, and commits the exact result.",

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What only a real process shows. */
+/** Tests the launcher script in real processes: its output, signals, locales and missing tools. */
 @Timeout(300)
 class LauncherIT {
     private static final Path LAUNCHER = Path.of(System.getProperty("evenjoin.home"), "bin", "evenjoin");

@@ -12,7 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Generates the pages on settings and errors from their declarations, and holds the committed ones to that. */
+/** Generates the pages on settings and errors from their declarations, and checks that the committed ones match. */
 class ReferencePagesTest {
     private static final String REWRITE =
             "mvn -Dquick test -pl cli -am -Dtest=ReferencePagesTest -Dsurefire.failIfNoSpecifiedTests=false -Drewrite";

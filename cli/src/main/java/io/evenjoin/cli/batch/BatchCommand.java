@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "batch",
         description = {
-            "Runs a night's joins in one warm application.",
+            "Runs many joins in one Spark application.",
             "It checks all jobs first. One job's failure does not stop the rest, and a second run redoes only what is not committed. The exit code is the highest of the jobs'."
         },
         footer = """
@@ -49,7 +49,7 @@ public final class BatchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "FILE", description = "The jobs.")
+    @Parameters(paramLabel = "FILE", description = "A text file with the arguments of one join on each line.")
     private Path file;
 
     @Option(names = "--jobs", paramLabel = "N", description = "How many run at once. By default, ${DEFAULT-VALUE}.")
@@ -81,41 +81,44 @@ public final class BatchCommand implements Callable<Integer> {
                 .mapToInt(BatchCommand::exitCode)
                 .max()
                 .orElse(0);
-        console.conclude(JsonSummary.withStatus(exitCode == 0 ? "committed" : "failed")
+        console.printSummary(JsonSummary.withStatus(exitCode == 0 ? "committed" : "failed")
                 .withUptime()
                 .with("jobs", jobsByLine.values().stream().map(BatchJob::json).toList()));
         return exitCode;
     }
 
-    /** If the cluster drops the application, as after a coordinator's power loss, a new one takes on what is left. */
+    /**
+     * Runs all lines. If the cluster drops the application, as after a coordinator's power loss, a new application runs
+     * the unfinished jobs.
+     */
     private void runAll(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
         boolean dropped = runOnce(lines, console, deadline);
         for (int attempt = 2; dropped && attempt <= Session.ATTEMPTS; attempt++) {
             List<Line> rest = lines.stream()
-                    .filter(line -> jobsByLine.get(line.number()).wasCutShort())
+                    .filter(line -> jobsByLine.get(line.number()).needsResubmitting())
                     .toList();
             console.tell("The cluster has dropped the batch. Submitting " + rest.size() + " of its jobs again.");
             try {
                 dropped = runOnce(rest, console, deadline);
             } catch (Exception failure) {
-                // Some jobs are committed by now, so the answer must still be given line by line.
+                // Some jobs may be committed by now, so report each line's outcome instead of one error.
                 console.tell(JobFailures.of(failure).problem());
                 return;
             }
         }
     }
 
-    /** Returns whether the cluster dropped the application before all these jobs had had their chance. */
+    /** Runs the lines in one application. Returns whether the cluster dropped it before all had finished. */
     private boolean runOnce(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
         try (Session session = new Session(sparkOptions.settings().with(Map.of("spark.scheduler.mode", "FAIR")))) {
             return Interruption.guard(
                     () -> {
                         console.tell("Checking " + lines.size() + " jobs");
-                        List<BatchJob> jobs = session.prepare(() -> BatchValidator.of(lines, session));
+                        List<BatchJob> jobs = session.prepare(() -> BatchValidator.validate(lines, session));
                         session.awaitWorkers(console::tell);
                         jobs.forEach(job -> jobsByLine.put(job.line(), job));
                         new BatchRunner(session.spark().sparkContext(), jobs, console, clock, deadline).run(jobsAtOnce);
-                        return session.isLost() && jobs.stream().anyMatch(BatchJob::wasCutShort);
+                        return session.isLost() && jobs.stream().anyMatch(BatchJob::needsResubmitting);
                     },
                     session::stop);
         }

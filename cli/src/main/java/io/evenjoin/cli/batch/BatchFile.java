@@ -15,7 +15,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
 
-/** One line for each job, with the arguments of {@code join}. Quotes, comments and a final backslash are as in a shell. */
+/**
+ * A parsed batch file. Each line has the arguments of one {@code join}. Quotes, comments and a final backslash work as
+ * in a shell.
+ */
 record BatchFile(List<Line> lines) {
     private static final Pattern QUOTED = Pattern.compile("'([^']*)'|\"([^\"]*)\"");
     private static final Pattern WORD = Pattern.compile("#.*|(?:" + QUOTED.pattern() + "|\\S)++");
@@ -39,14 +42,14 @@ record BatchFile(List<Line> lines) {
         if (!Files.isReadable(file) || Files.isDirectory(file)) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
-                    file + " is no file.",
+                    file + " is not a readable file.",
                     "Give a file with one join's arguments on each line.");
         }
         try {
             return parse(Files.readAllLines(file));
         } catch (CharacterCodingException notText) {
             throw new EvenJoinException(
-                    ErrorCode.BAD_OPTION, file + " is not text in UTF-8.", "Save it as such.", notText);
+                    ErrorCode.BAD_OPTION, file + " is not text in UTF-8.", "Save it as UTF-8.", notText);
         }
     }
 

@@ -9,7 +9,7 @@ import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.write.WriteRequest;
 import java.util.Optional;
 
-/** One job of a batch. One thread runs it, and any may look at its state. */
+/** One job of a batch, and its state. One thread runs it, and any thread may read the state. */
 final class BatchJob {
     sealed interface State {}
 
@@ -27,7 +27,7 @@ final class BatchJob {
     private volatile State state = new Waiting();
     private volatile double fractionDone;
 
-    /** A second run redoes nothing that is committed, even where the line says {@code --overwrite}. */
+    /** A job that is already committed is only confirmed, even if its line says {@code --overwrite}. */
     BatchJob(int line, JoinJob job) {
         Optional<JoinJob> confirmation = job.ifCommitted();
         this.line = line;
@@ -47,7 +47,7 @@ final class BatchJob {
         return state;
     }
 
-    /** Before this batch began. */
+    /** Whether the result was committed before this batch began. */
     boolean wasCommitted() {
         return wasCommitted;
     }
@@ -66,7 +66,7 @@ final class BatchJob {
         state = outcome;
     }
 
-    /** A job that failed may have left a thread behind, which must not bring it back to life. */
+    /** Records progress. A late update from a thread of a failed job must not mark it as running again. */
     private synchronized void advance(String stage, double fraction) {
         if (state instanceof Running) {
             state = new Running(stage);
@@ -78,13 +78,13 @@ final class BatchJob {
         return state instanceof Failed failed ? Optional.of(failed.error()) : Optional.empty();
     }
 
-    /** Whether it is not committed for no other reason than that its application ended. */
-    boolean wasCutShort() {
+    /** Whether the job never started, or failed in a way that the loss of its application would explain. */
+    boolean needsResubmitting() {
         return state instanceof Waiting
                 || error().filter(error -> error.code() == ErrorCode.JOB_FAILED).isPresent();
     }
 
-    /** One that had nothing to do tells nothing about the pace, and one that failed has nothing left. */
+    /** The job's work. A job that was already committed counts for none, and a failed one has none left. */
     WorkEstimate work(int cores) {
         WorkEstimate work =
                 wasCommitted ? WorkEstimate.NONE : WorkEstimate.ofJob(job.inputBytes(), cores, fractionDone);

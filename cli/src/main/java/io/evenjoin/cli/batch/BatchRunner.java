@@ -15,13 +15,13 @@ import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 
 /**
- * Runs jobs in their order, a few at a time. Each has a pool of its own in Spark's fair scheduler, so a giant holds one
- * place, while small jobs pass through the others. No task is pre-empted: a core that falls free goes to the job with the
- * fewest running tasks, of those that have one placed there. So a small job's stage waits for a task or two of the
- * giant's, and not for its stage.
+ * Runs a batch's jobs in order, a few at a time, and prints their status. Each job has its own pool in Spark's fair
+ * scheduler, so small jobs overtake a large one. Tasks are not pre-empted: a free core goes to the job with the fewest
+ * running tasks. A small job's stage therefore waits for one or two of the large job's tasks, and not for a whole
+ * stage.
  *
  * <pre>
- *   worker 1   GGGGGGGG s t GGGGGGGG s GGGGGGGG t s GGGGGGGG         G: a task of the giant
+ *   worker 1   GGGGGGGG s t GGGGGGGG s GGGGGGGG t s GGGGGGGG         G: a task of the large job
  *   worker 2   GGGG GGGGGGGG s t GGGGGGGG s t GGGGGGGG s GGG         s, t: those of two small jobs
  * </pre>
  */
@@ -32,13 +32,13 @@ record BatchRunner(SparkContext spark, List<BatchJob> jobs, Console console, Clo
         ZonedDateTime start = ZonedDateTime.now(clock);
         int cores = spark.isStopped() ? 0 : spark.defaultParallelism();
         Supplier<String> status = () -> status(start, cores);
-        ExecutorService places = Executors.newFixedThreadPool(jobsAtOnce);
-        // Those that need only be confirmed go first, or they would show as waiting for most of the night.
+        ExecutorService threads = Executors.newFixedThreadPool(jobsAtOnce);
+        // Committed jobs are confirmed first, or they would show as waiting for most of the batch.
         jobs.stream()
                 .sorted(Comparator.comparing(job -> !job.wasCommitted()))
-                .forEach(job -> places.execute(() -> run(job, status)));
-        places.shutdown();
-        while (!places.awaitTermination(STATUS_SECONDS, TimeUnit.SECONDS)) {
+                .forEach(job -> threads.execute(() -> run(job, status)));
+        threads.shutdown();
+        while (!threads.awaitTermination(STATUS_SECONDS, TimeUnit.SECONDS)) {
             console.tell(status.get());
             jobs.stream()
                     .filter(job -> job.state() instanceof BatchJob.Running)
@@ -62,12 +62,12 @@ record BatchRunner(SparkContext spark, List<BatchJob> jobs, Console console, Clo
                         count(BatchJob.Failed.class),
                         count(BatchJob.Running.class),
                         count(BatchJob.Waiting.class),
-                        work.leftBytes() == 0 ? "" : "; " + outlook(work, start));
+                        work.leftBytes() == 0 ? "" : "; " + expectedFinish(work, start));
     }
 
-    private String outlook(WorkEstimate work, ZonedDateTime start) {
+    private String expectedFinish(WorkEstimate work, ZonedDateTime start) {
         ZonedDateTime now = ZonedDateTime.now(clock);
-        return work.rest(Duration.between(start, now))
+        return work.remaining(Duration.between(start, now))
                 .map(now::plus)
                 .map(finish -> "expected to finish at " + finish.toLocalTime().truncatedTo(ChronoUnit.SECONDS)
                         + deadline.map(time -> ", " + time.against(finish)).orElse(""))

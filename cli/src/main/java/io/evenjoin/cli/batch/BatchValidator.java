@@ -13,26 +13,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Checks every job before any starts, so that all mistakes show in the evening, and at once. */
+/** Checks every line of a batch before any job starts, so that the user sees all mistakes at once. */
 final class BatchValidator {
     private final List<BatchJob> jobs = new ArrayList<>();
     private final List<String> mistakes = new ArrayList<>();
 
     private BatchValidator() {}
 
-    static List<BatchJob> of(List<BatchFile.Line> lines, Session session) throws IOException {
-        BatchValidator preflight = new BatchValidator();
+    static List<BatchJob> validate(List<BatchFile.Line> lines, Session session) throws IOException {
+        BatchValidator validator = new BatchValidator();
         for (BatchFile.Line line : lines) {
-            preflight.check(line, session);
+            validator.check(line, session);
         }
-        if (!preflight.mistakes.isEmpty()) {
+        if (!validator.mistakes.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "No job was started, because %d of %d cannot run."
-                            .formatted(preflight.mistakes.size(), lines.size()),
-                    String.join("\n", preflight.mistakes));
+                            .formatted(validator.mistakes.size(), lines.size()),
+                    String.join("\n", validator.mistakes));
         }
-        return preflight.jobs;
+        return validator.jobs;
     }
 
     private void check(BatchFile.Line line, Session session) throws IOException {

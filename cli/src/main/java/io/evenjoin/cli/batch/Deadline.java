@@ -7,11 +7,12 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 
+/** The time by which a batch should finish. It is only displayed, and stops nothing. */
 record Deadline(ZonedDateTime moment) {
-    /** With its day, since a batch that is started again at 06:10 has until tomorrow. */
+    /** Shows the day too, because a batch with a deadline of 06:00 that is restarted at 06:10 has until tomorrow. */
     private static final DateTimeFormatter DAY_AND_TIME = DateTimeFormatter.ofPattern("EEEE HH:mm", Locale.ENGLISH);
 
-    /** The first such time of day after the start. */
+    /** The first occurrence of this time of day after the start. */
     static Deadline next(LocalTime time, ZonedDateTime start) {
         return new Deadline(start.with(time).plusDays(start.toLocalTime().isBefore(time) ? 0 : 1));
     }

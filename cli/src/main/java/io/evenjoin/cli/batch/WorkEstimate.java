@@ -3,11 +3,14 @@ package io.evenjoin.cli.batch;
 import java.time.Duration;
 import java.util.Optional;
 
-/** How much of some jobs is behind and ahead, in bytes of input. */
+/** The finished and the remaining work of some jobs, in bytes of input. It predicts when a batch will end. */
 record WorkEstimate(double doneBytes, double leftBytes) {
     static final WorkEstimate NONE = new WorkEstimate(0, 0);
 
-    /** A job's stages, blocks and commit take about as long as this much more input would. See journal/night.md. */
+    /**
+     * A job's fixed cost (stages, shuffle blocks, the commit), as the input that would take as long. See
+     * journal/night.md.
+     */
     private static final double OVERHEAD_BYTES_PER_CORE = 10e6;
 
     static WorkEstimate ofJob(long inputBytes, int cores, double fractionDone) {
@@ -19,8 +22,8 @@ record WorkEstimate(double doneBytes, double leftBytes) {
         return new WorkEstimate(doneBytes + other.doneBytes, leftBytes + other.leftBytes);
     }
 
-    /** How long the rest will take, at the pace so far. */
-    Optional<Duration> rest(Duration elapsed) {
+    /** The remaining time, at the rate so far. Empty if nothing is done yet. */
+    Optional<Duration> remaining(Duration elapsed) {
         return doneBytes == 0
                 ? Optional.empty()
                 : Optional.of(Duration.ofMillis((long) ((double) elapsed.toMillis() * leftBytes / doneBytes)));

@@ -20,28 +20,30 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "cluster",
-        description = "Runs Spark and HDFS on this machine, and looks after a cluster. See docs/cluster.md.",
+        description = "Runs Spark and HDFS on this machine, and manages a cluster. See docs/cluster.md.",
         footer = "%nExample:%n  evenjoin cluster up --workers 4 --dir /tmp/c",
         subcommands = UpCommand.class)
 public final class ClusterCommand {
     @Spec
     private CommandSpec command;
 
-    @Command(description = "Says which nodes are up.")
-    void status(@Mixin FolderOption folder, @Option(names = "--json", description = "Only the JSON line.") boolean json)
+    @Command(description = "Shows which nodes are up.")
+    void status(
+            @Mixin FolderOption folder,
+            @Option(names = "--json", description = "Prints only the JSON line.") boolean json)
             throws IOException {
         ClusterStatus status = ClusterStatus.of(ClusterFolder.open(folder.path()));
         Console console = Console.of(command);
         if (!json) {
             console.tell(status.toText());
         }
-        console.conclude(StatusSummary.addTo(new JsonSummary(), status));
+        console.printSummary(StatusSummary.addTo(new JsonSummary(), status));
     }
 
     @Command(description = "Stops the folder's nodes, and keeps their data.")
     void down(@Mixin FolderOption folder) throws IOException {
         new LocalNodes(ClusterFolder.open(folder.path())).stop();
-        Console.of(command).conclude(JsonSummary.withStatus("down"));
+        Console.of(command).printSummary(JsonSummary.withStatus("down"));
     }
 
     @Command(description = "Copies a local file or folder into the cluster's HDFS.")
@@ -66,6 +68,6 @@ public final class ClusterCommand {
         Configuration hadoop =
                 SparkSettings.defaultsFor(new ClusterClient(folder.path())).hadoop();
         long bytes = new AtomicCopy(hadoop, source, target).run();
-        Console.of(command).conclude(JsonSummary.withStatus("copied").with("bytes", bytes));
+        Console.of(command).printSummary(JsonSummary.withStatus("copied").with("bytes", bytes));
     }
 }

@@ -3,6 +3,7 @@ package io.evenjoin.cli.cluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
+/** The option of every {@code cluster} subcommand that names the cluster. */
 final class FolderOption {
     @Option(
             names = {"--dir", "--cluster"},

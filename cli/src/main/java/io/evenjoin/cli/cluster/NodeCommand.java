@@ -20,7 +20,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "node", description = "Runs one machine's share of a cluster. See docs/cluster.md.")
+@Command(name = "node", description = "Runs one machine's daemons of a cluster. See docs/cluster.md.")
 public final class NodeCommand {
     @Spec
     private CommandSpec command;
@@ -33,7 +33,7 @@ public final class NodeCommand {
         try (Closeable claim = folder.claim()) {
             new Store(folder).create();
         }
-        Console.of(command).conclude(JsonSummary.withStatus("created").with("dir", folder.root()));
+        Console.of(command).printSummary(JsonSummary.withStatus("created").with("dir", folder.root()));
     }
 
     @Command(description = "Runs a master and a name node until stopped, and restarts them if they die.")
@@ -72,6 +72,6 @@ public final class NodeCommand {
             SafeFiles.writeJson(folder.description(), options.node(Role.CLIENT));
         }
         new ClassArchive(Installation.current()).ensure(Console.of(command)::tell);
-        Console.of(command).conclude(JsonSummary.withStatus("created").with("dir", folder.root()));
+        Console.of(command).printSummary(JsonSummary.withStatus("created").with("dir", folder.root()));
     }
 }

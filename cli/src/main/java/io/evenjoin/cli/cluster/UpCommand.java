@@ -61,7 +61,7 @@ final class UpCommand implements Callable<Integer> {
         ClusterStatus status =
                 new LocalNodes(ClusterFolder.of(cluster, path)).start(cluster.workerSize(), console::tell);
         console.tell(status.toText());
-        console.conclude(StatusSummary.addTo(JsonSummary.withStatus("up"), status));
+        console.printSummary(StatusSummary.addTo(JsonSummary.withStatus("up"), status));
         return 0;
     }
 

@@ -8,7 +8,7 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import picocli.CommandLine.Model.CommandSpec;
 
-/** A command's two voices: stderr for the person, and stdout, whose last line is JSON, for the scheduler. */
+/** A command's output. Messages and progress go to stderr. Results go to stdout, whose last line is JSON. */
 public record Console(PrintWriter out, PrintWriter err) {
     private static final boolean SHOWS_STACK_TRACES = System.getenv("EVENJOIN_LOG") != null;
 
@@ -16,7 +16,10 @@ public record Console(PrintWriter out, PrintWriter err) {
         return new Console(command.commandLine().getOut(), command.commandLine().getErr());
     }
 
-    /** Some of Spark's threads print stack traces past its log, as when it stops under them. */
+    /**
+     * Discards {@code System.err}, because some of Spark's threads bypass the log and print stack traces there, as when
+     * Spark stops.
+     */
     public static void silenceLibraries() {
         if (!SHOWS_STACK_TRACES) {
             System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
@@ -31,18 +34,18 @@ public record Console(PrintWriter out, PrintWriter err) {
         return new ProgressDisplay(err, ProgressDisplay.Style.ofStderr(), System::nanoTime);
     }
 
-    public void conclude(JsonSummary summary) {
+    public void printSummary(JsonSummary summary) {
         out.println(summary.toJson());
     }
 
-    /** Reports the error in both voices, and returns its exit code. */
+    /** Prints the error as text and as JSON, and returns its exit code. */
     public int fail(EvenJoinException error) {
         if (SHOWS_STACK_TRACES) {
             error.printStackTrace(err);
         }
         tell("error: " + error.problem());
         tell(error.remedy().indent("error: ".length()).stripTrailing());
-        conclude(JsonSummary.of(error));
+        printSummary(JsonSummary.of(error));
         return error.code().kind().exitCode();
     }
 }

@@ -10,13 +10,15 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Handles Ctrl-C and SIGTERM. The JVM's own handling would run Spark's and Hadoop's shutdown hooks under the feet of the
- * commit. Instead the work is cancelled, and unwinds through its usual clean-up; a commit under way finishes, and is
- * reported as what it is. A scheduler may signal both the process and its group, so a repeat changes nothing; only one
- * that comes much later gives up waiting, and then the outcome is unknown.
+ * Handles Ctrl-C and SIGTERM by cancelling the command's work, which then cleans up as after any failure. A commit that
+ * is under way finishes and is reported. The JVM's default would run Spark's and Hadoop's shutdown hooks in the middle
+ * of the commit.
+ *
+ * <p>A scheduler may signal both the process and its group, so a second signal is ignored at first. After ten seconds,
+ * another one ends the process with the exit code for an unknown outcome.
  */
 public final class Interruption {
-    private static final Duration GRACE = Duration.ofSeconds(10);
+    private static final Duration FORCED_EXIT_DELAY = Duration.ofSeconds(10);
 
     private final AtomicReference<String> received = new AtomicReference<>();
 
@@ -25,8 +27,8 @@ public final class Interruption {
     private Interruption() {}
 
     /**
-     * Does the work. On a signal, another thread runs {@code cancel}, which must make the work fail soon. The handlers
-     * outlast the work, so that a signal on the way out cannot change the exit code.
+     * Runs the work. On a signal, another thread runs {@code cancel}, which must make the work fail soon. The handlers
+     * stay installed afterwards, so that a late signal cannot change the exit code.
      */
     public static <T> T guard(Callable<T> work, Runnable cancel) throws Exception {
         Interruption interruption = new Interruption();
@@ -44,7 +46,7 @@ public final class Interruption {
         if (firstNanos.compareAndSet(null, System.nanoTime())) {
             received.set(signal);
             cancel.run();
-        } else if (System.nanoTime() - firstNanos.get() > GRACE.toNanos()) {
+        } else if (System.nanoTime() - firstNanos.get() > FORCED_EXIT_DELAY.toNanos()) {
             Runtime.getRuntime().halt(ErrorKind.UNKNOWN_OUTCOME.exitCode());
         }
     }

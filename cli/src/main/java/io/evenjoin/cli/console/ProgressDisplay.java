@@ -16,7 +16,7 @@ public final class ProgressDisplay implements JoinProgress, AutoCloseable {
         BAR,
         LINES;
 
-        /** Java cannot tell whether stderr is a terminal, so the launcher does. */
+        /** The launcher script sets a property, because Java cannot tell whether stderr is a terminal. */
         public static Style ofStderr() {
             return Boolean.getBoolean("evenjoin.terminal") ? BAR : LINES;
         }
@@ -25,7 +25,7 @@ public final class ProgressDisplay implements JoinProgress, AutoCloseable {
     private final PrintWriter err;
     private final Style style;
     private final LongSupplier nanoClock;
-    private RemainingTime pace;
+    private RemainingTime remainingTime;
     private long shownNanos;
     private String shownStage;
 
@@ -40,15 +40,15 @@ public final class ProgressDisplay implements JoinProgress, AutoCloseable {
         long now = nanoClock.getAsLong();
         double fraction = Math.max(0, Math.min(1, fractionOfJob));
         if (!stage.equals(shownStage)) {
-            pace = new RemainingTime();
+            remainingTime = new RemainingTime();
         }
-        pace.record(now, fraction);
+        remainingTime.record(now, fraction);
         if (stage.equals(shownStage) && now - shownNanos < (style == Style.BAR ? REDRAW_NANOS : PLAIN_LINE_NANOS)) {
             return;
         }
         shownStage = stage;
         shownNanos = now;
-        String text = "%3d%%  %s%s".formatted((int) (100 * fraction), stage, pace.remark(now));
+        String text = "%3d%%  %s%s".formatted((int) (100 * fraction), stage, remainingTime.describe(now));
         err.print(style == Style.BAR ? ERASE_LINE + bar(fraction) + " " + text : text + System.lineSeparator());
         err.flush();
     }

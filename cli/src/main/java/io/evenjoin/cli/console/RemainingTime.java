@@ -5,36 +5,45 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** How fast one stage advances, and so how long the job may still take. Earlier stages say nothing about either. */
+/**
+ * Estimates a job's remaining time from the recent progress of its current stage. Earlier stages run at other rates,
+ * and are ignored.
+ */
 final class RemainingTime {
-    /** Longer than Spark's usual 10 s between the heartbeats that bring news of running tasks. */
-    private static final Duration STALL = Duration.ofSeconds(15);
+    /**
+     * No progress for this long is reported. It exceeds Spark's default of 10 s between heartbeats, which carry the
+     * progress of running tasks.
+     */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
 
     private static final Duration SHORTEST_MEASUREMENT = Duration.ofSeconds(2);
     private static final Duration LONGEST_MEASUREMENT = Duration.ofMinutes(1);
 
-    private record Mark(long nanos, double fraction) {}
+    private record Sample(long nanos, double fraction) {}
 
     /** The recent moments at which the fraction changed. */
-    private final Deque<Mark> marks = new ArrayDeque<>();
+    private final Deque<Sample> samples = new ArrayDeque<>();
 
     void record(long nanos, double fractionOfJob) {
-        if (!marks.isEmpty() && fractionOfJob < marks.getLast().fraction()) {
-            marks.clear(); // Finished work was lost.
+        if (!samples.isEmpty() && fractionOfJob < samples.getLast().fraction()) {
+            samples.clear(); // Finished work was lost.
         }
-        if (marks.isEmpty() || fractionOfJob > marks.getLast().fraction()) {
-            marks.add(new Mark(nanos, fractionOfJob));
+        if (samples.isEmpty() || fractionOfJob > samples.getLast().fraction()) {
+            samples.add(new Sample(nanos, fractionOfJob));
         }
-        while (marks.size() > 2 && nanos - marks.getFirst().nanos() > LONGEST_MEASUREMENT.toNanos()) {
-            marks.removeFirst();
+        while (samples.size() > 2 && nanos - samples.getFirst().nanos() > LONGEST_MEASUREMENT.toNanos()) {
+            samples.removeFirst();
         }
     }
 
-    /** The time left, or that nothing advances, or nothing if it is too early to tell. */
-    String remark(long nanos) {
-        Mark first = marks.getFirst();
-        Mark last = marks.getLast();
-        if (nanos - last.nanos() >= STALL.toNanos()) {
+    /**
+     * The text to append to a progress line: the time left, that there is no progress, or nothing if it is too early to
+     * tell.
+     */
+    String describe(long nanos) {
+        Sample first = samples.getFirst();
+        Sample last = samples.getLast();
+        if (nanos - last.nanos() >= STALL_TIMEOUT.toNanos()) {
             return ", no progress for " + Units.time(Duration.ofNanos(nanos - last.nanos()));
         }
         long measuredNanos = last.nanos() - first.nanos();

@@ -5,7 +5,10 @@ import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 
-/** {@code sun.misc.Signal}, which has no replacement, and which javac does not let one name without a warning. */
+/**
+ * Installs signal handlers with {@code sun.misc.Signal}. It uses reflection, because that class has no replacement, and
+ * naming it makes javac warn.
+ */
 final class Signals {
     private Signals() {}
 

@@ -24,7 +24,9 @@ public final class UsageErrors {
                                 + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help`."));
     }
 
-    /** A condition with a letter that Java could not decode would match nothing, without a word. */
+    /**
+     * Rejects arguments with characters that Java could not decode. A condition with one would silently match nothing.
+     */
     public static void requireDecoded(List<String> arguments) {
         for (String argument : arguments) {
             if (argument.indexOf(UNDECODED) >= 0) {

@@ -48,7 +48,7 @@ public final class GenerateCommand implements Callable<Integer> {
     @Option(
             names = "--right-rows",
             paramLabel = "N",
-            description = "The right table's rows, instead of those of the scale. At most as many as the left one's.")
+            description = "The right table's rows, instead of what --scale gives. At most the left table's.")
     private Long rightRows;
 
     @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "The same seed gives the same rows.")
@@ -73,14 +73,14 @@ public final class GenerateCommand implements Callable<Integer> {
         Console console = Console.of(command);
         console.tell("Generating " + workload.name() + " at scale " + scale.toPlainString() + " in " + out);
         if (cluster == null) {
-            generateHere(workload);
+            generateLocally(workload);
         } else {
             generateOnCluster(workload, console);
         }
         JsonSummary summary = JsonSummary.withStatus("generated");
         Workload.TABLES.forEach(table -> summary.with(table, out.replaceFirst("/*$", "/") + table));
         workload.joinOptions().forEach(summary::with);
-        console.conclude(summary);
+        console.printSummary(summary);
         return 0;
     }
 
@@ -98,7 +98,7 @@ public final class GenerateCommand implements Callable<Integer> {
         return workload.withRightRows(rightRows);
     }
 
-    private void generateHere(Workload workload) throws Exception {
+    private void generateLocally(Workload workload) throws Exception {
         Path folder = Path.of(out);
         for (String table : Workload.TABLES) {
             if (Files.exists(folder.resolve(table))) {

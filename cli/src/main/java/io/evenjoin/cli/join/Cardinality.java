@@ -30,7 +30,9 @@ record Cardinality(String text) {
                 .toList();
     }
 
-    /** Spark counts within each task first, so even a very hot key sends one row for each task. */
+    /**
+     * Fails if a key occurs twice. Spark aggregates partially in each task, so a hot key sends only one row per task.
+     */
     void requireUnique(Side side, Dataset<Row> keys) {
         String[] names = IntStream.range(0, keys.columns().length)
                 .mapToObj(i -> "key" + i)

@@ -41,7 +41,7 @@ public final class ExplainCommand implements Callable<Integer> {
             description = "Checks the predicted size against the free space there.")
     private Optional<String> out = Optional.empty();
 
-    /** Accepted, so that any join can be explained by changing one word. */
+    /** Options of {@code join} are accepted and ignored, so that changing one word explains any join. */
     @Option(names = "--overwrite", hidden = true)
     void ignoreOverwrite(boolean overwrite) {}
 
@@ -60,7 +60,7 @@ public final class ExplainCommand implements Callable<Integer> {
         try (Session session = new Session(sparkOptions.settings())) {
             Explanation explanation = Interruption.guard(() -> explain(session, console), session::stop);
             console.out().println(explanation.text());
-            console.conclude(explanation.json());
+            console.printSummary(explanation.json());
         }
         return 0;
     }

@@ -16,7 +16,7 @@ import java.util.Locale;
 import java.util.Optional;
 import org.apache.spark.sql.types.StructType;
 
-/** A prediction, for people and for programs. */
+/** The output of {@code explain}, as text and as JSON. */
 record Explanation(InputTables inputs, StructType schema, SizeForecast prediction, Optional<ResultLimit> ceiling) {
     private static final int MAX_KEYS_IN_JSON = 100;
 
@@ -43,7 +43,7 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 forecast().workers() == 1 ? "one worker" : count(forecast().workers()) + " workers",
                 size(),
                 Units.bytes(prediction.estimatedBytes()),
-                verdict(),
+                limitNotice(),
                 String.join(", ", schema.names()),
                 HotKeyTable.of(forecast().hotKeys()));
     }
@@ -91,7 +91,7 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                         count(forecast().leastRows()));
     }
 
-    private String verdict() {
+    private String limitNotice() {
         return breach().map(breach -> "\nRefused  " + breach)
                 .orElse(
                         isLikelyTooLarge()

@@ -5,7 +5,7 @@ import static io.evenjoin.core.report.Units.count;
 import io.evenjoin.core.report.HotKey;
 import java.util.List;
 
-/** The heaviest keys, as a table of text. */
+/** Formats the heaviest hot keys as a text table. */
 public final class HotKeyTable {
     private static final int MAX_KEYS = 10;
     private static final String ROW = "%n  %-28s %14s %14s %24s  %s";

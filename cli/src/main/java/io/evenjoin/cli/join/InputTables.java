@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 
-/** A join's two tables, found and readable. */
+/** A join's definition and its two tables, listed and checked. */
 record InputTables(JoinDefinition definition, InputTable left, InputTable right) {
     static InputTables open(Configuration hadoop, JoinDefinition definition) throws IOException {
         return new InputTables(

@@ -56,7 +56,7 @@ public final class JobOptions {
         return join.definition();
     }
 
-    /** Checks all that can be checked without reading a row. */
+    /** Opens the inputs and builds the job. It checks all that can be checked without reading a row. */
     public JoinJob prepare(Session session) throws IOException {
         Cardinality declared = new Cardinality(cardinality);
         String destination = destination(session);
@@ -79,7 +79,9 @@ public final class JobOptions {
     private String destination(Session session) throws IOException {
         if (out.isPresent() == outTable.isPresent()) {
             throw new EvenJoinException(
-                    ErrorCode.BAD_OPTION, "The result needs one place.", "Give either --out DIR or --out-table NAME.");
+                    ErrorCode.BAD_OPTION,
+                    "The result needs exactly one destination.",
+                    "Give either --out DIR or --out-table NAME.");
         }
         if (outTable.isPresent() && size.isPacked()) {
             throw new EvenJoinException(

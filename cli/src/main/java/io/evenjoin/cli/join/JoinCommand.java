@@ -44,7 +44,7 @@ public final class JoinCommand implements Callable<Integer> {
                 try {
                     JoinSummary summary = Interruption.guard(() -> join(session, console), session::stop);
                     console.tell(summary.sentence());
-                    console.conclude(summary.json());
+                    console.printSummary(summary.json());
                     return 0;
                 } catch (Exception failure) {
                     if (attempt == Session.ATTEMPTS

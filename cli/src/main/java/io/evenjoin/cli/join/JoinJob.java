@@ -50,12 +50,12 @@ public final class JoinJob {
         return inputs.left().bytes() + inputs.right().bytes();
     }
 
-    /** {@link #run} does this too. */
+    /** Fails early if the destination cannot take the result. {@link #run} checks again. */
     public void checkOutput() {
         CommittedJoin.of(joined, output(), request).checkOutput();
     }
 
-    /** If its result is committed already, this job as one that only confirms so, and overwrites nothing. */
+    /** If the result is already committed, gives a job that only confirms it and overwrites nothing. */
     public Optional<JoinJob> ifCommitted() {
         return CommittedJoin.of(joined, output(), request).isCommitted()
                 ? Optional.of(new JoinJob(inputs, query, cardinality, request.withoutOverwrite()))

@@ -22,7 +22,7 @@ import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 
-/** Spells a join as the DataFrame that an analyst would write, and checks on the way all that can be checked. */
+/** Builds the DataFrame of a join definition, as a user would write it. Turns Spark's analysis errors into ours. */
 final class JoinQuery {
     private final JoinDefinition definition;
     private final Dataset<Row> left;
@@ -106,7 +106,7 @@ final class JoinQuery {
                 .toList();
     }
 
-    /** What one side's row must satisfy to match anything. The engine sends the other rows straight to padding. */
+    /** The conditions that a row must meet to match anything. The engine pads the other rows without shuffling them. */
     private List<Column> matchable(Side side) {
         return keys(side).stream()
                 .flatMap(key -> Placeholders.excludedFrom(key, definition.neverMatch()))
@@ -159,7 +159,7 @@ final class JoinQuery {
                     .toList();
             return new EvenJoinException(
                     ErrorCode.UNKNOWN_COLUMN,
-                    "--where names '" + name + "', which is no column.",
+                    "--where names '" + name + "', which is not a column.",
                     Suggestions.remedy(name, known),
                     rejection);
         }

@@ -8,7 +8,7 @@ import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Manifest;
 
-/** What is said of a committed join. */
+/** The summary of a committed join, as text and as JSON. */
 public record JoinSummary(Committed committed, String out) {
     public String sentence() {
         Manifest manifest = committed.manifest();

@@ -29,7 +29,10 @@ record KeyColumn(String name, Column column, DataType type) {
         }
     }
 
-    /** Stricter than Spark, which would compare text with a number and fail on the first row that is no number. */
+    /**
+     * Whether two key types may be compared. Spark would also compare text with a number, and fail on the first row
+     * that is not numeric.
+     */
     private static boolean comparable(DataType one, DataType other) {
         if (one instanceof ArrayType ones && other instanceof ArrayType others) {
             return comparable(ones.elementType(), others.elementType());
@@ -55,7 +58,7 @@ record KeyColumn(String name, Column column, DataType type) {
         return type instanceof DecimalType decimal ? decimal : DecimalType$.MODULE$.forType(type);
     }
 
-    /** Where they do not, Spark rounds the finer one, and 0.4 would match 0. */
+    /** Whether one decimal type holds the values of both. If not, Spark rounds the finer one, and 0.4 would match 0. */
     private static boolean fitOneDecimal(DecimalType one, DecimalType other) {
         int wholeDigits = Math.max(one.precision() - one.scale(), other.precision() - other.scale());
         return wholeDigits + Math.max(one.scale(), other.scale()) <= DecimalType.MAX_PRECISION();

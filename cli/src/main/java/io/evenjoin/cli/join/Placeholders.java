@@ -29,14 +29,14 @@ final class Placeholders {
             if (keys.stream().noneMatch(key -> fits(placeholder, key.type()))) {
                 throw new EvenJoinException(
                         ErrorCode.BAD_OPTION,
-                        "--never-match '" + placeholder + "' is no value that a key column can hold.",
+                        "--never-match '" + placeholder + "' is not a value that a key column can hold.",
                         "Give a value of the type " + keys.get(0).type().simpleString() + ".");
             }
         }
     }
 
     private static boolean fits(String placeholder, DataType type) {
-        // A cast to a decimal rounds, which would name another key.
+        // A cast to a decimal rounds, and the rounded value is a different key.
         return ValueParser.parse(placeholder, type)
                 .filter(held -> !(held instanceof Decimal decimal)
                         || decimal.toJavaBigDecimal().compareTo(new BigDecimal(placeholder.strip())) == 0)

@@ -17,7 +17,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** How large a result may be, and how to make it smaller. */
+/** The options that limit a result's size, or reduce it. */
 final class SizeOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
@@ -40,12 +40,15 @@ final class SizeOptions {
 
     SizeLimit limit(JoinDefinition join) {
         List<String> words = command.commandLine().getParseResult().originalArgs();
-        // A line of a batch has no name of a command in front.
+        // A line of a batch does not start with a command's name.
         List<String> arguments = words.subList(command.commandLine().getParent() == null ? 0 : 1, words.size());
-        return new SizeLimit(maxRows.map(SizeOptions::rows), new Refusal(arguments, reportArguments(join)));
+        return new SizeLimit(maxRows.map(SizeOptions::rows), new Refusal(arguments, aggregateArguments(join)));
     }
 
-    private List<String> reportArguments(JoinDefinition join) {
+    /**
+     * The arguments of the {@code sql} command that a refusal suggests, for aggregating the join without storing it.
+     */
+    private List<String> aggregateArguments(JoinDefinition join) {
         List<String> words = new ArrayList<>();
         for (String name : List.of("--master", "--cluster", "--catalog")) {
             Optional.ofNullable(command.commandLine().getParseResult().matchedOption(name))

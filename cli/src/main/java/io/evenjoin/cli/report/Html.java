@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.text.StringEscapeUtils;
 
-/** Markup. Whatever goes into it is escaped, unless it is markup already or a number. */
+/** A fragment of HTML. Values are escaped as they go in, except for numbers and other fragments. */
 record Html(String markup) {
     static Html of(String template, Object... values) {
         return new Html(String.format(

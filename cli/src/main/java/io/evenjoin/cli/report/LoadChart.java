@@ -5,12 +5,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** One bar for each worker, busiest first, against the average and the promised twice the average. */
+/**
+ * An SVG chart with one bar per worker, busiest first. Lines mark the average load and the promised limit of twice
+ * that.
+ */
 record LoadChart(List<Bar> bars) {
     private static final double WIDTH = 440;
     private static final double HEIGHT = 180;
-    private static final double PROMISE = 2;
-    /** So that one overloaded worker in a thousand still shows. */
+    private static final double PROMISED_RATIO = 2;
+    /** The least width of an overloaded worker's bar, so that one in a thousand is still visible. */
     private static final double MIN_OVERLOADED_WIDTH = 2;
 
     /** @param ratio the worker's load over the average */
@@ -27,20 +30,20 @@ record LoadChart(List<Bar> bars) {
     }
 
     Html svg() {
-        boolean roomForBothLabels = y(1) - y(PROMISE) > 12;
+        boolean roomForBothLabels = y(1) - y(PROMISED_RATIO) > 12;
         return Html.of(
                 "<svg viewBox=\"0 -6 520 192\" role=\"img\" aria-label=\"Load of each worker\">%s%s%s</svg>",
                 Html.join(IntStream.range(0, bars.size())
                         .map(i -> bars.size() - 1 - i)
                         .mapToObj(this::bar)),
                 line("average", 1, roomForBothLabels ? "average" : ""),
-                line("promise", PROMISE, "2× promise"));
+                line("promise", PROMISED_RATIO, "2× promise"));
     }
 
     private Html bar(int rank) {
         Bar bar = bars.get(rank);
         double pitch = WIDTH / bars.size();
-        boolean overloaded = bar.ratio() > PROMISE;
+        boolean overloaded = bar.ratio() > PROMISED_RATIO;
         double width = pitch > 5 ? pitch * 0.85 : pitch;
         return Html.of(
                 "<rect class=\"%s\" x=\"%.2f\" y=\"%.2f\" width=\"%.2f\" height=\"%.2f\"><title>%s: %s×</title></rect>",
@@ -60,6 +63,6 @@ record LoadChart(List<Bar> bars) {
     }
 
     private double y(double ratio) {
-        return HEIGHT * (1 - ratio / Math.max(worstRatio(), PROMISE * 1.15));
+        return HEIGHT * (1 - ratio / Math.max(worstRatio(), PROMISED_RATIO * 1.15));
     }
 }

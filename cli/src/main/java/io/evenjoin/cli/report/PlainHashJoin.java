@@ -5,8 +5,9 @@ import io.evenjoin.core.report.JoinReport;
 import java.util.Arrays;
 
 /**
- * Estimates the loads of a plain hash join on the same workers. Each reads an even share of the input; a hot key's rows
- * and its result go to the one worker that its hash names; and all else, null keys included, is taken to spread evenly.
+ * Estimates the loads of a plain hash join on the same workers. Each worker reads an equal share of the input. A hot
+ * key's rows and its result all go to the worker that it hashes to. Everything else, null keys included, is assumed to
+ * spread evenly.
  */
 final class PlainHashJoin {
     private PlainHashJoin() {}

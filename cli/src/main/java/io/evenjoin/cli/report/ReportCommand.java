@@ -64,7 +64,7 @@ public final class ReportCommand implements Callable<Integer> {
         }
         Console console = Console.of(command);
         console.tell("Open " + page.toUri() + " in a browser.");
-        console.conclude(JsonSummary.withStatus("reported").with("report", page));
+        console.printSummary(JsonSummary.withStatus("reported").with("report", page));
         return 0;
     }
 }

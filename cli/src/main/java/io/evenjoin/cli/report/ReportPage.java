@@ -28,7 +28,7 @@ import org.apache.commons.text.StringSubstitutor;
 record ReportPage(String name, Manifest manifest, boolean redacted) {
     private static final int MAX_KEYS = 50;
 
-    /** Any other option may quote a key, and is redacted. */
+    /** The options that {@code --redact} keeps. Any other may quote a key's value. */
     private static final Set<String> OPTIONS_WITHOUT_VALUES =
             Set.of("how", "left-on", "right-on", "select", "nulls-equal", "time-zone", "packed", "indicator");
 
@@ -155,7 +155,7 @@ record ReportPage(String name, Manifest manifest, boolean redacted) {
         return Html.of(
                 "<span>%s</span><div><i class=\"%s\" style=\"margin-left:%.2f%%;width:%.2f%%\"></i></div><span>%.1f s, %s tasks%s</span>",
                 stage.name(),
-                stage.retries() > 0 ? "retried" : "calm",
+                stage.retries() > 0 ? "retried" : "clean",
                 100 * stage.startMillis() / endMillis,
                 100 * millis / endMillis,
                 millis / 1000.0,

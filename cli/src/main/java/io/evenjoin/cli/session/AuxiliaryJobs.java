@@ -13,19 +13,19 @@ import org.apache.spark.sql.SparkSession;
 import scala.jdk.javaapi.FutureConverters;
 
 /**
- * Runs work that is no join on the workers. It needs no even load, so Spark places it; but among hundreds of machines
- * some are always failing, and it must not wait for those.
+ * Runs Spark jobs other than joins: those of {@code generate --cluster} and {@code verify --on-workers}. They need no
+ * even load, so Spark places their tasks. They survive failing machines as follows:
  *
  * <pre>
- *   a worker is cut off       --> the failure detector takes its tasks away
- *   a task hangs nonetheless  --> Spark starts a second attempt elsewhere
- *   Spark gives the job up    --> only its unfinished tasks are submitted again
+ *   a worker is unreachable   --> the failure detector excludes it, and its tasks run elsewhere
+ *   a task hangs nonetheless  --> Spark starts a speculative attempt
+ *   Spark aborts the job      --> only its unfinished tasks are submitted again
  * </pre>
  */
 public final class AuxiliaryJobs implements JobRunner {
     private static final Map<String, String> SETTINGS = Map.of(
             "spark.task.maxFailures", "10",
-            // Making a worker's blocks again takes less time than waiting for it, otherwise 30 s for each try.
+            // Recomputing a lost worker's shuffle blocks is quicker than waiting 30 s on each try to fetch them.
             "spark.shuffle.io.connectionTimeout", "10s");
 
     private final SparkSession spark;
@@ -39,20 +39,20 @@ public final class AuxiliaryJobs implements JobRunner {
         return new SparkSettings(SETTINGS, given.cluster()).with(given.values());
     }
 
-    /** The one value of each partition. Errands that were started earlier have the first claim on a free worker. */
+    /** Jobs that were started earlier get a free worker first. */
     @Override
     public <T> CompletableFuture<List<T>> start(JavaRDD<T> tasks) {
-        Errand<T> errand = new Errand<>(tasks);
+        ResumableJob<T> job = new ResumableJob<>(tasks);
         return CompletableFuture.supplyAsync(
-                () -> JobMonitor.watchReading(spark, errand::await),
-                work -> DaemonThreads.named("errand").newThread(work).start());
+                () -> JobMonitor.watchReading(spark, job::await),
+                work -> DaemonThreads.named("auxiliary-job").newThread(work).start());
     }
 
-    private static final class Errand<T> {
+    private static final class ResumableJob<T> {
         private final TaskResults<T> results;
         private SimpleFutureAction<?> job;
 
-        Errand(JavaRDD<T> tasks) {
+        ResumableJob(JavaRDD<T> tasks) {
             results = new TaskResults<>(tasks.rdd());
             job = results.submitUnfinished();
         }

@@ -19,29 +19,29 @@ import org.apache.spark.util.SerializableConfiguration;
 import scala.Tuple2;
 
 /**
- * Spark starts on one thread, and spends its time on first uses: of a class, a lambda, a native library. Here those that
- * do not depend on each other happen at once.
+ * Speeds up Spark's start. Spark starts on one thread, and spends most of that time on first uses of classes, lambdas
+ * and native libraries. This class triggers independent ones in parallel.
  *
  * <pre>
  *   main     the options --- list files, read footers ------------------+-- analyse, plan --+-- the job
  *   core     Spark's settings --+-- SparkContext --+-- a tiny shuffle   |                   |
  *   SQL                         +-- SQL's settings, functions, rules ---+                   |
- *   engine                join made-up tables, so that the JVM compiles the engine ---------+
+ *   engine                join synthetic tables, so that the JVM compiles the engine -------+
  * </pre>
  *
  * Two threads deadlock if they enter a cycle of static initialisers at different classes. Spark's settings and SQL's have
  * such cycles, so each group is initialised by one thread, and awaited before anything else touches it.
  */
 public final class ClassPreloader {
-    /** With fewer, the rehearsals would take a core from the start itself. */
+    /** Optional preloading needs this many cores. With fewer, it would slow the start itself. */
     private static final int MIN_CORES = 4;
 
-    private static final AtomicBoolean MAY_REHEARSE = new AtomicBoolean();
+    private static final AtomicBoolean ENABLED = new AtomicBoolean();
 
     private static final CompletableFuture<Void> CORE = CompletableFuture.runAsync(
             () -> new SparkConf().setAppName("loads every setting"), ClassPreloader::startThread);
     private static final CompletableFuture<Void> SQL = CORE.thenRunAsync(
-            () -> initialise(
+            () -> initialize(
                     "org.apache.spark.sql.internal.SQLConf$",
                     "org.apache.spark.sql.catalyst.analysis.FunctionRegistry$",
                     "org.apache.spark.sql.catalyst.analysis.TableFunctionRegistry$",
@@ -50,24 +50,27 @@ public final class ClassPreloader {
 
     private ClassPreloader() {}
 
-    /** The first thing that a new process does, if its command will need Spark. */
+    /** Starts preloading. A new process calls this first, if its command needs Spark. */
     public static void begin() {
-        MAY_REHEARSE.set(Runtime.getRuntime().availableProcessors() >= MIN_CORES);
-        rehearse(() -> {
-            initialise("org.apache.hadoop.security.SecurityUtil", "org.sparkproject.jetty.http.MimeTypes");
+        ENABLED.set(Runtime.getRuntime().availableProcessors() >= MIN_CORES);
+        preload(() -> {
+            initialize("org.apache.hadoop.security.SecurityUtil", "org.sparkproject.jetty.http.MimeTypes");
             return ManagementFactory.getPlatformMBeanServer();
         });
     }
 
     static void warmUpEngine() {
-        startThread(new FutureTask<>(ClassPreloader::directCompiler));
-        if (MAY_REHEARSE.get()) {
+        startThread(new FutureTask<>(ClassPreloader::addCompilerDirectives));
+        if (ENABLED.get()) {
             WarmUp.begin();
         }
     }
 
-    /** As an option of the JVM, this would print a line that only hiding the JVM's errors can hide. */
-    private static Object directCompiler() throws JMException {
+    /**
+     * Installs the JIT compiler's directives. The JVM option for that prints a line, which can be hidden only along
+     * with the JVM's errors.
+     */
+    private static Object addCompilerDirectives() throws JMException {
         String file = Installation.current().conf("compiler-directives.json").toString();
         return ManagementFactory.getPlatformMBeanServer()
                 .invoke(
@@ -81,8 +84,8 @@ public final class ClassPreloader {
         CORE.join();
         SparkContext context = SparkContext.getOrCreate(conf.get());
         if (context.isLocal()) {
-            rehearse(() -> SerializableConfiguration.broadcast(context, context.hadoopConfiguration()));
-            rehearse(() -> JavaSparkContext.fromSparkContext(context)
+            preload(() -> SerializableConfiguration.broadcast(context, context.hadoopConfiguration()));
+            preload(() -> JavaSparkContext.fromSparkContext(context)
                     .parallelize(List.of(1, 2), 2)
                     .mapToPair(number -> new Tuple2<>(number, number))
                     .groupByKey()
@@ -92,25 +95,25 @@ public final class ClassPreloader {
         return SparkSession.builder().getOrCreate();
     }
 
-    /** Nobody waits for a rehearsal, or cares whether it fails. */
-    private static void rehearse(Callable<?> rehearsal) {
-        if (MAY_REHEARSE.get()) {
-            startThread(new FutureTask<>(rehearsal));
+    /** Runs an optional warm-up in the background, and ignores its outcome. */
+    private static void preload(Callable<?> warmUp) {
+        if (ENABLED.get()) {
+            startThread(new FutureTask<>(warmUp));
         }
     }
 
     private static void startThread(Runnable task) {
-        Thread thread = new Thread(task, "start-ahead");
+        Thread thread = new Thread(task, "preload");
         thread.setDaemon(true);
         thread.start();
     }
 
-    private static void initialise(String... classes) {
+    private static void initialize(String... classes) {
         for (String name : classes) {
             try {
                 Class.forName(name);
-            } catch (ClassNotFoundException inAnotherSpark) {
-                // Then Spark initialises whatever it has instead, when it needs it.
+            } catch (ClassNotFoundException absent) {
+                // Another version of Spark lacks this class, and initialises its own on demand.
             }
         }
     }

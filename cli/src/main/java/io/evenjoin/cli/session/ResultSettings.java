@@ -10,8 +10,8 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 
 /**
- * The settings that may change what a command means, such as ANSI mode or how old dates are read. Spark has hundreds, so
- * each counts unless it is known to change only the speed.
+ * The Spark settings that may change a result, such as ANSI mode or how old dates are read. The manifest records them.
+ * Spark has hundreds, so each counts unless it is known to affect only speed.
  */
 public final class ResultSettings {
     private static final Pattern ONLY_SPEED =
@@ -21,10 +21,13 @@ public final class ResultSettings {
 
     private ResultSettings() {}
 
-    /** Those that are not at their default, as {@code KEY=VALUE}. The time zone has a place of its own in a manifest. */
+    /**
+     * The settings that differ from their defaults, as {@code KEY=VALUE}. The manifest records the time zone
+     * separately.
+     */
     public static String of(SparkSession spark) {
         Map<String, String> settings = new TreeMap<>(asJava(spark.conf().getAll()));
-        // Only Spark's own settings are modifiable, so a catalog's password goes here.
+        // Only Spark's own settings are modifiable, so this drops secrets such as a catalog's password.
         settings.keySet()
                 .removeIf(key -> !key.startsWith("spark.sql.") || !spark.conf().isModifiable(key));
         settings.keySet().removeIf(ONLY_SPEED.asMatchPredicate());

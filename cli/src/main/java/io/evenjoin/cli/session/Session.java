@@ -15,17 +15,17 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
 
-/** A Spark application that starts in the background, while its command looks at the inputs. */
+/** A command's Spark application. It starts in the background, while the command lists and checks its inputs. */
 public final class Session implements AutoCloseable {
-    /** How many a command starts, if the cluster keeps dropping them. */
+    /** The most applications that one command starts, if the cluster keeps dropping them. */
     public static final int ATTEMPTS = 3;
 
-    private static final Duration LONGEST_START = Duration.ofSeconds(30);
-    /** Spark would wait half a minute and more for machines that are gone. The master tidies up after us anyway. */
-    private static final long LONGEST_WAIT_TO_STOP_SECONDS = 5;
+    private static final Duration EXECUTOR_START_TIMEOUT = Duration.ofSeconds(30);
+    /** Spark's stop waits 30 s or more for dead machines. The master cleans up after an application anyway. */
+    private static final long STOP_TIMEOUT_SECONDS = 5;
 
-    private static final long ASK_MASTER_SECONDS = 3;
-    private static final Duration LULL = Duration.ofMillis(1500);
+    private static final long MASTER_POLL_SECONDS = 3;
+    private static final Duration QUIET_PERIOD = Duration.ofMillis(1500);
 
     private final CompletableFuture<SparkSession> spark;
     private final Configuration hadoop;
@@ -37,43 +37,52 @@ public final class Session implements AutoCloseable {
         spark = CompletableFuture.supplyAsync(settings::start, task -> new Thread(task, "start-spark").start());
         hadoop = settings.hadoop();
         cluster = settings.cluster();
-        cluster.ifPresent(this::stopOnceForgotten);
+        cluster.ifPresent(this::stopIfMasterLosesIt);
     }
 
     public Configuration hadoop() {
         return hadoop;
     }
 
-    /** Waits for the start. Spark keeps its current session for each thread, so this makes it the caller's. */
+    /** Waits for Spark to start, and makes the session the calling thread's active one. */
     public SparkSession spark() {
         SparkSession.setActiveSession(spark.join());
         return spark.join();
     }
 
-    /** Runs what comes before the workers' part, such as reading footers. On our cluster it cannot hang for lack of them. */
+    /**
+     * Runs work on the driver, such as reading footers. With {@code --cluster}, it fails instead of hanging if too few
+     * machines are up.
+     */
     public <T> T prepare(Callable<T> preparation) throws Exception {
         return cluster.isPresent() ? cluster.get().read(preparation) : preparation.call();
     }
 
-    /** Call it as late as possible: the executors start meanwhile. */
+    /**
+     * Waits until the executors have started. Call it as late as possible, so that their start overlaps the driver's
+     * work.
+     */
     public void awaitWorkers(Consumer<String> tell) throws Exception {
         prepare(spark::join);
         SparkContext context = spark().sparkContext();
         cluster.ifPresentOrElse(client -> client.awaitTurn(context, tell), () -> awaitSteadyExecutors(context));
     }
 
-    /** Another cluster does not say how many executors are coming. They start together, so a lull means that all have. */
+    /**
+     * Waits until no new executor has registered for a while. Other cluster managers do not say how many are coming,
+     * but start them together.
+     */
     private static void awaitSteadyExecutors(SparkContext context) {
         if (context.isLocal() || context.executorAllocationManager().isDefined()) {
             return;
         }
-        Patience overall = new Patience(LONGEST_START);
-        Patience lull = new Patience(LULL);
+        Patience overall = new Patience(EXECUTOR_START_TIMEOUT);
+        Patience quiet = new Patience(QUIET_PERIOD);
         for (int seen = 0; overall.waitsLonger() && !context.isStopped(); ) {
             int executors = context.getExecutorIds().size();
             if (executors == 0 || executors > seen) {
-                lull.renew();
-            } else if (!lull.waitsLonger()) {
+                quiet.renew();
+            } else if (!quiet.waitsLonger()) {
                 return;
             }
             seen = executors;
@@ -89,17 +98,17 @@ public final class Session implements AutoCloseable {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // If Spark never starts, there is nothing to watch.
-    private void stopOnceForgotten(ClusterClient client) {
+    private void stopIfMasterLosesIt(ClusterClient client) {
         Runnable check = () -> {
             SparkContext context = spark.join().sparkContext();
             if (context.getExecutorIds().isEmpty() && client.hasForgotten(context)) {
                 context.stop();
             }
         };
-        timer.scheduleWithFixedDelay(check, ASK_MASTER_SECONDS, ASK_MASTER_SECONDS, TimeUnit.SECONDS);
+        timer.scheduleWithFixedDelay(check, MASTER_POLL_SECONDS, MASTER_POLL_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** From any thread: fails the jobs that are running, and all later ones. */
+    /** Stops the application, which fails its running jobs and all later ones. Any thread may call it. */
     public void stop() {
         timer.shutdown();
         CompletableFuture<Void> stopped = spark.thenAcceptAsync(
@@ -109,7 +118,7 @@ public final class Session implements AutoCloseable {
                                 .start())
                 .exceptionally(neverStarted -> null);
         if (cluster.isPresent()) {
-            stopped.completeOnTimeout(null, LONGEST_WAIT_TO_STOP_SECONDS, TimeUnit.SECONDS);
+            stopped.completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
         stopped.join();
     }

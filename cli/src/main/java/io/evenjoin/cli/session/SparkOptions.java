@@ -46,7 +46,7 @@ public final class SparkOptions {
             description = "The properties of an Iceberg catalog. See docs/iceberg.md.")
     private Optional<Path> catalog = Optional.empty();
 
-    /** One for the command, however often that submits its job. */
+    /** Shared by all of a command's applications, so that a resubmitted job keeps the first one's quorum. */
     private ClusterClient client;
 
     /** Our defaults, then the cluster's settings, then the user's. */

@@ -28,7 +28,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.SparkSession;
 
-/** Everything that a command tells Spark and Hadoop. */
+/** The Spark and Hadoop settings of a command: our defaults for its kind of master, and any overrides. */
 public record SparkSettings(Map<String, String> values, Optional<ClusterClient> cluster) {
     public static final String TIME_ZONE = "spark.sql.session.timeZone";
     private static final String STANDALONE = "spark://";
@@ -37,30 +37,30 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     static final Map<String, String> EVERYWHERE = Map.ofEntries(
             entry("spark.app.name", "evenjoin"),
             entry("spark.ui.enabled", "false"),
-            // A condition means the same on every machine that runs or verifies it.
+            // A fixed zone, so that a condition means the same on every machine that runs or verifies it.
             entry(TIME_ZONE, "UTC"),
             // Types that pandas and Polars write, and that Spark would otherwise refuse.
             entry("spark.sql.timestampNanosTypes.enabled", "true"),
             entry("spark.sql.timeType.enabled", "true"),
             entry("spark.hadoop.parquet.page.verify-checksum.enabled", "true"),
-            // Our shuffle blocks are large and already packed.
+            // Our shuffle blocks are large and already encoded compactly.
             entry("spark.shuffle.compress", "false"),
             entry("spark.shuffle.checksum.enabled", "false"),
-            // A reader limits the bytes under way by these sizes. By default, a parcel of 100 MB may pass for an
-            // average one.
+            // A reducer limits the bytes in flight by the reported block sizes. By default, a block of up to 100 MB is
+            // reported as one of average size.
             entry("spark.shuffle.accurateBlockThreshold", "2m"),
             // Spark would give every task pages of 64 MB, each of them fresh memory to be zeroed.
             entry("spark.buffer.pageSize", "4m"),
-            // Below this many slots, Spark would write a file for each and then copy them all into one.
+            // With few partitions, Spark would write a file for each and then copy them all into one.
             entry("spark.shuffle.sort.bypassMergeThreshold", "0"),
             // A free core takes over another worker's task at once. The join's load cap limits that.
             entry("spark.locality.wait", "0"),
-            // Among hundreds of machines some one is always slow, or waits out a timeout.
+            // Speculate, because among hundreds of machines one is always slow or waiting for a timeout.
             entry("spark.speculation", "true"),
             entry("spark.speculation.quantile", "0.5"),
             entry("spark.speculation.multiplier", "2"),
             entry("spark.speculation.minTaskRuntime", "2s"),
-            // Spark would judge a task by the records that it reads, which say little of a product.
+            // Spark would rate a task by the records that it reads, which says little about a tile's work.
             entry("spark.speculation.efficiency.enabled", "false"),
             entry(Setting.MIN_WORKERS.key(), Quorum.MAJORITY),
             // A worker that runs none of a job's tasks is busy with another job of a batch, and will come to this one.
@@ -72,7 +72,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             "spark.driver.port", "15800",
             "spark.blockManager.port", "16000",
             "spark.port.maxRetries", "199",
-            // Heartbeats bring the progress of running tasks.
+            // Heartbeats carry the progress of running tasks.
             "spark.executor.heartbeatInterval", "1s",
             // Nothing crosses the network, so its native library and a thread for each core would only take time.
             "spark.io.mode.default", "NIO",
@@ -83,7 +83,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         if (!master.matches("local(\\[.+]|-cluster.+)?|\\w+://.+")) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
-                    "--master '" + master + "' is no Spark master.",
+                    "--master '" + master + "' is not a Spark master.",
                     "Give one such as spark://host:7077, or local[8] for 8 cores of this machine.");
         }
         if (master.startsWith(STANDALONE)
@@ -116,7 +116,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         return new SparkSettings(merged, cluster);
     }
 
-    /** No worker has Iceberg's jars on its class path, so the job brings them along. */
+    /** Adds an Iceberg catalog. The job ships Iceberg's jars, because no worker has them on its class path. */
     SparkSettings withCatalog(Path file) throws IOException {
         SparkSettings settings = with(Map.of(
                 HADOOP_PREFIX + IcebergCatalog.SETTING, file.toAbsolutePath().toString()));
@@ -128,7 +128,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         return settings.with(Map.of("spark.jars", String.join(",", jars)));
     }
 
-    /** For reading files without waiting for Spark, or without Spark at all. */
+    /** The Hadoop settings, for reading files before Spark has started, or without Spark. */
     public Configuration hadoop() {
         Configuration hadoop = new Configuration();
         values.forEach((key, value) -> {
@@ -158,7 +158,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         return master.matches("local(\\[.*])?");
     }
 
-    /** What the executors of a stock Spark lack. */
+    /** Our jars, which the executors of a stock Spark lack. */
     private static String engineJars() {
         return Stream.of(EvenJoinException.class, Manifest.class, PlannedJoin.class, FaultSettings.class)
                 .map(type -> type.getProtectionDomain().getCodeSource().getLocation())

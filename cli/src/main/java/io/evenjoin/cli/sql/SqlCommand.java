@@ -37,7 +37,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "sql",
         description =
-                "Runs a query of Spark SQL and prints its rows as CSV. Counts and sums never make a join's pairs.",
+                "Runs a Spark SQL query and prints its rows as CSV. Counts and sums over a join do not expand it.",
         footer = """
                 %nExamples:
                   evenjoin sql --table c=clicks --table i=impressions \\
@@ -51,7 +51,7 @@ public final class SqlCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "QUERY", description = "One that only reads. Its rows must fit in memory.")
+    @Parameters(paramLabel = "QUERY", description = "A read-only query. Its rows must fit in memory.")
     private String query;
 
     @Option(names = "--table", paramLabel = "NAME=PATH", description = "A table, as join takes it. May be repeated.")
@@ -73,7 +73,7 @@ public final class SqlCommand implements Callable<Integer> {
         try (Session session = new Session(sparkOptions.settings().with(extension))) {
             List<String> lines = Interruption.guard(() -> answer(session, console), session::stop);
             console.out().println(String.join(System.lineSeparator(), lines));
-            console.conclude(JsonSummary.withStatus("answered")
+            console.printSummary(JsonSummary.withStatus("answered")
                     .with("rows", lines.size() - 1)
                     .withUptime());
         }
@@ -83,7 +83,7 @@ public final class SqlCommand implements Callable<Integer> {
     private List<String> answer(Session session, Console console) throws Exception {
         try {
             SparkSession spark = session.prepare(() -> withTables(session));
-            // A failed attempt is repeated, which a statement that writes might not survive.
+            // Accept only queries. A failed attempt is retried, which is not safe for a statement that writes.
             spark.sessionState().sqlParser().parseQuery(query);
             session.awaitWorkers(console::tell);
             return JobMonitor.watchReading(spark, () -> csv(spark.sql(query)));

@@ -19,9 +19,11 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.types.StructType;
 
-/** The command line's one door to Iceberg, whose jars are on the class path only when there is a {@code --catalog}. */
+/**
+ * The command line's only access to Iceberg, whose jars are on the class path only when there is a {@code --catalog}.
+ */
 public final class IcebergCatalog {
-    /** The Hadoop setting that carries the option. */
+    /** The Hadoop setting that holds the path given by {@code --catalog}. */
     public static final String SETTING = "evenjoin.catalog";
 
     public static final String SCHEME = PinnedTable.SCHEME;

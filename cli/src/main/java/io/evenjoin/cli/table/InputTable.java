@@ -6,16 +6,16 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** One input of a join, found and readable: Parquet files, or a snapshot of an Iceberg table. */
+/** One input of a join, listed and checked: Parquet files, or a snapshot of an Iceberg table. */
 public interface InputTable {
-    /** Needs no Spark, and so can run while Spark starts. */
+    /** Opens a table. It needs no Spark, and so can run while Spark starts. */
     static InputTable open(Configuration hadoop, String location) throws IOException {
         return IcebergCatalog.holds(location)
                 ? IcebergCatalog.of(hadoop).open(location)
                 : ParquetTable.open(hadoop, location);
     }
 
-    /** Means the same anywhere. */
+    /** The fully qualified path or the pinned snapshot, which means the same on every machine. */
     String location();
 
     int fileCount();

@@ -21,7 +21,9 @@ import org.apache.spark.sql.execution.datasources.PartitionSpec;
 import scala.Option;
 import scala.collection.immutable.Map.Map1;
 
-/** Spark's index of just the files that we listed. Spark lists them once more, to learn which machines hold them. */
+/**
+ * Builds a Spark file index of exactly the files that we listed. Spark lists them once more, for their block locations.
+ */
 final class ListedFileIndex extends FileStatusCache {
     private final FileStatus[] files;
 
@@ -29,7 +31,7 @@ final class ListedFileIndex extends FileStatusCache {
         this.files = files;
     }
 
-    /** A file that came between the two listings is left out. */
+    /** Leaves out a file that appeared between the two listings, and fails if one has disappeared. */
     static FileIndex of(SparkSession spark, TableFiles table, PartitionSpec partitions) {
         Set<Path> listed = table.files().stream().map(FileStatus::getPath).collect(toSet());
         FileStatus[] located = asJava(

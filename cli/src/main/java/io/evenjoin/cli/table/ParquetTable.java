@@ -33,12 +33,15 @@ import scala.Option;
 import scala.collection.immutable.Map.Map1;
 
 /**
- * An input table whose footers have all been read. Left alone, Spark would run a job to read just one of them: it would
- * find a truncated file only halfway through the join, and silently drop a column that only newer files have.
+ * A Parquet table whose footers have all been read. Spark itself would run a job to read only one footer. It would find
+ * a truncated file halfway through the join, and silently drop a column that only newer files have.
  */
 public record ParquetTable(TableFiles files, FileVersions versions, List<Footer> footers) implements InputTable {
     private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
-    /** Delta Lake, Hudi and Spark's streams keep files that are no part of the table beside those that are. */
+    /**
+     * The logs of Delta Lake, Hudi and Spark's streaming sink. Such a folder may hold data files that are not part of
+     * the table.
+     */
     private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
 
     static ParquetTable open(Configuration hadoop, String location) throws IOException {
@@ -85,14 +88,14 @@ public record ParquetTable(TableFiles files, FileVersions versions, List<Footer>
                 spark));
     }
 
-    /** Refuses what Spark would read as other rows than the table has. */
+    /** Refuses a location from which Spark would read other rows than the table has. */
     private static void requirePlain(TableFiles table) throws IOException {
         Path root = table.root();
         if (table.files().get(0).getPath().equals(root)) {
             if (!TableFiles.isVisible(root.getName())) {
                 throw new EvenJoinException(
                         ErrorCode.MISSING_INPUT,
-                        root + " has the name of a hidden file, which Spark would pass over.",
+                        root + " has the name of a hidden file, which Spark would skip.",
                         "Rename it, so that it starts with neither a dot nor an underscore.");
             }
             return;
@@ -101,14 +104,14 @@ public record ParquetTable(TableFiles files, FileVersions versions, List<Footer>
                 .anyMatch(file -> FileKind.NOTICE.matches(file.getPath().getName()))) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
-                    root + " is a packed result, and no plain table.",
+                    root + " is a packed result, and not a plain table.",
                     "Query it with `evenjoin sql --result NAME=DIR`, or as docs/packed.md says.");
         }
         for (String log : TABLE_LOGS) {
             if (table.fileSystem().exists(new Path(root, log))) {
                 throw new EvenJoinException(
                         ErrorCode.MISSING_INPUT,
-                        root + " is no plain folder of Parquet: only its " + log + " knows which files count.",
+                        root + " is not a plain folder of Parquet: only its " + log + " knows which files count.",
                         "Export the table as plain Parquet, or join it in a Spark that can read it.");
             }
         }

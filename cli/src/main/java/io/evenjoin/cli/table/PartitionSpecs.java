@@ -22,11 +22,11 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
-/** Tells Spark what a table's folder names say, so that it need not guess. */
+/** Builds Spark's partition spec from a table's folder names, so that Spark does not infer types of its own. */
 final class PartitionSpecs {
     private PartitionSpecs() {}
 
-    /** @param stored the files' own columns. Polars repeats a partition column there, and so settles its type. */
+    /** @param stored the files' own columns. If they repeat a partition column, as Polars's do, that gives its type. */
     static PartitionSpec of(TableFiles table, StructType stored) {
         StructField[] columns = table.partitionColumns().stream()
                 .map(column -> field(column, stored))
@@ -55,13 +55,13 @@ final class PartitionSpecs {
         Object[] values = IntStream.range(0, columns.length)
                 .mapToObj(level -> PartitionColumn.valueIn(names.get(level))
                         .map(text -> ValueParser.parse(text, columns[level].dataType())
-                                .orElseThrow(() -> misfit(folder, text, columns[level])))
+                                .orElseThrow(() -> wrongType(folder, text, columns[level])))
                         .orElse(null))
                 .toArray();
         return new PartitionPath(new GenericInternalRow(values), folder);
     }
 
-    private static EvenJoinException misfit(Path folder, String text, StructField column) {
+    private static EvenJoinException wrongType(Path folder, String text, StructField column) {
         return new EvenJoinException(
                 ErrorCode.UNREADABLE_COLUMN,
                 "The column '%s' is of the type %s, but %s gives it the value '%s'."

@@ -15,7 +15,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaCo
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.StructType;
 
-/** The columns in a table's files, with Spark's types. */
+/** Derives a table's Spark schema from its Parquet footers. */
 final class StoredColumns {
     private final ParquetToSparkSchemaConverter converter;
 
@@ -23,7 +23,7 @@ final class StoredColumns {
         converter = new ParquetToSparkSchemaConverter(conf);
     }
 
-    /** Every column that any file has. */
+    /** The merged schema: every column that any file has. */
     StructType of(List<Footer> footers) {
         StructType merged = new StructType();
         for (Footer footer : footers) {
@@ -40,12 +40,12 @@ final class StoredColumns {
     private static void requireDistinctNames(Footer footer) {
         List<String> earlier = new ArrayList<>();
         for (Type field : schemaOf(footer).getFields()) {
-            Optional<String> namesake = ColumnNames.find(field.getName(), earlier);
-            if (namesake.isPresent()) {
+            Optional<String> duplicate = ColumnNames.find(field.getName(), earlier);
+            if (duplicate.isPresent()) {
                 throw new EvenJoinException(
                         ErrorCode.UNREADABLE_COLUMN,
                         "%s has the columns '%s' and '%s', which SQL cannot tell apart."
-                                .formatted(footer.getFile(), namesake.get(), field.getName()),
+                                .formatted(footer.getFile(), duplicate.get(), field.getName()),
                         "Rename one of them.");
             }
             earlier.add(field.getName());
@@ -53,14 +53,14 @@ final class StoredColumns {
     }
 
     private EvenJoinException unreadable(Footer footer, Exception failure) {
-        String culprit = schemaOf(footer).getFields().stream()
+        String column = schemaOf(footer).getFields().stream()
                 .filter(field -> !isReadable(field))
                 .map(field -> "the column '" + field.getName() + "'")
                 .findFirst()
                 .orElse("the columns");
         return new EvenJoinException(
                 ErrorCode.UNREADABLE_COLUMN,
-                "Spark cannot read " + culprit + " of " + footer.getFile() + ": " + JobFailures.gist(failure),
+                "Spark cannot read " + column + " of " + footer.getFile() + ": " + JobFailures.gist(failure),
                 "Rewrite the column as a type that Spark reads, the same in all the table's files.",
                 failure);
     }

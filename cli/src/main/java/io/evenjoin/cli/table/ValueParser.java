@@ -9,11 +9,11 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import scala.Option;
 
-/** A column's values, where an option or a folder's name spells them. */
+/** Parses a column's value from the text of an option or of a partition folder's name. */
 public final class ValueParser {
     private ValueParser() {}
 
-    /** In Spark's inner form. Empty if the type has no such value. */
+    /** The value in Catalyst's internal form, or empty if the text is not a value of the type. */
     public static Optional<Object> parse(String text, DataType type) {
         Option<String> zone = Option.apply(SQLConf.get().sessionLocalTimeZone());
         Cast cast = new Cast(Literal.create(text, DataTypes.StringType), type, zone, EvalMode.TRY());

@@ -13,9 +13,12 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 
-/** A result and its inputs as DuckDB can read them. Each Iceberg table among them is a copy, by Iceberg's own reader. */
+/**
+ * A result and its inputs as plain Parquet, which DuckDB can read. Iceberg's own reader first copies any Iceberg table
+ * among them.
+ */
 record ResultAsParquet(Manifest manifest, TableFiles files) {
-    /** @param scratch for the copies, unless the readers are on other machines */
+    /** @param scratch the local folder for the copies; empty if DuckDB runs on the workers, which cannot see it */
     static ResultAsParquet open(Configuration hadoop, String location, Optional<Path> scratch) throws IOException {
         ResultAsParquet result = IcebergCatalog.holds(location)
                 ? ofTable(hadoop, IcebergCatalog.of(hadoop).pin(location), scratch)

@@ -70,7 +70,7 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--references",
             paramLabel = "DIR",
             description =
-                    "Keeps what DuckDB's join gave in this local folder, and reuses it while the inputs are unchanged.")
+                    "Caches the fingerprint of DuckDB's join in this local folder, for as long as the inputs are unchanged.")
     private Optional<Path> references = Optional.empty();
 
     @Mixin
@@ -80,19 +80,19 @@ public final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         Console console = Console.of(command);
         SparkSettings settings = sparkOptions.settings();
-        VerificationResult verdict = onWorkers
+        VerificationResult result = onWorkers
                 ? verifyOnWorkers(console, settings)
                 : verify(console, settings.hadoop(), Optional.empty(), () -> {});
         console.tell(
-                verdict.isExact()
-                        ? "Verified: all " + Units.count(verdict.rows()) + " rows are exactly those of DuckDB's join."
-                        : "MISMATCH. " + String.join(" ", verdict.discrepancies()));
-        console.conclude(JsonSummary.withStatus(verdict.isExact() ? "verified" : "mismatch")
-                .with("rows", verdict.rows())
-                .with("expected_rows", verdict.expectedRows())
+                result.isExact()
+                        ? "Verified: all " + Units.count(result.rows()) + " rows are exactly those of DuckDB's join."
+                        : "MISMATCH. " + String.join(" ", result.discrepancies()));
+        console.printSummary(JsonSummary.withStatus(result.isExact() ? "verified" : "mismatch")
+                .with("rows", result.rows())
+                .with("expected_rows", result.expectedRows())
                 .withUptime()
-                .with("discrepancies", verdict.discrepancies()));
-        return verdict.isExact() ? 0 : MISMATCH;
+                .with("discrepancies", result.discrepancies()));
+        return result.isExact() ? 0 : MISMATCH;
     }
 
     private VerificationResult verifyOnWorkers(Console console, SparkSettings settings) throws Exception {
@@ -111,11 +111,11 @@ public final class VerifyCommand implements Callable<Integer> {
             if (memory.isPresent()) {
                 duckDb.limitMemory(memory.get());
             }
-            ResultAsParquet result =
+            ResultAsParquet parquet =
                     ResultAsParquet.open(hadoop, folder, onWorkers ? Optional.empty() : Optional.of(duckDb.scratch()));
             Verifier verifier = new Verifier(
-                    duckDb, hadoop, result.manifest(), workers, references.map(FingerprintCache::new), progress);
-            return Interruption.guard(() -> verifier.verify(result.files(), restated), () -> {
+                    duckDb, hadoop, parquet.manifest(), workers, references.map(FingerprintCache::new), progress);
+            return Interruption.guard(() -> verifier.verify(parquet.files(), restated), () -> {
                 duckDb.cancel();
                 stopWorkers.run();
             });
@@ -125,19 +125,19 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private static Exception explained(SQLException failure) {
-        String gist = DuckDb.reason(failure);
-        if (gist.startsWith("Out of Memory") || gist.contains("No space left")) {
+        String reason = DuckDb.reason(failure);
+        if (reason.startsWith("Out of Memory") || reason.contains("No space left")) {
             return new EvenJoinException(
                     ErrorCode.JOB_FAILED,
-                    "DuckDB ran out of room: " + gist,
+                    "DuckDB ran out of room: " + reason,
                     "Raise --memory, or move --scratch.",
                     failure);
         }
         return new EvenJoinException(
-                gist.matches("(?i).*(unsupported|not implemented).*")
+                reason.matches("(?i).*(unsupported|not implemented).*")
                         ? ErrorCode.UNREADABLE_COLUMN
                         : ErrorCode.CORRUPT_INPUT,
-                "DuckDB cannot read the result or its inputs: " + gist,
+                "DuckDB cannot read the result or its inputs: " + reason,
                 "Check the file that it names; nothing was verified.",
                 failure);
     }

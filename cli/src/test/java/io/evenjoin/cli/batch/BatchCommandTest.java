@@ -96,7 +96,7 @@ class BatchCommandTest {
     }
 
     @Test
-    void holdsTheExpectedFinishAgainstTomorrowsDeadline() {
+    void comparesTheExpectedFinishWithTomorrowsDeadline() {
         ZonedDateTime start = ZonedDateTime.parse("2027-01-04T23:00Z");
         Deadline six = Deadline.next(LocalTime.of(6, 0), start);
 
@@ -110,8 +110,8 @@ class BatchCommandTest {
         WorkEstimate large = WorkEstimate.ofJob(1L << 40, 4, 1).plus(WorkEstimate.ofJob(3L << 40, 4, 0));
         WorkEstimate tiny = WorkEstimate.ofJob(1000, 4, 1).plus(WorkEstimate.ofJob(3000, 4, 0));
 
-        assertThat(large.rest(hour).orElseThrow()).isCloseTo(Duration.ofHours(3), Duration.ofMinutes(1));
-        assertThat(tiny.rest(hour).orElseThrow()).isCloseTo(hour, Duration.ofMinutes(1));
+        assertThat(large.remaining(hour).orElseThrow()).isCloseTo(Duration.ofHours(3), Duration.ofMinutes(1));
+        assertThat(tiny.remaining(hour).orElseThrow()).isCloseTo(hour, Duration.ofMinutes(1));
     }
 
     private Run batch(String jobs) throws Exception {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each test does the one cluster some harm, and finds it whole. */
+/** Each test injects a fault into one shared cluster, and checks that it recovers. */
 class LocalClusterIT {
     private static final String IMPATIENT = "--conf=spark.evenjoin.patienceSeconds=5";
 
@@ -107,7 +107,7 @@ class LocalClusterIT {
 
     @Test
     void aJobDoesNotWaitForAWorkerThatCannotStartAnExecutorButNeedsAMajorityThatCan() throws Exception {
-        spoilExecutors("worker-0");
+        breakExecutors("worker-0");
         Started join = startJoin("/by-two");
         eventually("an executor", () -> cluster.node("worker-2").get("pids").size() > 3);
         Instant launched = Instant.now();
@@ -117,8 +117,8 @@ class LocalClusterIT {
                 .isLessThan(Duration.ofSeconds(25));
         assertThat(join.finish().succeeded().get("workers")).hasSize(2);
 
-        // Only the master has ever seen three, so the job's watchdog must have kept the count from its wait.
-        spoilExecutors("worker-1");
+        // Only the master has ever seen three workers, so the job must have kept that count from its wait for a quorum.
+        breakExecutors("worker-1");
         startJoin("/by-one", IMPATIENT).finish().failed(4, "TOO_FEW_MACHINES", "needs 2 workers", "now 1 of 3");
 
         cluster.kill("worker-0", "worker-1");
@@ -127,8 +127,8 @@ class LocalClusterIT {
         assertThat(late.err()).doesNotContain("profile");
     }
 
-    /** Until the node starts again. */
-    private static void spoilExecutors(String worker) throws IOException {
+    /** Makes a node's executors fail to start, until the node is restarted. */
+    private static void breakExecutors(String worker) throws IOException {
         Files.writeString(cluster.folderOf(worker).resolve("conf/executor-jvm.options"), "-Xmx1k");
     }
 
@@ -136,7 +136,7 @@ class LocalClusterIT {
         return cluster.startHeld("join", "/tables/left", "/tables/right", "--on=k", "--out", out, List.of(options));
     }
 
-    /** Its folder in /proc. */
+    /** The process's folder in /proc. */
     private static Optional<Path> executorOf(String worker) {
         return cluster.node(worker)
                 .get("pids")

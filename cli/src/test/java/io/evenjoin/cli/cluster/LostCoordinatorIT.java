@@ -23,7 +23,7 @@ class LostCoordinatorIT {
     }
 
     @Test
-    void theActiveOneIsLostAndItsReplacementStandsInForAnother() throws Exception {
+    void theReplacementOfALostCoordinatorCanCoverTheLossOfAnother() throws Exception {
         cluster.save("/before");
         String lost = cluster.nodeWithActive("name-node");
         cluster.wipe(lost);

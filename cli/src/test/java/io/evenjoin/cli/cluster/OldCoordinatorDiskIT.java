@@ -29,7 +29,7 @@ class OldCoordinatorDiskIT {
         cluster.run("cluster", "up", "--coordinators=3", "--workers=3").succeeded();
     }
 
-    /** The story that CatchUp tells, in which HDFS alone would lose the file. */
+    /** A coordinator returns with an old disk while another lags. HDFS alone would lose the file. */
     @Test
     void anOldDiskAndOneThatLagsDoNotOutvoteTheOnlyCopy() throws Exception {
         Path store = cluster.folderOf(A).resolve("store");

@@ -27,7 +27,7 @@ class RejoinIT {
     @AutoClose
     private static TestCluster cluster;
 
-    /** This master forgets a silent worker within seconds, as the usual one does after an hour. */
+    /** This master forgets a silent worker within seconds. With the usual settings that takes an hour. */
     @BeforeAll
     static void start() throws Exception {
         cluster = new TestCluster(scratch, "-Dspark.worker.timeout=4", "-Dspark.dead.worker.persistence=0");
@@ -35,7 +35,7 @@ class RejoinIT {
     }
 
     @Test
-    void aWorkerThatWasDeafUntilTheMasterForgotItRejoins() throws Exception {
+    void aWorkerThatWasUnreachableUntilTheMasterForgotItRejoins() throws Exception {
         String master = cluster.node("coordinator-0").get("host").asText() + ":7001";
         long deaf = cluster.daemon("worker-0", "worker");
         signal("STOP", deaf);

@@ -53,18 +53,18 @@ class SecuredClusterIT {
     }
 
     @Test
-    void theSecretKeepsStrangersOutAndShowsNowhere() throws Exception {
+    void theSecretKeepsOthersOutAndIsNeverExposed() throws Exception {
         cluster.run("generate", "nightly", "--scale=0.01", "--out=/").succeeded();
         Started stranger = cluster.start(JOIN, "--out=/strangers", "--cluster", scratch.resolve("4"));
-        try (Wiretap tap = new Wiretap(LocalCluster.subnetFor(scratch))) {
-            Started join = cluster.startHeld(JOIN, "--out=/joined", tap.options());
+        try (RecordingProxy proxy = new RecordingProxy(LocalCluster.subnetFor(scratch))) {
+            Started join = cluster.startHeld(JOIN, "--out=/joined", proxy.options());
             eventually("an executor", () -> cluster.node(host(2)).get("pids").size() > 3);
             eventually("its command line", () -> shownToOthers().contains("CoarseGrainedExecutorBackend"));
             assertThat(shownToOthers()).contains("CoarseGrainedExecutorBackend").doesNotContain(secret);
             assertNoJobIsSubmittedOrKilledThroughTheWeb();
 
             assertThat(join.finish().succeeded().get("workers")).hasSize(2);
-            assertThat(tap.heardOnEachPort())
+            assertThat(proxy.recordedOnEachPort())
                     .allMatch(heard -> heard.length() > 10_000 && !heard.contains("org.apache.spark"));
         }
         cluster.run("verify", "/joined").succeeded();

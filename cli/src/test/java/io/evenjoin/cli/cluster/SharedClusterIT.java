@@ -30,7 +30,7 @@ class SharedClusterIT {
     }
 
     @Test
-    void jobsTakeTurnsAndAFrozenClientLosesItsOwn() throws Exception {
+    void jobsQueueAndAFrozenClientLosesItsWorkers() throws Exception {
         Started frozen = cluster.startHeld(JOIN, "--out", "/frozen");
         eventually("an executor", () -> cluster.node("worker-0").get("pids").size() > 3);
         for (ProcessHandle client : frozen.process().descendants().toList()) {
@@ -47,9 +47,12 @@ class SharedClusterIT {
         }
     }
 
-    /** The giant has thousands of tasks, and minutes of work. A small job that had to wait for a stage of it would end after it. */
+    /**
+     * The large job has thousands of tasks and minutes of work. A small job that waited for one of its stages would end
+     * after it.
+     */
     @Test
-    void smallJobsOfABatchPassAGiant(@TempDir Path scratch) throws Exception {
+    void smallJobsOfABatchOvertakeALargeOne(@TempDir Path scratch) throws Exception {
         Path jobs = Files.writeString(scratch.resolve("jobs"), """
                 /left /left --on country --where "xxhash64(left.click_id, right.click_id) = 0" --out /giant
                 /right /right --on impression_id --out /small/1

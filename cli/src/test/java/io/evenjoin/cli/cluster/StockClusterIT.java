@@ -88,18 +88,18 @@ class StockClusterIT {
                     new org.apache.hadoop.fs.Path(tables.folder().toUri()), new org.apache.hadoop.fs.Path("/tables"));
         }
 
-        try (Wiretap tap = new Wiretap(LocalCluster.subnetFor(scratch))) {
+        try (RecordingProxy proxy = new RecordingProxy(LocalCluster.subnetFor(scratch))) {
             List<String> join = List.of("join", hdfs + "/tables/left", hdfs + "/tables/right", "--on=k", "--how=full");
             JsonNode summary = processes
-                    .start(join, "--out", hdfs + "/joined", "--master", master, tap.options())
+                    .start(join, "--out", hdfs + "/joined", "--master", master, proxy.options())
                     .finish()
                     .succeeded();
 
             assertThat(summary.get("workers"))
                     .isNotEmpty()
                     .noneMatch(worker -> worker.get("id").asText().equals("driver"));
-            // Which shows that the tap would hear a secured cluster's traffic, were that not encrypted.
-            assertThat(tap.heardOnEachPort()).allMatch(heard -> heard.contains("org.apache.spark"));
+            // This shows that the proxy would record a secured cluster's traffic too, if it were not encrypted.
+            assertThat(proxy.recordedOnEachPort()).allMatch(heard -> heard.contains("org.apache.spark"));
         }
         JsonNode verdict = processes.start("verify", hdfs + "/joined").finish().succeeded();
         assertThat(verdict.get("rows").asLong()).isEqualTo(50_500);

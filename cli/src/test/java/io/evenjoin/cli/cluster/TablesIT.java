@@ -41,7 +41,7 @@ class TablesIT {
         assertThat(cluster.run("verify", "/joined").exitCode()).isOne();
     }
 
-    /** The sample is too thin to see the 100 heavy keys, so every bucket passes some on. */
+    /** The sample is too small to find the 100 heavy keys, so every bucket defers some to the second round. */
     @Test
     void aSecondRoundDoesNotFetchItsBucketsAgain() throws Exception {
         String rows = "SELECT i AS %s, CASE WHEN i < 30000 THEN i %% 100 ELSE i END k FROM range(400000) t(i)";

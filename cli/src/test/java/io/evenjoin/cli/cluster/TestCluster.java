@@ -21,10 +21,10 @@ import org.apache.commons.io.FileUtils;
 
 /** Drives real processes from the self-contained folder, and ends them all when it is closed. */
 final class TestCluster implements AutoCloseable {
-    /** Only ends a test that hangs, and is generous enough for two cores. */
-    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    /** Only ends a test that hangs. It is long enough for two cores. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-    /** No process here lives long enough to earn back what the optimising compiler would spend on it. */
+    /** Turns off the optimising compiler, which does not pay off in such short-lived processes. */
     private static final String SHORT_LIVED = "-XX:TieredStopAtLevel=1 ";
 
     /**
@@ -43,7 +43,7 @@ final class TestCluster implements AutoCloseable {
 
         Run finish() throws IOException, InterruptedException {
             process.getOutputStream().close();
-            assertThat(process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+            assertThat(process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
                     .as(errSoFar())
                     .isTrue();
             return new Run(process.exitValue(), Files.readString(out), errSoFar());
@@ -63,7 +63,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     static void eventually(String what, Callable<Boolean> condition) {
-        await(what).atMost(PATIENCE).pollInterval(Duration.ofMillis(250)).until(condition);
+        await(what).atMost(TIMEOUT).pollInterval(Duration.ofMillis(250)).until(condition);
     }
 
     static void signal(String signal, long pid) throws IOException, InterruptedException {
@@ -188,7 +188,7 @@ final class TestCluster implements AutoCloseable {
 
     @Override
     public void close() throws InterruptedException {
-        // One that has ended may have passed its pid on to a stranger.
+        // The pid of a process that has ended may already belong to another.
         for (Process process : started.stream().filter(Process::isAlive).toList()) {
             List<ProcessHandle> daemons = process.descendants().toList();
             process.destroyForcibly().waitFor();

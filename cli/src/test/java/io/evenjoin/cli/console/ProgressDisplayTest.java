@@ -17,7 +17,7 @@ class ProgressDisplayTest {
                 .containsExactly("  0%  profile", " 25%  route 1", " 50%  route 1, about 1 min 0 s left at this pace");
     }
 
-    /** The 45% before the stage took a second, and must not flatter it. */
+    /** The 45% before this stage took one second, which must not shorten the estimate. */
     @Test
     void takesTheTimeLeftFromThePaceOfTheStage() {
         assertThat(linesOfJoin(second -> 0.45 + second / 1000.0).subList(1, 4))

@@ -38,19 +38,19 @@ class HostileInputsTest {
     private static final String MASTER = "--master=local[2]";
     private static final String TABLE = "SELECT CASE WHEN i < 60 THEN 0 ELSE i %% 50 END k, i %s FROM range(100) t(i)";
 
-    private final Mischief mischief = new Mischief(new Random(SEED));
+    private final InputFuzzer fuzzer = new InputFuzzer(new Random(SEED));
     private Workspace work;
-    private Tally tally;
+    private OutcomeLog outcomes;
 
     @BeforeEach
     void writeTables(@TempDir Path folder) throws Exception {
         work = new Workspace(folder).tables(TABLE.formatted("a"), TABLE.formatted("b"));
-        tally = new Tally(folder);
+        outcomes = new OutcomeLog(folder);
     }
 
     @AfterEach
-    void foundNoFlaw(TestInfo test) {
-        tally.assertFlawless(test.getDisplayName() + ", seed " + SEED);
+    void foundNoViolation(TestInfo test) {
+        outcomes.assertNoViolations(test.getDisplayName() + ", seed " + SEED);
     }
 
     @Test
@@ -58,8 +58,8 @@ class HostileInputsTest {
         Path file = work.path("left/1.parquet");
         byte[] intact = Files.readAllBytes(file);
         for (int number = 0; number < 6 * SCALE; number++) {
-            Files.write(file, mischief.damage(intact));
-            Run join = tally.judge("case " + number, work.out(), () -> work.join("--on=k", "--how=full"));
+            Files.write(file, fuzzer.damage(intact));
+            Run join = outcomes.check("case " + number, work.out(), () -> work.join("--on=k", "--how=full"));
             if (join.exitCode() == 0) {
                 refreshStatistics(file);
             }
@@ -67,7 +67,10 @@ class HostileInputsTest {
         }
     }
 
-    /** DuckDB's files have no checksums, so a flipped value is a true one; but its join trusts the old statistics. */
+    /**
+     * DuckDB's files have no checksums, so a flipped bit gives a valid value. DuckDB's join trusts the old statistics,
+     * so they are rewritten.
+     */
     private void refreshStatistics(Path file) throws IOException {
         try {
             work.write("fresh", "FROM read_parquet('" + file + "')");
@@ -80,16 +83,16 @@ class HostileInputsTest {
     @Test
     void joinWithHostileOptions() throws IOException {
         for (int number = 0; number < 12 * SCALE; number++) {
-            List<String> options = mischief.options();
-            judgeJoin(options.toString(), work.path("left"), work.out(), options);
+            List<String> options = fuzzer.options();
+            checkJoin(options.toString(), work.path("left"), work.out(), options);
         }
     }
 
     @Test
     void joinWithHostileSettings() throws IOException {
         for (int number = 0; number < 4 * SCALE; number++) {
-            List<String> options = List.of("--on=k", "--how=full", mischief.setting());
-            judgeJoin(options.toString(), work.path("left"), work.out(), options);
+            List<String> options = List.of("--on=k", "--how=full", fuzzer.setting());
+            checkJoin(options.toString(), work.path("left"), work.out(), options);
         }
     }
 
@@ -97,12 +100,12 @@ class HostileInputsTest {
     void joinOfOddlyNamedFiles() throws IOException {
         for (int number = 0; number < 3 * SCALE; number++) {
             List<String> names = List.of("in", "1", "out").stream()
-                    .map(usual -> mischief.random().nextBoolean() ? usual : mischief.name())
+                    .map(usual -> fuzzer.random().nextBoolean() ? usual : fuzzer.name())
                     .toList();
             Path left = Files.createDirectories(work.path("odd").resolve(names.get(0)));
             Files.copy(work.path("left/1.parquet"), left.resolve("0.parquet"));
             Files.copy(work.path("left/1.parquet"), left.resolve(names.get(1)));
-            judgeJoin(names.toString(), left, work.path(names.get(2)), List.of("--on=k", "--overwrite"));
+            checkJoin(names.toString(), left, work.path(names.get(2)), List.of("--on=k", "--overwrite"));
             PathUtils.deleteDirectory(work.path("odd"));
         }
     }
@@ -111,12 +114,13 @@ class HostileInputsTest {
     void batchOfHostileLines() throws IOException {
         Path file = work.path("jobs");
         for (int number = 0; number < 12 * SCALE; number++) {
-            String options = String.join(" ", mischief.options());
+            String options = String.join(" ", fuzzer.options());
             byte[] ending = options.getBytes(UTF_8);
             String paths = "%s %s --out %s ".formatted(work.path("left"), work.path("right"), work.out());
             Files.writeString(file, paths);
-            Files.write(file, number % 4 == 0 ? mischief.damage(ending) : ending, APPEND);
-            verifyAndRemove(options, work.out(), tally.judge(options, work.out(), () -> Run.of("batch", file, MASTER)));
+            Files.write(file, number % 4 == 0 ? fuzzer.damage(ending) : ending, APPEND);
+            verifyAndRemove(
+                    options, work.out(), outcomes.check(options, work.out(), () -> Run.of("batch", file, MASTER)));
         }
     }
 
@@ -125,8 +129,8 @@ class HostileInputsTest {
         long rows = commitPacked("--where=a >= 0");
         for (int number = 0; number < 20 * SCALE; number++) {
             withOneFileDamaged(input -> {
-                Run run = tally.judge(input, work.path("nothing"), work::verify);
-                tally.require(run.exitCode() != 0 || run.json().get("rows").asLong() == rows, "wrong rows", input);
+                Run run = outcomes.check(input, work.path("nothing"), work::verify);
+                outcomes.require(run.exitCode() != 0 || run.json().get("rows").asLong() == rows, "wrong rows", input);
             });
         }
     }
@@ -141,21 +145,21 @@ class HostileInputsTest {
                 .getOrCreate()) {
             List<String> truth = read(spark);
             for (int number = 0; number < 12 * SCALE; number++) {
-                withOneFileDamaged(input -> judgeRead(spark, truth, input));
+                withOneFileDamaged(input -> checkRead(spark, truth, input));
             }
         }
     }
 
-    private void judgeRead(SparkSession spark, List<String> truth, String input) {
+    private void checkRead(SparkSession spark, List<String> truth, String input) {
         try {
             List<String> rows = read(spark);
-            tally.count(rows.equals(truth) ? "right" : "wrong");
-            tally.require(
+            outcomes.count(rows.equals(truth) ? "right" : "wrong");
+            outcomes.require(
                     rows.equals(truth), "wrong rows from " + StringUtils.left(input, 5) + " " + rows.size(), input);
         } catch (Exception failure) {
             EvenJoinException error = JobFailures.of(failure);
-            tally.count("refused");
-            tally.require(error.code() != ErrorCode.JOB_FAILED, error.problem(), input);
+            outcomes.count("refused");
+            outcomes.require(error.code() != ErrorCode.JOB_FAILED, error.problem(), input);
         }
     }
 
@@ -184,22 +188,22 @@ class HostileInputsTest {
     }
 
     private void withOneFileDamaged(Trial trial) throws IOException {
-        boolean manifest = mischief.random().nextBoolean();
+        boolean manifest = fuzzer.random().nextBoolean();
         Path file;
         try (Stream<Path> files = Files.list(work.out())) {
-            file = mischief.pick(files.filter(each -> each.toString().endsWith(manifest ? ".json" : ".packed"))
+            file = fuzzer.pick(files.filter(each -> each.toString().endsWith(manifest ? ".json" : ".packed"))
                     .sorted()
                     .toList());
         }
         byte[] intact = Files.readAllBytes(file);
-        Files.write(file, manifest ? mischief.forge(intact) : mischief.damage(intact));
+        Files.write(file, manifest ? fuzzer.forge(intact) : fuzzer.damage(intact));
         trial.run(file.getFileName() + (manifest ? Files.readString(file, ISO_8859_1) : ""));
         Files.write(file, intact);
     }
 
-    private void judgeJoin(String input, Path left, Path out, List<String> options) throws IOException {
-        Run join =
-                tally.judge(input, out, () -> Run.of("join", left, work.path("right"), "--out", out, MASTER, options));
+    private void checkJoin(String input, Path left, Path out, List<String> options) throws IOException {
+        Run join = outcomes.check(
+                input, out, () -> Run.of("join", left, work.path("right"), "--out", out, MASTER, options));
         verifyAndRemove(input, out, join);
     }
 
@@ -207,8 +211,8 @@ class HostileInputsTest {
     private void verifyAndRemove(String input, Path out, Run join) throws IOException {
         if (join.exitCode() == 0) {
             Run verify = Run.of("verify", out);
-            tally.count("then verify exit " + verify.exitCode());
-            tally.require(verify.exitCode() == 0 || verify.exitCode() == 2, input + verify.out(), input);
+            outcomes.count("then verify exit " + verify.exitCode());
+            outcomes.require(verify.exitCode() == 0 || verify.exitCode() == 2, input + verify.out(), input);
             PathUtils.deleteDirectory(out);
         }
     }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Links and names that could cost rows or someone's files. */
+/** Symbolic links and names that could lose rows or destroy other files. */
 class HostilePathsTest {
     private Workspace work;
 
@@ -50,7 +50,7 @@ class HostilePathsTest {
     }
 
     @Test
-    void aLinkToNowhereIsNotPassedOver() throws Exception {
+    void aDanglingLinkIsNotSkipped() throws Exception {
         Files.createSymbolicLink(work.path("left/2.parquet"), work.path("unmounted/2.parquet"));
         work.join("--on=k").failed(2, "MISSING_INPUT", "left/2.parquet");
     }

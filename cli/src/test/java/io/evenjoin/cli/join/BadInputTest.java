@@ -40,7 +40,7 @@ class BadInputTest {
             --on=device_id --left-on=country              | BAD_OPTION        | --on contradicts
             --left-on=device_id,country --right-on=bid    | BAD_OPTION        | do not pair up
             --on=device_id --select=bid,right.bid         | BAD_OPTION        | 'bid' twice
-            --on=device_id --never-match=none             | BAD_OPTION        | 'none' is no value
+            --on=device_id --never-match=none             | BAD_OPTION        | 'none' is not a value
             --on=device_id --indicator --how=semi         | BAD_OPTION        | does not go with --how semi
             --on=device_id --validate=1:n                 | BAD_OPTION        | Choose from: 1:1
             --on=device_id --master=lokal                 | BAD_OPTION        | lokal

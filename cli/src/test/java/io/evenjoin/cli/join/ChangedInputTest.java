@@ -131,7 +131,7 @@ class ChangedInputTest {
         assertThat(work.out()).doesNotExist();
     }
 
-    /** Under this setting our reader stands back, and Spark would pass over a file that fails. */
+    /** Under this setting Spark's reader is used instead of ours, and would skip a file that fails. */
     private JoinJob prepare(Reader reader) throws IOException {
         session.spark().conf().set("spark.sql.files.ignoreCorruptFiles", reader == Reader.SPARKS);
         return options().prepare(session);

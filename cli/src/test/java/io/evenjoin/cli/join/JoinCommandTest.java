@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Results are held against rows written out by hand, and must also pass {@code verify}. */
+/** Results are compared with rows written out by hand, and must also pass {@code verify}. */
 class JoinCommandTest {
     private static final String LEFT = "FROM (VALUES (1, 'a'), (1, 'b'), (2, 'c'), (NULL, 'd')) t(k, v)";
     private static final String RIGHT = "FROM (VALUES (1, 'b'), (3, 'y'), (NULL, 'z')) t(k, w)";

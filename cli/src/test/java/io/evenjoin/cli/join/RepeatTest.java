@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The same text need not be the same join. */
+/** Repeating a command's text does not always repeat its join: the time and the settings matter too. */
 class RepeatTest {
     private Workspace work;
 

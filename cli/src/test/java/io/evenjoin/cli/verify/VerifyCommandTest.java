@@ -127,7 +127,7 @@ class VerifyCommandTest {
                 .isOne();
     }
 
-    /** The hot key has over 10^8 pairs of groups, so it is joined alone; and the memory needs several slices. */
+    /** The hot key has over 10^8 pairs of groups, so it is joined alone; and the memory limit needs several partitions. */
     @Test
     void verifiesAWindowOverAHotKeyInLittleMemory(@TempDir Path folder) throws Exception {
         work = new Workspace(folder)
@@ -158,10 +158,10 @@ class VerifyCommandTest {
         work.verify("--on-workers", "--master=local[3]").succeeded();
     }
 
-    /** Times straddle zero and many cells. The full and the right join pad the intervals, and so get no cells. */
+    /** The times span zero and many bins. The full and the right join pad the intervals' side, and so use no bins. */
     @ParameterizedTest
     @ValueSource(strings = {"left", "anti", "full", "right"})
-    void cutsAWindowIntoCellsOnWorkers(String how, @TempDir Path folder) throws Exception {
+    void binsATimeWindowOnWorkers(String how, @TempDir Path folder) throws Exception {
         String rows =
                 "SELECT i %% 2 AS k, TIMESTAMP '1970-01-01' + to_seconds(nullif(i * %d - 400, 20)) AS t FROM range(99) t(i)";
         String window = "left.t BETWEEN right.t - INTERVAL 2 SECOND AND right.t + INTERVAL %d SECOND";
@@ -206,7 +206,7 @@ class VerifyCommandTest {
     }
 
     @Test
-    void namesAFolderThatIsNoResult() {
+    void namesAFolderThatIsNotAResult() {
         Run.of("verify", committed.path("left")).failed(2, "MISSING_INPUT", "not a committed result");
     }
 
@@ -218,7 +218,7 @@ class VerifyCommandTest {
         return run;
     }
 
-    /** Replaces the result's rows but keeps its files' names, so that only the rows can give the change away. */
+    /** Replaces the result's rows but keeps its files' names, so that only the rows show the change. */
     private void rewrite(String query) throws Exception {
         String result = "WITH result AS (FROM '" + committed.out() + "/*.parquet') ";
         work.write("rows", result + query).write("none", result + query + " LIMIT 0");

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
-/** Guesses which name a misspelt one was meant to be. */
+/** Suggests the nearest known name for a misspelt one, by edit distance. */
 public final class Suggestions {
     private static final int MAX_LISTED = 30;
 

@@ -63,7 +63,7 @@ public final class DuckDb implements AutoCloseable {
             execute("SET memory_limit = " + literal(size));
         } catch (SQLException rejection) {
             throw new EvenJoinException(
-                    ErrorCode.BAD_OPTION, "--memory '" + size + "' is no size.", "Give one such as 8GB.", rejection);
+                    ErrorCode.BAD_OPTION, "--memory '" + size + "' is not a size.", "Give one such as 8GB.", rejection);
         }
     }
 
@@ -73,7 +73,7 @@ public final class DuckDb implements AutoCloseable {
         }
     }
 
-    /** Every value as text. */
+    /** Runs a query, and gives every value as text. */
     public List<List<String>> query(String sql) throws SQLException {
         try (Statement statement = begin();
                 ResultSet result = statement.executeQuery(sql)) {
@@ -100,7 +100,7 @@ public final class DuckDb implements AutoCloseable {
         return types;
     }
 
-    /** From any thread: fails the statement that is running, and all later ones. */
+    /** Fails the running statement and all later ones. Any thread may call it. */
     public void cancel() {
         cancelled = true;
         try {

@@ -28,10 +28,13 @@ import org.apache.spark.util.SerializableConfiguration;
  */
 public record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Workload.Rows rows)
         implements Serializable {
-    /** About one block of HDFS. */
+    /** The most rows of a slice, whose files then fill about one HDFS block. */
     private static final long MAX_SLICE_ROWS = 4_000_000;
 
-    /** Returns the tables. Each appears whole, and holds the files of one attempt at each slice. */
+    /**
+     * Writes both tables, and returns their folders. Each appears atomically, with the files of exactly one attempt at
+     * each slice.
+     */
     public List<Path> write(SparkSession spark, JobRunner jobs, String out) throws IOException {
         JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
         FileSystem files = new Path(out).getFileSystem(context.hadoopConfiguration());
@@ -65,7 +68,7 @@ public record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Wor
                         workload.slice(index, count, rows), hadoop.value().value(), staging));
     }
 
-    /** Returns the attempt's own folder. */
+    /** Writes a slice into a folder of the task attempt's own, and returns that folder. */
     private String writeSlice(Workload slice, Configuration hadoop, String staging) throws IOException, SQLException {
         String attempt = staging + "/" + TaskContext.get().taskAttemptId();
         try (DuckDb duckDb = DuckDb.forTask()) {

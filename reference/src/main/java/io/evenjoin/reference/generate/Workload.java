@@ -44,7 +44,10 @@ public record Workload(String name, String script) implements Serializable {
     private static final Pattern RIGHT_SIZE = Pattern.compile("(?<=SET VARIABLE impressions = ).+(?=;)");
     private static final Pattern ROW_NUMBERS = Pattern.compile("range(getvariable('clicks'))", Pattern.LITERAL);
 
-    /** The numbers below {@code left} make the left table's rows, and those below {@code right} the right one's too. */
+    /**
+     * The sizes of the two tables. Row numbers below {@code left} each make a left row, and those below {@code right} a
+     * right row too.
+     */
     public record Rows(long left, long right) implements Serializable {}
 
     /** Finds a built-in workload by its name, or any other by the path of its script. */
@@ -68,7 +71,7 @@ public record Workload(String name, String script) implements Serializable {
                 ErrorCode.OUTPUT_EXISTS, table + " already exists.", "Delete it, or choose another --out.");
     }
 
-    /** How the script's first lines say to join its tables: options of {@code join}, without their dashes. */
+    /** The options of {@code join} that the script's header suggests for its tables, without their dashes. */
     public Map<String, String> joinOptions() {
         Map<String, String> options = new LinkedHashMap<>();
         JOIN_OPTION.matcher(script).results().forEach(line -> options.put(line.group(1), line.group(2)));
@@ -99,7 +102,10 @@ public record Workload(String name, String script) implements Serializable {
                                 share(0, rows.right(), index, count), share(rows.right(), rows.left(), index, count)));
     }
 
-    /** Writes in DuckDB's scratch folder, so that a table appears in {@code folder} only when it is whole. */
+    /**
+     * Writes both tables, first in DuckDB's scratch folder, so that each appears in {@code folder} only when it is
+     * complete.
+     */
     public List<Path> write(DuckDb duckDb, Path folder, BigDecimal scale, long seed) throws IOException, SQLException {
         duckDb.execute(script.replace(
                         "${DIR}", duckDb.scratch().toAbsolutePath().toString().replace("'", "''"))

@@ -31,25 +31,27 @@ import scala.collection.immutable.Seq;
 import scala.reflect.ClassTag;
 
 /**
- * Runs the reference's own queries in a DuckDB on every worker, for tables that one machine cannot hold or would take
- * days over. Spark only starts the tasks and carries DuckDB's files between them; the engine takes no part.
+ * Runs the reference's queries in a DuckDB on every worker, for tables that are too large for one machine. Spark only
+ * starts the tasks and shuffles DuckDB's files; the engine takes no part.
  *
  * <pre>
- *   each input file  --> its groups, one Parquet file a slice --> each slice: join --+
+ *   each input file  --> its groups, a file per partition --> join each partition ---+
  *                                                                                    +--> fingerprints add up
  *   each result file --> the sums over its rows -------------------------------------+
  * </pre>
  *
- * Both lines run at once, so that whenever the shuffle waits for a failing machine, the others read the result.
+ * Both jobs run at once, so that while the shuffle waits for a failing machine, the others read the result.
  */
 public final class DistributedDuckDb {
-    /** The name under which a query finds its task's file. */
-    static final String PORTION = "portion";
+    /** The name of the view through which a query reads its task's file. */
+    static final String TASK_FILE = "task_file";
 
-    /** As many as fit that memory, since each slice costs a block from every file. */
-    private static final long ROWS_PER_SLICE = 8_000_000;
+    /**
+     * As many rows as fit in a task's DuckDB. Few partitions are best, since each costs a shuffle block per input file.
+     */
+    private static final long ROWS_PER_PARTITION = 8_000_000;
 
-    /** Up to this many cores, blocks are so few that each core may as well have a slice. */
+    /** Up to this many cores, shuffle blocks are so few that each core gets a partition. */
     private static final int FEW_CORES = 64;
 
     private final JobRunner jobs;
@@ -62,13 +64,13 @@ public final class DistributedDuckDb {
         hadoop = context.broadcast(new SerializableConfiguration(context.hadoopConfiguration()));
     }
 
-    /** The rows that a query gives for each of the files, which are started in their order. */
+    /** Runs a query on each file, in the files' order, and gives all the rows. */
     CompletableFuture<List<List<String>>> query(TableFiles table, String query) throws IOException {
-        Portions portions = new Portions(hadoop, table.root());
+        SerializableTable location = new SerializableTable(hadoop, table.root());
         return jobs.start(files(table).map(file -> {
                     try (DuckDb duckDb = DuckDb.forTask()) {
-                        duckDb.execute("CREATE VIEW " + PORTION + " AS FROM "
-                                + portions.scan(file, List.of(file), duckDb).stored());
+                        duckDb.execute("CREATE VIEW " + TASK_FILE + " AS FROM "
+                                + location.scan(file, List.of(file), duckDb).stored());
                         return duckDb.query(query);
                     }
                 }))
@@ -77,34 +79,35 @@ public final class DistributedDuckDb {
 
     CompletableFuture<Fingerprint> join(Both<TableFiles> inputs, long inputRows, GroupShuffle shuffle)
             throws IOException {
-        int slices = (int) Math.max(Math.min(context.defaultParallelism(), FEW_CORES), inputRows / ROWS_PER_SLICE);
-        return jobs.start(parts(Side.LEFT, inputs.left(), shuffle, slices)
-                        .union(parts(Side.RIGHT, inputs.right(), shuffle, slices))
-                        .partitionBy(new HashPartitioner(slices))
+        int partitions =
+                (int) Math.max(Math.min(context.defaultParallelism(), FEW_CORES), inputRows / ROWS_PER_PARTITION);
+        return jobs.start(parts(Side.LEFT, inputs.left(), shuffle, partitions)
+                        .union(parts(Side.RIGHT, inputs.right(), shuffle, partitions))
+                        .partitionBy(new HashPartitioner(partitions))
                         .values()
                         .mapPartitions(parts -> {
                             try (DuckDb duckDb = DuckDb.forTask()) {
-                                return List.of(shuffle.joinSlice(duckDb, parts)).iterator();
+                                return List.of(shuffle.reduce(duckDb, parts)).iterator();
                             }
                         }))
                 .thenApply(each -> each.stream().reduce(Fingerprint.EMPTY, Fingerprint::plus));
     }
 
-    private JavaPairRDD<Integer, Part> parts(Side side, TableFiles table, GroupShuffle shuffle, int slices)
+    private JavaPairRDD<Integer, Part> parts(Side side, TableFiles table, GroupShuffle shuffle, int partitions)
             throws IOException {
-        Portions portions = new Portions(hadoop, table.root());
+        SerializableTable location = new SerializableTable(hadoop, table.root());
         // The folders of all the files decide the partition columns' types.
         Broadcast<List<FileStatus>> all = context.broadcast(new ArrayList<>(table.files()));
         return files(table).flatMapToPair(file -> {
             try (DuckDb duckDb = DuckDb.forTask()) {
-                duckDb.execute("CREATE VIEW " + PORTION + " AS FROM "
-                        + portions.scan(file, all.value(), duckDb).partitioned(duckDb));
-                return shuffle.cut(duckDb, side, slices).iterator();
+                duckDb.execute("CREATE VIEW " + TASK_FILE + " AS FROM "
+                        + location.scan(file, all.value(), duckDb).partitioned(duckDb));
+                return shuffle.map(duckDb, side, partitions).iterator();
             }
         });
     }
 
-    /** A task for each file, by preference on a machine that holds it. */
+    /** One task for each file, preferably on a machine that holds it. */
     private JavaRDD<FileStatus> files(TableFiles table) throws IOException {
         Map<Path, List<String>> hosts = table.isLocal() ? Map.of() : hosts(table);
         List<Tuple2<FileStatus, Seq<String>>> tasks = table.files().stream()
@@ -115,7 +118,7 @@ public final class DistributedDuckDb {
                 .toJavaRDD();
     }
 
-    /** Of each file's first block. A listing asks the name node once for a thousand files. */
+    /** The hosts of each file's first HDFS block. A listing asks the name node once per thousand files. */
     private static Map<Path, List<String>> hosts(TableFiles table) throws IOException {
         Map<Path, List<String>> hosts = new HashMap<>();
         for (RemoteIterator<LocatedFileStatus> files = table.fileSystem().listFiles(table.root(), true);
@@ -132,8 +135,8 @@ public final class DistributedDuckDb {
         return asScala(list).toList();
     }
 
-    /** A table as a task can have it. */
-    private record Portions(Broadcast<SerializableConfiguration> hadoop, Path root) implements Serializable {
+    /** A table's location, in a form that can be sent to a task. */
+    private record SerializableTable(Broadcast<SerializableConfiguration> hadoop, Path root) implements Serializable {
         DuckDbScan scan(FileStatus file, List<FileStatus> among, DuckDb duckDb) throws IOException {
             TableFiles table = new TableFiles(root.getFileSystem(hadoop.value().value()), root, among);
             return DuckDbScan.of(table, List.of(file), duckDb.scratch());

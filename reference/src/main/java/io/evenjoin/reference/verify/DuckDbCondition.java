@@ -12,7 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.text.StringEscapeUtils;
 
-/** The rest of an ON clause, in DuckDB's SQL, over the tables "left" and "right". */
+/** The non-key part of an ON clause, in DuckDB's SQL, over the tables "left" and "right". */
 record DuckDbCondition(String sql) {
     private static final Pattern SPARK_TOKEN = Pattern.compile(
             "'(?:[^'\\\\]|\\\\.|'')*'|\"(?:[^\"\\\\]|\\\\.)*\"|`(?:[^`]|``)*`|<=>|!=|!|[\\w.]*\\d(?:L|BD|D)\\b|\\w+",
@@ -22,11 +22,14 @@ record DuckDbCondition(String sql) {
     private static final Map<String, String> OPERATORS =
             Map.of("<=>", " IS NOT DISTINCT FROM ", "!", " NOT ", "div", "//", "timestamp_ntz", "TIMESTAMP");
 
-    /** Translates word by word, which suffices for comparisons, arithmetic, intervals and the usual functions. */
+    /**
+     * Translates Spark SQL token by token, which suffices for comparisons, arithmetic, intervals and the usual
+     * functions.
+     */
     static DuckDbCondition ofSpark(String condition) {
         String sql =
                 SPARK_TOKEN.matcher(condition).replaceAll(token -> Matcher.quoteReplacement(translated(token.group())));
-        // It comes from a manifest, which anyone may have written, and a second statement could write files.
+        // Guard against SQL injection: anyone may have written the manifest, and a second statement could write files.
         if (sql.contains(";")) {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION,
@@ -36,12 +39,12 @@ record DuckDbCondition(String sql) {
         return ofDuckDb(sql);
     }
 
-    /** DuckDB reserves the words left and right, so they get quotes. */
+    /** Takes a condition in DuckDB's SQL, and quotes the qualifiers left and right, which are reserved words there. */
     static DuckDbCondition ofDuckDb(String condition) {
         return new DuckDbCondition(QUALIFIER.matcher(condition).replaceAll(DuckDbCondition::quotedQualifier));
     }
 
-    /** At least those of the columns that the condition reads. */
+    /** The columns that the condition may read. It can include others, whose names merely occur in its text. */
     List<String> mentioned(Collection<String> columns) {
         return columns.stream()
                 .filter(column -> Pattern.compile(

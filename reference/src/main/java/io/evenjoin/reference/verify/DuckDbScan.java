@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.hadoop.fs.FileStatus;
 
-/** Some files of a table, where DuckDB can read them: in place, or copied from HDFS. */
+/**
+ * Builds the SQL that reads some files of a table. Local files are read in place, and others are first copied to a
+ * local folder.
+ */
 record DuckDbScan(TableFiles table, List<Path> paths) {
     static DuckDbScan of(TableFiles table, List<FileStatus> files, Path scratch) throws IOException {
         if (table.isLocal()) {
@@ -33,12 +36,12 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
         return new DuckDbScan(table, Concurrently.map(files, file -> copy(table, file, copies)));
     }
 
-    /** The columns in the files themselves. */
+    /** A table expression of the columns that the files store. */
     String stored() {
         return "read_parquet(" + pathList() + ", union_by_name = true, hive_partitioning = false)";
     }
 
-    /** Those, and the columns in folder names. */
+    /** A table expression of the stored columns and the partition columns. */
     String partitioned(DuckDb duckDb) throws SQLException {
         List<PartitionColumn> columns = table.partitionColumns();
         if (columns.isEmpty()) {

@@ -5,11 +5,11 @@ import java.math.BigInteger;
 import java.util.List;
 
 /**
- * Stands for a multiset of result rows: their number, and the sum of h(left columns) * g(right columns), taken twice
- * with independent 31-bit hashes. The sums are exact. Two different multisets agree on one with a chance of about
- * 2^-30, and on both with about 2^-60.
+ * An order-independent hash of a multiset of result rows: their number, and the sum of h(left columns) * g(right
+ * columns), taken twice with independent 31-bit hashes. The sums are exact. Two different multisets agree on one sum
+ * with a chance of about 2^-30, and on both with about 2^-60.
  *
- * <p>The product is what spares the reference from enumerating pairs. If each of some left rows matches each of some
+ * <p>The product lets the reference avoid enumerating pairs. If each of some left rows matches each of some
  * right rows, then
  *
  * <pre>
@@ -19,7 +19,7 @@ import java.util.List;
 record Fingerprint(BigInteger rows, BigInteger first, BigInteger second) implements Serializable {
     static final Fingerprint EMPTY = new Fingerprint(BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO);
 
-    /** Adds up the rows of a query of three sums, which are null over no rows. */
+    /** Adds up the rows of a query that gives the three sums. A sum over no rows is null, and counts as zero. */
     static Fingerprint of(List<List<String>> answer) {
         return answer.stream().map(Fingerprint::ofRow).reduce(EMPTY, Fingerprint::plus);
     }
@@ -39,7 +39,7 @@ record Fingerprint(BigInteger rows, BigInteger first, BigInteger second) impleme
         return "(" + hash + " & 2147483647::UBIGINT)::BIGINT";
     }
 
-    /** Of all pairs, from the count and the sums of each side's rows. */
+    /** The fingerprint of a Cartesian product, from those of its two sides. */
     Fingerprint times(Fingerprint other) {
         return new Fingerprint(rows.multiply(other.rows), first.multiply(other.first), second.multiply(other.second));
     }

@@ -8,25 +8,25 @@ import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import org.apache.commons.codec.digest.DigestUtils;
 
-/** A folder that keeps the fingerprints of DuckDB's joins, each under a digest of all that went into it. */
+/** Caches the fingerprints of DuckDB's joins in a local folder, for {@code verify --references}. */
 public record FingerprintCache(Path folder) {
-    Optional<Fingerprint> find(String recipe) throws IOException {
-        Path file = fileOf(recipe);
+    Optional<Fingerprint> find(String cacheKey) throws IOException {
+        Path file = fileOf(cacheKey);
         return Files.exists(file) ? Optional.of(Fingerprint.ofRow(Files.readAllLines(file))) : Optional.empty();
     }
 
-    Fingerprint keep(String recipe, Fingerprint fingerprint) {
+    Fingerprint put(String cacheKey, Fingerprint fingerprint) {
         try {
-            Path draft = Files.createTempFile(Files.createDirectories(folder), "_", "");
-            Files.writeString(draft, fingerprint.rows() + "\n" + fingerprint.first() + "\n" + fingerprint.second());
-            Files.move(draft, fileOf(recipe), StandardCopyOption.ATOMIC_MOVE);
+            Path temporary = Files.createTempFile(Files.createDirectories(folder), "_", "");
+            Files.writeString(temporary, fingerprint.rows() + "\n" + fingerprint.first() + "\n" + fingerprint.second());
+            Files.move(temporary, fileOf(cacheKey), StandardCopyOption.ATOMIC_MOVE);
             return fingerprint;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
     }
 
-    private Path fileOf(String recipe) {
-        return folder.resolve(DigestUtils.sha256Hex(recipe));
+    private Path fileOf(String cacheKey) {
+        return folder.resolve(DigestUtils.sha256Hex(cacheKey));
     }
 }

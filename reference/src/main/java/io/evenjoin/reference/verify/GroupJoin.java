@@ -8,7 +8,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Joins one slice of the two sides' groups; see {@link ReferenceJoin}. It is only SQL text, so any DuckDB can run it.
+ * Joins one hash partition of the two sides' groups; see {@link ReferenceJoin}. It holds only SQL text, so any DuckDB
+ * can run it.
  *
  * @param keys the key columns, which both sides' groups name alike
  * @param equals the operator that compares them
@@ -18,16 +19,19 @@ import java.util.stream.Stream;
 record GroupJoin(String how, List<String> keys, String equals, String where, String sums) implements Serializable {
     static final String MATCHABLE = "\"#matchable\"";
 
-    /** A hash join tests every pair of a key. Above this many, the key is joined alone, where DuckDB can sort instead. */
+    /**
+     * A hash join tests every pair of a key. A key with more pairs than this is joined by itself, so that DuckDB can
+     * use an inequality join.
+     */
     private static final long MAX_TESTED_PAIRS = 100_000_000;
 
-    /** For groups that have the cell of a {@link RangeBins}. */
-    GroupJoin inCells() {
+    /** This join with the bin of {@link RangeBins} as one more key. */
+    GroupJoin withBins() {
         return new GroupJoin(
-                how, Stream.concat(keys.stream(), Stream.of(RangeBins.CELL)).toList(), equals, where, sums);
+                how, Stream.concat(keys.stream(), Stream.of(RangeBins.BIN)).toList(), equals, where, sums);
     }
 
-    /** Groups that may match have the same. */
+    /** The SQL of a hash of the key, which is equal for groups that may match. */
     String keyHash() {
         return "hash(hash(" + String.join(", ", keys) + "))";
     }
@@ -38,9 +42,9 @@ record GroupJoin(String how, List<String> keys, String equals, String where, Str
             return join(duckDb, left, right, sameKeys);
         }
         String whole = sameKeys + " AND (" + where + "\n)";
-        if (keys.contains(RangeBins.CELL)) {
-            // A fair share of a cell's pairs match, so all may be tested. In order, they are tested within the cache.
-            return join(duckDb, left + " ORDER BY " + RangeBins.CELL, right + " ORDER BY " + RangeBins.CELL, whole);
+        if (keys.contains(RangeBins.BIN)) {
+            // Many of a bin's pairs match, so testing all is cheap. Sorting by bin keeps them in the CPU cache.
+            return join(duckDb, left + " ORDER BY " + RangeBins.BIN, right + " ORDER BY " + RangeBins.BIN, whole);
         }
         duckDb.execute("CREATE OR REPLACE TABLE left_groups AS " + left);
         duckDb.execute("CREATE OR REPLACE TABLE right_groups AS " + right);
@@ -57,7 +61,10 @@ record GroupJoin(String how, List<String> keys, String equals, String where, Str
         return total;
     }
 
-    /** Numbers them in the table heavy, and copies their groups to left_heavy and right_heavy. */
+    /**
+     * Lists the heavy keys in the table heavy, copies their groups to left_heavy and right_heavy, and returns their
+     * number.
+     */
     private long setHeavyKeysAside(DuckDb duckDb) throws SQLException {
         duckDb.execute("""
                 CREATE OR REPLACE TABLE heavy AS SELECT row_number() OVER () AS "#heavy", l.* EXCLUDE (n)

@@ -20,39 +20,41 @@ import java.util.stream.Stream;
 import scala.Tuple2;
 
 /**
- * The two ends of the reference's shuffle: a file's groups leave as small Parquet files, and a slice's are joined.
+ * The map and reduce sides of the distributed reference's shuffle. A mapper writes one input file's groups as a small
+ * Parquet file per partition, and a reducer joins one partition's files.
  *
- * @param groups each side's query, which reads {@link DistributedDuckDb#PORTION}
+ * @param groups each side's query, which reads {@link DistributedDuckDb#TASK_FILE}
  * @param types of those queries' columns
  * @param setUp statements that the join's condition needs
  */
 record GroupShuffle(Both<String> groups, Both<Map<String, String>> types, String setUp, GroupJoin join)
         implements Serializable {
-    /** Some of a side's groups. */
+    /** One mapper's groups for one partition, as the bytes of a Parquet file. */
     record Part(Side side, byte[] file) implements Serializable {}
 
-    /** The portion's parts, each beside the number of its slice. */
-    List<Tuple2<Integer, Part>> cut(DuckDb duckDb, Side side, int slices) throws IOException, SQLException {
+    /** The map side: groups the task's file, and gives each part with the number of its partition. */
+    List<Tuple2<Integer, Part>> map(DuckDb duckDb, Side side, int partitions) throws IOException, SQLException {
         // Parquet has no 128-bit integers, and DuckDB would write them as doubles.
         String columns = select(side, (name, type) -> cast(name, type.equals("HUGEINT") ? "DECIMAL(38, 0)" : type));
         Path folder = Files.createDirectory(duckDb.scratch().resolve("parts"));
         duckDb.execute(setUp);
         duckDb.execute(
                 """
-                COPY (%s, %s %% %d AS "#slice" FROM (%s)) TO %s (
-                    FORMAT parquet, PARTITION_BY ("#slice"),
-                    PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0, COMPRESSION zstd, COMPRESSION_LEVEL 1)""".formatted(columns, join.keyHash(), slices, groups.on(side), DuckDb.literal(folder.toString())));
+                COPY (%s, %s %% %d AS "#partition" FROM (%s)) TO %s (
+                    FORMAT parquet, PARTITION_BY ("#partition"),
+                    PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0, COMPRESSION zstd, COMPRESSION_LEVEL 1)""".formatted(columns, join.keyHash(), partitions, groups.on(side), DuckDb.literal(folder.toString())));
         List<Tuple2<Integer, Part>> parts = new ArrayList<>();
         try (Stream<Path> written = Files.walk(folder)) {
             for (Path file : written.filter(Files::isRegularFile).toList()) {
-                int slice = Integer.parseInt(file.getParent().toString().replaceFirst(".*=", ""));
-                parts.add(new Tuple2<>(slice, new Part(side, Files.readAllBytes(file))));
+                int partition = Integer.parseInt(file.getParent().toString().replaceFirst(".*=", ""));
+                parts.add(new Tuple2<>(partition, new Part(side, Files.readAllBytes(file))));
             }
         }
         return parts;
     }
 
-    Fingerprint joinSlice(DuckDb duckDb, Iterator<Part> parts) throws IOException, SQLException {
+    /** The reduce side: joins the parts of one partition. */
+    Fingerprint reduce(DuckDb duckDb, Iterator<Part> parts) throws IOException, SQLException {
         Set<Side> present = EnumSet.noneOf(Side.class);
         for (int number = 0; parts.hasNext(); number++) {
             Part part = parts.next();

@@ -20,14 +20,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.hadoop.fs.FileStatus;
 
-/** Takes the fingerprint of a packed result's products from one pass over their chunks. See {@link Fingerprint}. */
+/** Computes the fingerprint of a packed result's products in one pass over their chunks. See {@link Fingerprint}. */
 record ProductScan(DuckDb duckDb, Both<TableFiles> chunks) {
     static ProductScan open(DuckDb duckDb, TableFiles result) throws IOException {
         return new ProductScan(
                 duckDb, new Both<>(files(result, FileKind.LEFT_CHUNKS), files(result, FileKind.RIGHT_CHUNKS)));
     }
 
-    /** Those that are in the result's folder, whatever its manifest says. */
+    /** The files of one kind that are in the result's folder, whatever its manifest lists. */
     static TableFiles files(TableFiles result, FileKind kind) throws IOException {
         FileStatus[] files = result.fileSystem().listStatus(result.root(), path -> kind.matches(path.getName()));
         if (files.length == 0) {
@@ -51,9 +51,9 @@ record ProductScan(DuckDb duckDb, Both<TableFiles> chunks) {
 
     CompletableFuture<Fingerprint> fingerprint(Map<Side, RowHash> hashes, DistributedDuckDb workers)
             throws IOException {
-        return workers.query(chunks.left(), sums(hashes.get(Side.LEFT), DistributedDuckDb.PORTION))
+        return workers.query(chunks.left(), sums(hashes.get(Side.LEFT), DistributedDuckDb.TASK_FILE))
                 .thenCombine(
-                        workers.query(chunks.right(), sums(hashes.get(Side.RIGHT), DistributedDuckDb.PORTION)),
+                        workers.query(chunks.right(), sums(hashes.get(Side.RIGHT), DistributedDuckDb.TASK_FILE)),
                         ProductScan::multiply);
     }
 

@@ -14,26 +14,26 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Lets many workers share one key under the condition {@code point BETWEEN from AND to}. The axis is cut into cells, and
- * the cell becomes one more key:
+ * Lets many workers share one key under the condition {@code point BETWEEN from AND to}, as a binned range join. The
+ * axis is cut into bins, and the bin becomes one more key:
  *
  * <pre>
- *   cells       |    7    |    8    |    9    |
- *   points         .   .    .    .      .         each lies in one cell, and all of its partners come there
- *   intervals     [--]   [--]      [--]           each goes to every cell that it touches
+ *   bins        |    7    |    8    |    9    |
+ *   points         .   .    .    .      .         each lies in one bin, and all of its partners come there
+ *   intervals     [--]   [--]      [--]           each goes to every bin that it touches
  * </pre>
  *
- * DuckDB still tests the whole condition, so a cell can add no pair. An interval may be in two cells, and so must not be
+ * DuckDB still tests the whole condition, so a bin can add no pair. An interval may be in two bins, and so must not be
  * of a side that is padded.
  *
  * @param points the side of the point
- * @param point like {@code from} and {@code to}, the SQL of its cell's number
+ * @param point like {@code from} and {@code to}, the SQL of its bin's number
  */
 record RangeBins(Side points, String point, String from, String to) {
-    static final String CELL = "\"#cell\"";
+    static final String BIN = "\"#bin\"";
 
-    /** Wider cells copy fewer intervals, and have more pairs to test. */
-    private static final int INTERVALS_PER_CELL = 8;
+    /** A bin's width, in intervals. Wider bins copy fewer intervals, and have more pairs to test. */
+    private static final int INTERVALS_PER_BIN = 8;
 
     private static final String SHIFT = "(?:\\s*[+-]\\s*(?:INTERVAL\\s+'?\\d+'?\\s+\\w+|\\d+))?";
     private static final Pattern BETWEEN = Pattern.compile(
@@ -42,13 +42,15 @@ record RangeBins(Side points, String point, String from, String to) {
                     + "(?<to>\\k<column>" + SHIFT + ")\\s*",
             Pattern.CASE_INSENSITIVE);
 
-    /** Within each of these families, DuckDB compares values in the order of the numbers that the SQL beside it gives. */
+    /** For each family of types, the SQL that maps a value to a number in the same order. */
     private static final Map<String, String> AXES = Map.of(
             "TINYINT|SMALLINT|INTEGER|BIGINT", "(%s)::BIGINT",
             "DATE|TIMESTAMP(_S|_MS)?", "epoch_us((%s)::TIMESTAMP)",
             "TIMESTAMP WITH TIME ZONE", "epoch_us(%s)");
 
-    /** Only if that is the whole condition, and both ends are the same column give or take a constant. */
+    /**
+     * Finds bins if BETWEEN is the whole condition, and both its bounds are the same column plus or minus a constant.
+     */
     static Optional<RangeBins> find(
             DuckDb duckDb, DuckDbCondition condition, JoinKind how, Map<Side, ReferenceSide> sides)
             throws SQLException {
@@ -83,14 +85,14 @@ record RangeBins(Side points, String point, String from, String to) {
                         positions[2],
                         positions[1],
                         named(sides.get(points.other()).view(), points.other())));
-        String toCell = " // " + length + " // " + INTERVALS_PER_CELL;
-        return Optional.of(new RangeBins(points, positions[0] + toCell, positions[1] + toCell, positions[2] + toCell));
+        String toBin = " // " + length + " // " + INTERVALS_PER_BIN;
+        return Optional.of(new RangeBins(points, positions[0] + toBin, positions[1] + toBin, positions[2] + toBin));
     }
 
-    /** One side's groups, each with a cell. */
-    String inCells(Side side, String groups) {
-        String cell = side == points ? point : "unnest(generate_series(" + from + ", " + to + "))";
-        return "SELECT *, " + cell + " AS " + CELL + " FROM " + named("(" + groups + ")", side);
+    /** One side's groups, each with a bin. */
+    String withBins(Side side, String groups) {
+        String bin = side == points ? point : "unnest(generate_series(" + from + ", " + to + "))";
+        return "SELECT *, " + bin + " AS " + BIN + " FROM " + named("(" + groups + ")", side);
     }
 
     private static String named(String rows, Side side) {

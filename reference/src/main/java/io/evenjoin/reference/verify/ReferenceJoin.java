@@ -22,8 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The fingerprint of the true result, by DuckDB's own join. Rows that agree on all that the ON clause reads have the
- * same partners, so each side is first folded into groups, and the groups are joined:
+ * Computes the fingerprint of the true result with DuckDB's own join. Rows that agree on every column that the ON
+ * clause reads have the same partners, so each side is first aggregated into groups, and the groups are joined:
  *
  * <pre>
  *   left    key  rows  sum h         right   key  rows  sum g          rows   sum h * g
@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  *           b    1     h4                                        -->   1 * 1  h4 * g(nulls)
  * </pre>
  *
- * Large inputs go in slices, by the hash of the key, so that the groups of one slice fit in memory.
+ * Large inputs are hash-partitioned by key, so that the groups of one partition fit in memory.
  */
 record ReferenceJoin(
         DuckDb duckDb,
@@ -44,39 +44,43 @@ record ReferenceJoin(
 
     Fingerprint fingerprint(DoubleConsumer progress) throws SQLException {
         List<String> keyTypes = keyTypes();
-        long slices = slices();
+        long partitions = partitions();
         Fingerprint total = Fingerprint.EMPTY;
-        for (long slice = 0; slice < slices; slice++) {
-            progress.accept((double) slice / slices);
-            String inSlice = slices == 1 ? "true" : groupJoin().keyHash() + " % " + slices + " = " + slice;
+        for (long partition = 0; partition < partitions; partition++) {
+            progress.accept((double) partition / partitions);
+            String inPartition =
+                    partitions == 1 ? "true" : groupJoin().keyHash() + " % " + partitions + " = " + partition;
             Both<String> groups =
-                    Both.of(side -> groups(side, keyTypes, sides.get(side).view(), inSlice));
+                    Both.of(side -> groups(side, keyTypes, sides.get(side).view(), inPartition));
             total = total.plus(groupJoin().fingerprint(duckDb, groups.left(), groups.right()));
         }
         return total;
     }
 
-    /** Groups each file by itself, which the identity allows as well. */
+    /**
+     * Runs the join on the workers. Each file is grouped by itself, since the sums do not depend on how rows are
+     * grouped.
+     */
     CompletableFuture<Fingerprint> fingerprint(DistributedDuckDb workers, long inputRows, String setUp)
             throws IOException, SQLException {
         List<String> keyTypes = keyTypes();
-        Optional<RangeBins> window = condition.isEmpty()
+        Optional<RangeBins> rangeBins = condition.isEmpty()
                 ? Optional.empty()
                 : RangeBins.find(duckDb, condition.get(), definition.how(), sides);
         Map<Side, Map<String, String>> types = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
-            types.put(side.side(), duckDb.describe(groupsOfFile(side.side(), keyTypes, side.view(), window)));
+            types.put(side.side(), duckDb.describe(groupsOfFile(side.side(), keyTypes, side.view(), rangeBins)));
         }
         GroupShuffle shuffle = new GroupShuffle(
-                Both.of(side -> groupsOfFile(side, keyTypes, DistributedDuckDb.PORTION, window)),
+                Both.of(side -> groupsOfFile(side, keyTypes, DistributedDuckDb.TASK_FILE, rangeBins)),
                 Both.of(types::get),
                 setUp,
-                window.isPresent() ? groupJoin().inCells() : groupJoin());
+                rangeBins.isPresent() ? groupJoin().withBins() : groupJoin());
         return workers.join(Both.of(side -> sides.get(side).table()), inputRows, shuffle);
     }
 
-    /** All that the fingerprint depends on: DuckDB's version, the queries, and each file's size and time. */
-    String recipe() throws SQLException {
+    /** The key for {@link FingerprintCache}: DuckDB's version, the queries, and the version of each input file. */
+    String cacheKey() throws SQLException {
         List<Object> parts = new ArrayList<>(List.of(duckDb.query("SELECT version()"), groupJoin()));
         for (ReferenceSide side : sides.values()) {
             parts.add(groups(side.side(), keyTypes(), side.view(), "true"));
@@ -85,14 +89,14 @@ record ReferenceJoin(
         return parts.toString();
     }
 
-    /** One file's sums fit 64 bits, which are cheaper to send. */
-    private String groupsOfFile(Side side, List<String> keyTypes, String rows, Optional<RangeBins> window) {
+    /** The SQL of one file's groups. Their sums fit in 64 bits, which are cheaper to shuffle. */
+    private String groupsOfFile(Side side, List<String> keyTypes, String rows, Optional<RangeBins> rangeBins) {
         String groups = """
                 SELECT * REPLACE ("#first"::BIGINT AS "#first", "#second"::BIGINT AS "#second") FROM (%s)""".formatted(groups(side, keyTypes, rows, "true"));
-        return window.map(cells -> cells.inCells(side, groups)).orElse(groups);
+        return rangeBins.map(bins -> bins.withBins(side, groups)).orElse(groups);
     }
 
-    private long slices() throws SQLException {
+    private long partitions() throws SQLException {
         long rows = 0;
         for (ReferenceSide side : sides.values()) {
             rows += duckDb.queryLong("SELECT count(*) FROM " + side.view());
@@ -103,7 +107,7 @@ record ReferenceJoin(
                         / duckDb.queryLong("SELECT parse_formatted_bytes(current_setting('memory_limit'))");
     }
 
-    /** Equal keys must fall in the same slice, and so must have the same type. */
+    /** The common type of each pair of key columns. Equal keys must hash alike, and so must have the same type. */
     private List<String> keyTypes() throws SQLException {
         List<String> selects = new ArrayList<>();
         for (ReferenceSide side : sides.values()) {

@@ -15,9 +15,9 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * One input, as a view in DuckDB.
+ * One input of the join, as a view in DuckDB.
  *
- * @param types of its columns, in order
+ * @param types the type of each column, in order
  */
 record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
     static ReferenceSide create(DuckDb duckDb, Side side, DuckDbScan scan) throws SQLException {
@@ -44,12 +44,18 @@ record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
         return List.copyOf(types.keySet());
     }
 
-    /** A key's value for comparing. Spark compares a float with any other number as a double, and DuckDB would not. */
+    /**
+     * The SQL of a key column, for comparing. Spark compares a float with any other number as a double, and DuckDB
+     * would not.
+     */
     String key(String name) {
         return identifier(name) + (typeOf(name).equals("FLOAT") ? "::DOUBLE" : "");
     }
 
-    /** True, or null for a row with a placeholder in a key; as a further key, it keeps such rows from matching. */
+    /**
+     * SQL that is null for a row with a {@code --never-match} value in a key, and otherwise true. As one more key, it
+     * keeps such rows from matching.
+     */
     String matchable(List<String> keys, List<String> placeholders) {
         return keys.stream()
                 .flatMap(key ->
@@ -57,7 +63,10 @@ record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
                 .collect(Collectors.joining("", "CASE WHEN false", " THEN NULL ELSE true END"));
     }
 
-    /** Null if the type cannot hold the value. A cast to an exact number would round, and so name another key. */
+    /**
+     * The SQL of a value, which is null if the type cannot hold it. A cast to an exact number would round it to a
+     * different key.
+     */
     private static String value(String text, String type) {
         if (type.matches("DECIMAL.*|U?(TINYINT|SMALLINT|INTEGER|BIGINT)")) {
             return text.strip().matches("[+-]?\\d+(\\.\\d+)?") ? text : "NULL";

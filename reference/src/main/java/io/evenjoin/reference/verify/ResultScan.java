@@ -17,14 +17,15 @@ import java.util.Map;
 import java.util.function.DoubleConsumer;
 import org.apache.hadoop.fs.FileStatus;
 
-/** Reads every row of a result with DuckDB. */
+/** Computes the fingerprint of a result by reading every row with DuckDB. */
 record ResultScan(DuckDb duckDb, TableFiles result, IndicatorColumn indicator) {
-    /** A view of one file, for the result's names and types. */
+    /** The name of a view of one file, which gives the result's column names and types. */
     static final String FIRST_FILE = "first_result_file";
 
-    // A portion bounds the disk that copies from HDFS take, and the time between two reports of progress.
-    private static final long PORTION_BYTES = 4L << 30;
-    private static final int PORTION_FILES = 256;
+    // Files are read in batches, which bound the disk space for copies from HDFS, and the time between progress
+    // reports.
+    private static final long BATCH_BYTES = 4L << 30;
+    private static final int BATCH_FILES = 256;
 
     static ResultScan open(DuckDb duckDb, TableFiles result, IndicatorColumn indicator)
             throws IOException, SQLException {
@@ -38,18 +39,18 @@ record ResultScan(DuckDb duckDb, TableFiles result, IndicatorColumn indicator) {
     }
 
     Fingerprint fingerprint(Map<Side, RowHash> hashes, DoubleConsumer progress) throws IOException, SQLException {
-        List<List<FileStatus>> portions = portions();
+        List<List<FileStatus>> batches = batches();
         Fingerprint total = Fingerprint.EMPTY;
-        for (int i = 0; i < portions.size(); i++) {
-            progress.accept((double) i / portions.size());
-            DuckDbScan scan = DuckDbScan.of(result, portions.get(i), duckDb.scratch());
+        for (int i = 0; i < batches.size(); i++) {
+            progress.accept((double) i / batches.size());
+            DuckDbScan scan = DuckDbScan.of(result, batches.get(i), duckDb.scratch());
             total = total.plus(Fingerprint.of(duckDb.query(sums(scan.stored(), hashes))));
             scan.deleteCopies();
         }
         return total;
     }
 
-    /** @param stored the manifest's files, only so that the longest are started first */
+    /** Reads on the workers. The manifest's files serve only to start those with the most rows first. */
     Fingerprint fingerprint(Map<Side, RowHash> hashes, DistributedDuckDb workers, List<DataFile> stored)
             throws IOException {
         Map<String, Long> rows = stored.stream().collect(toMap(DataFile::baseName, DataFile::rows, Math::max));
@@ -59,7 +60,7 @@ record ResultScan(DuckDb duckDb, TableFiles result, IndicatorColumn indicator) {
                 .toList();
         TableFiles table = new TableFiles(result.fileSystem(), result.root(), longestFirst);
         return Fingerprint.of(
-                workers.query(table, sums(DistributedDuckDb.PORTION, hashes)).join());
+                workers.query(table, sums(DistributedDuckDb.TASK_FILE, hashes)).join());
     }
 
     private String sums(String rows, Map<Side, RowHash> hashes) {
@@ -77,18 +78,18 @@ record ResultScan(DuckDb duckDb, TableFiles result, IndicatorColumn indicator) {
                         rows);
     }
 
-    private List<List<FileStatus>> portions() {
-        List<List<FileStatus>> portions = new ArrayList<>();
+    private List<List<FileStatus>> batches() {
+        List<List<FileStatus>> batches = new ArrayList<>();
         List<FileStatus> files = result.files();
         long bytes = 0;
         for (int from = 0, to = 1; to <= files.size(); to++) {
             bytes += files.get(to - 1).getLen();
-            if (bytes >= PORTION_BYTES || to - from == PORTION_FILES || to == files.size()) {
-                portions.add(files.subList(from, to));
+            if (bytes >= BATCH_BYTES || to - from == BATCH_FILES || to == files.size()) {
+                batches.add(files.subList(from, to));
                 from = to;
                 bytes = 0;
             }
         }
-        return portions;
+        return batches;
     }
 }

@@ -10,12 +10,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The SQL of a 64-bit hash of one side's share of a result row.
+ * Builds the SQL of a 64-bit hash of one side's columns of a result row.
  *
  * @param types for each of that side's columns, in order, a type that holds both the input's and the result's values
  */
 record RowHash(Side side, Map<OutputColumn, String> types) {
-    private static final Pattern HASHED_FAITHFULLY = Pattern.compile(
+    private static final Pattern HASHED_DIRECTLY = Pattern.compile(
             "BOOLEAN|U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\\((\\d|1[0-8]),\\d+\\)|VARCHAR|BLOB|DATE|TIMESTAMP[A-Z_ ]*");
 
     String ofInputRow() {
@@ -33,16 +33,19 @@ record RowHash(Side side, Map<OutputColumn, String> types) {
     /** DuckDB combines columns with little more than XOR, so the whole is hashed once more. */
     private String of(Function<OutputColumn, String> value) {
         return types.entrySet().stream()
-                .map(column -> ", " + faithful(value.apply(column.getKey()), column.getValue()))
+                .map(column -> ", " + hashArguments(value.apply(column.getKey()), column.getValue()))
                 .collect(Collectors.joining("", "hash(hash('" + side + "'", "))"));
     }
 
-    /** DuckDB's hash confuses -0.0 with 0.0, an empty list with null, and a 128-bit -1 with 0. Their texts differ. */
-    private static String faithful(String value, String type) {
+    /**
+     * The arguments to hash for one value. DuckDB's hash confuses -0.0 with 0.0, an empty list with null, and a 128-bit
+     * -1 with 0, so such types add their sign or are hashed as text.
+     */
+    private static String hashArguments(String value, String type) {
         String typed = "CAST(" + value + " AS " + type + ")";
         if (type.equals("DOUBLE") || type.equals("FLOAT")) {
             return typed + ", signbit(" + typed + ") AND NOT isnan(" + typed + ")";
         }
-        return HASHED_FAITHFULLY.matcher(type).matches() ? typed : typed + "::VARCHAR";
+        return HASHED_DIRECTLY.matcher(type).matches() ? typed : typed + "::VARCHAR";
     }
 }

@@ -36,7 +36,7 @@ import org.apache.hadoop.fs.FileStatus;
 
 /**
  * Compares a result, as a reader would find it in its folder, with DuckDB's join of the inputs that its manifest names.
- * Every value of every row on both sides goes into a {@link Fingerprint}. Neither Spark nor the engine takes part.
+ * Every value of every row of both goes into a {@link Fingerprint}. Neither Spark SQL nor the engine takes part.
  */
 public final class Verifier {
     private final DuckDb duckDb;
@@ -45,7 +45,7 @@ public final class Verifier {
     private final JoinDefinition definition;
     private final IndicatorColumn indicator;
     private final Optional<DistributedDuckDb> workers;
-    private final Optional<FingerprintCache> references;
+    private final Optional<FingerprintCache> cache;
     private final JoinProgress progress;
     private final List<String> changedInputs = new ArrayList<>();
 
@@ -55,9 +55,9 @@ public final class Verifier {
             Configuration hadoop,
             Manifest manifest,
             Optional<DistributedDuckDb> workers,
-            Optional<FingerprintCache> references,
+            Optional<FingerprintCache> cache,
             JoinProgress progress) {
-        this.references = references;
+        this.cache = cache;
         this.workers = workers;
         this.duckDb = duckDb;
         this.hadoop = hadoop;
@@ -92,13 +92,13 @@ public final class Verifier {
         CompletableFuture<Fingerprint> expected =
                 expected(new ReferenceJoin(duckDb, definition, condition, sides, hashes, indicator));
         if (!manifest.packed()) {
-            return judge(Stream.of(visible), found(scan, hashes), expected.join());
+            return compare(Stream.of(visible), found(scan, hashes), expected.join());
         }
         ProductScan products = ProductScan.open(duckDb, visible);
         CompletableFuture<Fingerprint> packed = workers.isEmpty()
                 ? completedFuture(products.fingerprint(hashes))
                 : products.fingerprint(hashes, workers.get());
-        return judge(
+        return compare(
                 Stream.of(
                         visible,
                         flat,
@@ -109,14 +109,14 @@ public final class Verifier {
     }
 
     private CompletableFuture<Fingerprint> expected(ReferenceJoin reference) throws IOException, SQLException {
-        if (references.isEmpty()) {
+        if (cache.isEmpty()) {
             return join(reference);
         }
-        String recipe = setUp() + reference.recipe();
-        Optional<Fingerprint> kept = references.get().find(recipe);
-        return kept.isPresent()
-                ? completedFuture(kept.get())
-                : join(reference).thenApply(fingerprint -> references.get().keep(recipe, fingerprint));
+        String cacheKey = setUp() + reference.cacheKey();
+        Optional<Fingerprint> cached = cache.get().find(cacheKey);
+        return cached.isPresent()
+                ? completedFuture(cached.get())
+                : join(reference).thenApply(fingerprint -> cache.get().put(cacheKey, fingerprint));
     }
 
     private CompletableFuture<Fingerprint> join(ReferenceJoin reference) throws IOException, SQLException {
@@ -140,7 +140,7 @@ public final class Verifier {
         return manifest.report().counts().left() + manifest.report().counts().right();
     }
 
-    private VerificationResult judge(Stream<TableFiles> tables, Fingerprint found, Fingerprint expected) {
+    private VerificationResult compare(Stream<TableFiles> tables, Fingerprint found, Fingerprint expected) {
         List<String> discrepancies = new ArrayList<>();
         if (!found.rows().equals(expected.rows())) {
             discrepancies.add("The result has %s rows, and DuckDB's join has %s."
@@ -176,13 +176,18 @@ public final class Verifier {
         return ReferenceSide.create(duckDb, side, DuckDbScan.of(table, readHere, duckDb.scratch()));
     }
 
-    /** Of the time. An input row, which is grouped and joined, takes about as long as ten result rows. */
+    /**
+     * The share of the time that joining the inputs takes. An input row, which is grouped and joined, costs about as
+     * much as ten result rows.
+     */
     private double inputShare() {
         double inputCost = 10.0 * inputRows();
         return inputCost / (inputCost + manifest.storedRows() + 1);
     }
 
-    /** What a condition needs of any DuckDB that evaluates it. */
+    /**
+     * The statements that a DuckDB must run before it evaluates the condition: the time zone, and Spark's functions.
+     */
     private String setUp() throws IOException {
         String zone = manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC");
         try (InputStream functions = Verifier.class.getResourceAsStream("spark-functions.sql")) {
@@ -214,7 +219,10 @@ public final class Verifier {
         }
     }
 
-    /** Input and result may spell a type differently, as with unsigned numbers. Both are widened, never narrowed. */
+    /**
+     * Builds a side's hash. Input and result may store a column as different types, as with unsigned numbers, so both
+     * are widened to a common one.
+     */
     private RowHash rowHash(ReferenceSide side, List<OutputColumn> columns) throws SQLException {
         Map<OutputColumn, String> types = new LinkedHashMap<>();
         for (OutputColumn column : columns) {

@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Column names as a user writes them. As in SQL, case does not matter. A list is separated by commas; dots and spaces
- * need no quoting, and a name with a comma goes in backticks.
+ * Parses and looks up column names as a user writes them. As in SQL, case does not matter. A list is separated by
+ * commas; dots and spaces need no quoting, and a name with a comma goes in backticks.
  */
 public final class ColumnNames {
     private static final Pattern ITEM = Pattern.compile("(?:`[^`]*`|[^,])++");
@@ -42,7 +42,7 @@ public final class ColumnNames {
         return '`' + name.replace("`", "``") + '`';
     }
 
-    /** What qualifies a side's columns in {@code --where} and {@code --select}. */
+    /** The table alias that qualifies a side's columns in {@code --where} and {@code --select}. */
     public static String qualifier(Side side) {
         return side.of("left", "right");
     }
@@ -51,7 +51,7 @@ public final class ColumnNames {
         return columns.stream().filter(name::equalsIgnoreCase).findFirst();
     }
 
-    /** The column as its table spells it. */
+    /** Finds a column, and gives its name as the table spells it. */
     public static String require(String name, Side side, Collection<String> columns) {
         return find(name, columns)
                 .orElseThrow(() -> new EvenJoinException(

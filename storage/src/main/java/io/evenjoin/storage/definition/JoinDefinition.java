@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Everything that decides a join's result. The manifest keeps it, as {@link #options()}.
+ * Everything that decides the result of a join on the command line. The manifest records it, as {@link #options()}.
  *
  * @param where the rest of the ON clause, in Spark SQL
  * @param select empty for all columns

@@ -25,7 +25,9 @@ public enum JoinKind {
         }
         if (!names.contains(name)) {
             throw new EvenJoinException(
-                    ErrorCode.BAD_OPTION, "--how '" + text + "' is no kind of join.", Suggestions.remedy(text, names));
+                    ErrorCode.BAD_OPTION,
+                    "--how '" + text + "' is not a kind of join.",
+                    Suggestions.remedy(text, names));
         }
         return values()[names.indexOf(name)];
     }

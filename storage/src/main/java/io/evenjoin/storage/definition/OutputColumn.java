@@ -59,7 +59,7 @@ public record OutputColumn(Side side, String source, String name) {
                     .toList();
             throw new EvenJoinException(
                     ErrorCode.UNKNOWN_COLUMN,
-                    "--select names '" + item + "', which is no column of the " + how + " join.",
+                    "--select names '" + item + "', which is not a column of the " + how + " join.",
                     Suggestions.remedy(item, names));
         }
         return named.isEmpty() ? qualified : named;

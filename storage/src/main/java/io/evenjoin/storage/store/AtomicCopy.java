@@ -20,7 +20,10 @@ import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
-/** Copies a file or a folder between file systems. The target appears whole or not at all: half a table looks whole. */
+/**
+ * Copies a file or a folder between file systems. The target appears complete or not at all, because a reader could not
+ * tell half a table from a whole one.
+ */
 public final class AtomicCopy {
     private static final int BUFFER_BYTES = 1 << 20;
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 /**
  * A column whose values are in folder names, as in {@code day=2027-01-04}.
  *
- * @param escapedName as the folders spell it
+ * @param escapedName the name as the folders spell it
  */
 public record PartitionColumn(String escapedName, PartitionType type) {
     private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
@@ -27,7 +27,10 @@ public record PartitionColumn(String escapedName, PartitionType type) {
                 .map(PartitionColumn::unescaped);
     }
 
-    /** Arrow, Polars and DuckDB escape each byte of a letter such as ü, and Spark would make a letter of each. */
+    /**
+     * Decodes percent escapes as UTF-8. Arrow, Polars and DuckDB escape each byte of a letter such as ü, and Spark
+     * would decode each byte as a letter.
+     */
     private static String unescaped(String text) {
         return ESCAPES.matcher(text)
                 .replaceAll(escapes -> Matcher.quoteReplacement(

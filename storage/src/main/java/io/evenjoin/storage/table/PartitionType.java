@@ -8,9 +8,9 @@ import java.util.Collection;
 import java.util.stream.Stream;
 
 /**
- * The types that folder names can have, narrowest first and named as in SQL. A column gets the first that would print all
- * its values as they are. Spark's own guess would make one key of {@code zip=007} and {@code zip=7}, and a number of
- * {@code shard=1f}.
+ * The types that a partition column can have, narrowest first and named as in SQL. A column gets the first type that
+ * prints all its values unchanged. Spark's inference would make {@code zip=007} and {@code zip=7} one key, and {@code
+ * shard=1f} a number.
  */
 public enum PartitionType {
     INT,
@@ -31,12 +31,12 @@ public enum PartitionType {
             return INT;
         }
         return Stream.of(values())
-                .filter(type -> values.stream().allMatch(type::keeps))
+                .filter(type -> values.stream().allMatch(type::roundTrips))
                 .findFirst()
                 .orElseThrow();
     }
 
-    private boolean keeps(String value) {
+    private boolean roundTrips(String value) {
         try {
             return value.equals(reprinted(value));
         } catch (NumberFormatException | DateTimeException otherType) {

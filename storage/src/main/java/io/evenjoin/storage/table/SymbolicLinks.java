@@ -8,12 +8,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 
-/** Hadoop knows nothing of a local disk's symbolic links. These are the cases in which that would cost rows or files. */
+/**
+ * Checks a local table's symbolic links. Hadoop ignores them, which in these cases would lose rows or use the wrong
+ * folder.
+ */
 final class SymbolicLinks {
     private SymbolicLinks() {}
 
-    /** Hadoop strikes out {@code link/..}, where the system goes to the parent of the link's target. */
-    static void requireNoStepBack(String location) {
+    /**
+     * Rejects {@code link/..} in a path. Hadoop drops both parts, whereas the operating system goes to the parent of
+     * the link's target.
+     */
+    static void requireNoParentOfLink(String location) {
         Path walked = Path.of(location.startsWith("/") ? "/" : "");
         for (Path name : Path.of(location)) {
             if (name.toString().equals("..") && Files.isSymbolicLink(walked.normalize())) {
@@ -26,32 +32,32 @@ final class SymbolicLinks {
         }
     }
 
-    /** Hadoop passes over a link to nowhere, and follows a loop 40 times. */
-    static void requireSoundIn(String folder, Predicate<String> isVisible) throws IOException {
+    /** Rejects dangling links, which Hadoop skips, and loops, which it follows 40 times. */
+    static void requireValidIn(String folder, Predicate<String> isVisible) throws IOException {
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(Path.of(folder), Files::isSymbolicLink)) {
             for (Path link : entries) {
                 if (isVisible.test(link.getFileName().toString())) {
-                    requireSound(link);
+                    requireValid(link);
                 }
             }
         }
     }
 
-    private static void requireSound(Path entry) throws IOException {
+    private static void requireValid(Path entry) throws IOException {
         if (!Files.exists(entry)) {
-            throw unsound(entry, "nothing");
+            throw invalid(entry, "nothing");
         }
         for (Path above = entry.getParent(); above != null; above = above.getParent()) {
             if (Files.isSameFile(above, entry)) {
-                throw unsound(entry, "a folder that holds it");
+                throw invalid(entry, "a folder that holds it");
             }
         }
     }
 
-    private static EvenJoinException unsound(Path link, String target) {
+    private static EvenJoinException invalid(Path link, String target) {
         return new EvenJoinException(
                 ErrorCode.MISSING_INPUT,
                 link + " is a link to " + target + ".",
-                "Mend the link, or move it out of the table's folder.");
+                "Repair the link, or move it out of the table's folder.");
     }
 }

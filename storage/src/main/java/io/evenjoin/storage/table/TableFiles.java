@@ -65,7 +65,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         return table;
     }
 
-    /** The location with its scheme and from the root, so that it means the same anywhere. */
+    /** The location as an absolute path with a scheme, so that it means the same on every machine. */
     public static Path qualified(Configuration hadoop, String location) throws IOException {
         try {
             Path path = new Path(location);
@@ -76,13 +76,13 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
             }
             Path qualified = path.getFileSystem(hadoop).makeQualified(path);
             if (isLocal(qualified)) {
-                SymbolicLinks.requireNoStepBack(location.replaceFirst("^file:", ""));
+                SymbolicLinks.requireNoParentOfLink(location.replaceFirst("^file:", ""));
             }
             return qualified;
         } catch (UnsupportedFileSystemException | IllegalArgumentException failure) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
-                    "'" + location + "' is no usable path: " + failure.getMessage() + ".",
+                    "'" + location + "' is not a usable path: " + failure.getMessage() + ".",
                     "Give a local path, or one like hdfs://host:port/folder.",
                     failure);
         }
@@ -100,7 +100,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         return isLocal(root);
     }
 
-    /** Outermost first. */
+    /** The columns that the folder names define, outermost first. */
     public List<PartitionColumn> partitionColumns() {
         Map<String, Set<String>> values = new LinkedHashMap<>();
         files.stream()
@@ -123,7 +123,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         return folders;
     }
 
-    /** Spark would pass over a file that lies beside the partition folders, without a word. */
+    /** Rejects a file that lies beside the partition folders, because Spark would silently skip it. */
     private void requireOneLayout() {
         List<String> layout = partitionColumns().stream()
                 .map(column -> column.escapedName() + "=...")
@@ -144,7 +144,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
     private static void collect(FileSystem fileSystem, FileStatus entry, List<FileStatus> files) throws IOException {
         if (entry.isDirectory()) {
             if (isLocal(entry.getPath())) {
-                SymbolicLinks.requireSoundIn(entry.getPath().toUri().getPath(), TableFiles::isVisible);
+                SymbolicLinks.requireValidIn(entry.getPath().toUri().getPath(), TableFiles::isVisible);
             }
             for (FileStatus child : fileSystem.listStatus(entry.getPath(), path -> isVisible(path.getName()))) {
                 collect(fileSystem, child, files);

@@ -14,24 +14,24 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 
-/** Counts how hostile inputs end, and keeps one example of each flaw, so that one run shows them all. */
-final class Tally {
-    private static final int GIST_CHARACTERS = 70;
+/** Counts the outcomes of hostile inputs, and keeps one example of each violation, so that one run shows them all. */
+final class OutcomeLog {
+    private static final int KEY_CHARACTERS = 70;
     private static final int EXAMPLE_CHARACTERS = 400;
 
     private final Path sandbox;
     private final Map<String, Integer> outcomes = new TreeMap<>();
-    private final Map<String, String> flaws = new TreeMap<>();
+    private final Map<String, String> violations = new TreeMap<>();
 
-    Tally(Path sandbox) {
+    OutcomeLog(Path sandbox) {
         this.sandbox = sandbox;
     }
 
     /**
-     * Runs a command that may change {@code out} if it succeeds, and nothing else. Exit code 4 is a flaw, since running
-     * the command again cannot mend its input.
+     * Runs a command, and checks that it changed nothing but {@code out}, and that only on success. Exit code 4 (safe
+     * to retry) is a violation, because a retry cannot repair bad input.
      */
-    Run judge(String input, Path out, Supplier<Run> command) throws IOException {
+    Run check(String input, Path out, Supplier<Run> command) throws IOException {
         Map<Path, Integer> before = snapshot();
         Run run = command.get();
         Map<Path, Integer> after = snapshot();
@@ -50,18 +50,18 @@ final class Tally {
         outcomes.merge(outcome, 1, Integer::sum);
     }
 
-    void require(boolean condition, String flaw, String input) {
+    void require(boolean condition, String violation, String input) {
         if (!condition) {
-            String example = StringUtils.abbreviate(flaw, EXAMPLE_CHARACTERS) + " <- " + input;
-            flaws.putIfAbsent(
-                    StringUtils.left(flaw, GIST_CHARACTERS),
+            String example = StringUtils.abbreviate(violation, EXAMPLE_CHARACTERS) + " <- " + input;
+            violations.putIfAbsent(
+                    StringUtils.left(violation, KEY_CHARACTERS),
                     StringUtils.abbreviate(example, 2 * EXAMPLE_CHARACTERS).replace('\n', ' '));
         }
     }
 
-    void assertFlawless(String title) {
+    void assertNoViolations(String title) {
         System.out.println(title + ": " + outcomes);
-        assertThat(String.join("\n", flaws.values())).isEmpty();
+        assertThat(String.join("\n", violations.values())).isEmpty();
     }
 
     private Map<Path, Integer> snapshot() throws IOException {

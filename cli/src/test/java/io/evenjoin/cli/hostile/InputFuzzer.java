@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Random;
 
 /** Makes hostile bytes, manifests, names and options from a seed. */
-record Mischief(Random random) {
+record InputFuzzer(Random random) {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final List<String> NAMES = List.of(
             "a b",
@@ -129,7 +129,7 @@ record Mischief(Random random) {
         return words;
     }
 
-    /** A setting with a hostile number. Not those that make a job wait for workers, as they are meant to. */
+    /** A setting with a hostile number. It leaves out those whose purpose is to make a job wait for workers. */
     String setting() {
         Setting setting =
                 pick(List.copyOf(EnumSet.complementOf(EnumSet.of(Setting.MIN_WORKERS, Setting.PATIENCE_SECONDS))));
@@ -137,7 +137,7 @@ record Mischief(Random random) {
                 + pick(List.of("", "x", "-1", "0", "1", "2", "1.5", "2147483647", "4294967296"));
     }
 
-    /** Flips a bit, blots some bytes or cuts the end off; as often near the end, where a footer is, as elsewhere. */
+    /** Flips a bit, overwrites some bytes or truncates. Half of the damage is near the end, where the footer is. */
     byte[] damage(byte[] intact) {
         int at =
                 intact.length - 1 - random.nextInt(random.nextBoolean() ? intact.length : Math.min(800, intact.length));
@@ -150,7 +150,7 @@ record Mischief(Random random) {
         return bytes;
     }
 
-    /** Mostly still JSON, with one value removed, repeated or replaced. */
+    /** A manifest with one value removed, repeated or replaced. It is usually still valid JSON. */
     byte[] forge(byte[] json) throws IOException {
         if (random.nextInt(4) == 0) {
             return damage(json);

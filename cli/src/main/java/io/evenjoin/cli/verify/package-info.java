@@ -1,0 +1,4 @@
+/**
+ * The {@code verify} command. The module {@code reference} holds the verifier.
+ */
+package io.evenjoin.cli.verify;
