@@ -18,6 +18,7 @@
     <module>reference</module>
     <module>cli</module>
     <module>harness</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>
