@@ -40,6 +40,8 @@
     <!-- The profile `all` adds what these leave out. journal/test-times.md has the measurements. -->
     <excludedGroups>slow</excludedGroups>
     <skipITs>true</skipITs>
+    <!-- A property test tries the first eighth of its cases. -->
+    <oneCaseIn>8</oneCaseIn>
     <forkCount>0.25C</forkCount>
     <!-- A test that runs on Spark ends before the optimising compiler has earned back its own time. -->
     <test.jit>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</test.jit>
@@ -129,6 +131,7 @@
             </argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
+              <oneCaseIn>${oneCaseIn}</oneCaseIn>
               <spark.ui.enabled>false</spark.ui.enabled>
               <!-- Each fork takes the next port that it can bind. -->
               <spark.driver.host>127.0.0.1</spark.driver.host>
@@ -239,7 +242,7 @@
       </build>
     </profile>
 
-    <!-- Every test: those tagged `slow` and those named *IT too. -Dtest implies it, so that a named test always runs. -->
+    <!-- Every test with all its cases: those tagged `slow` and those named *IT too. -Dtest implies it. -->
     <profile>
       <id>all</id>
       <activation>
@@ -250,6 +253,7 @@
       <properties>
         <excludedGroups />
         <skipITs>false</skipITs>
+        <oneCaseIn>1</oneCaseIn>
       </properties>
     </profile>
   </profiles>

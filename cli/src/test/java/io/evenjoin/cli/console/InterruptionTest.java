@@ -7,8 +7,10 @@ import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class InterruptionTest {
     /** Work that cannot be cancelled, as when its disk hangs. */
     public static void main(String[] args) throws Exception {

@@ -8,6 +8,7 @@ import io.evenjoin.cli.Workspace;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +49,7 @@ class RefusalTest {
     }
 
     @Test
+    @Tag("slow")
     void stopsAConditionalJoinThatReallyExceedsTheLimit() throws Exception {
         tables(200_000);
         // Too few pairs pass for a sample to prove anything.
@@ -57,6 +59,7 @@ class RefusalTest {
     }
 
     @Test
+    @Tag("slow")
     void explainsAndRefusesAConditionThatMostPairsPass() throws Exception {
         tables(200_000);
         JsonNode explained = Run.of(

@@ -46,7 +46,7 @@ class ExactnessTest {
         Set<Mark> marks = EnumSet.noneOf(Mark.class);
         Seeds.check(CASES_PER_TYPE, random -> check(type, random)).forEach(marks::addAll);
 
-        if (!Seeds.replaying()) {
+        if (Seeds.runsAllCases()) {
             assertThat(EnumSet.complementOf(EnumSet.copyOf(marks)))
                     .as("paths never taken")
                     .isEqualTo(pathsItLacks(type));
@@ -59,7 +59,7 @@ class ExactnessTest {
     void aPackedResultExpandsToTheTrueOne(JoinType type) {
         List<Set<Class<?>>> seen = Seeds.check(CASES_PER_TYPE, random -> checkPacked(type, random));
 
-        if (type.emitsPairs() && !Seeds.replaying()) {
+        if (type.emitsPairs() && Seeds.runsAllCases()) {
             assertThat(seen.stream().flatMap(Set::stream)).contains(PackedChunk.class, PackedTile.class, Tile.class);
         }
     }

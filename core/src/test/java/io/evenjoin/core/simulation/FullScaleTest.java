@@ -7,11 +7,13 @@ import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import java.math.BigInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The driver's work on billions of rows and hundreds of workers, from counts alone. */
+@Tag("slow")
 class FullScaleTest {
     private static final Both<Long> PRODUCTION = new Both<>(40_000_000_000L, 12_000_000_000L);
     private static final Both<Long> TWO_BILLION = new Both<>(2_000_000_000L, 2_000_000_000L);

@@ -8,19 +8,25 @@ import java.util.stream.LongStream;
 
 /** The seeds of a property's cases. {@code -Dseed=N} replays one, and {@code -Dcases=N} explores further. */
 final class Seeds {
+    /** The default build runs only a share of the cases, and the profile {@code all} runs every one. */
+    private static final int ONE_CASE_IN = Integer.getInteger("oneCaseIn", 1);
+
     private Seeds() {}
 
     /** The case's result; a failure says how to replay it. */
     static <T> List<T> check(int cases, Function<Random, T> property) {
         Long only = Long.getLong("seed");
-        return (only == null ? LongStream.range(0, Integer.getInteger("cases", cases)) : LongStream.of(only))
+        return (only == null
+                        ? LongStream.range(0, Integer.getInteger("cases", cases / ONE_CASE_IN))
+                        : LongStream.of(only))
                 .parallel()
                 .mapToObj(seed -> check(seed, property))
                 .toList();
     }
 
-    static boolean replaying() {
-        return Long.getLong("seed") != null;
+    /** Whether a test may expect that its cases, taken together, have reached every path. */
+    static boolean runsAllCases() {
+        return Long.getLong("seed") == null && ONE_CASE_IN == 1;
     }
 
     @SafeVarargs

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.property.Dice;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
@@ -34,6 +35,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,7 +102,7 @@ class AggregateBeforeJoinTest {
     @Test
     void randomReportsAreSparksAndDuckDbs() {
         ExecutorService pool = Executors.newFixedThreadPool(16);
-        List<CompletableFuture<Void>> runs = IntStream.range(0, Integer.getInteger("cases", 42))
+        List<CompletableFuture<Void>> runs = IntStream.range(0, Dice.cases(42))
                 .mapToObj(seed -> CompletableFuture.runAsync(() -> checkReport(seed), pool))
                 .toList();
         pool.shutdown();
@@ -123,6 +125,7 @@ class AggregateBeforeJoinTest {
             sum(100 div lk)                                                           | true
             sum(if(lk = 0, double('inf'), ld)), avg(if(li = 0, double('nan'), ld))    | false
             """)
+    @Tag("slow")
     void overflowsAndFailsOnlyWhereSparkDoes(String aggregate, boolean fails) {
         for (String groups : List.of("rk", "rg")) {
             String query = "SELECT " + aggregate + " FROM l JOIN r ON lk = rk GROUP BY " + groups;

@@ -44,7 +44,7 @@ class SqlFuzzTest {
             System.out.println("Queries: " + new TreeMap<>(counts));
             context.stop();
         }
-        if (!Dice.replaying()) {
+        if (Dice.runsAllCases()) {
             assertThat(counts.get(Event.JOINED.name())).isGreaterThan(counts.get("all") / 2);
             assertThat(counts)
                     .containsKeys(Stream.of(Event.values()).map(Event::name).toArray(String[]::new));

@@ -16,6 +16,9 @@ import java.util.stream.LongStream;
  * further.
  */
 public final class Dice {
+    /** The default build runs only a share of the cases, and the profile {@code all} runs every one. */
+    private static final int ONE_CASE_IN = Integer.getInteger("oneCaseIn", 1);
+
     private final long seed;
     private final Random random;
 
@@ -26,9 +29,9 @@ public final class Dice {
 
     /** Tries every case, and fails with all that did. */
     public static void check(int cases, int threads, Consumer<Dice> property) {
-        LongStream seeds = replaying()
+        LongStream seeds = Long.getLong("seed") != null
                 ? LongStream.of(Long.getLong("seed"))
-                : LongStream.range(0, Integer.getInteger("cases", cases)).map(i -> Long.getLong("firstSeed", 0) + i);
+                : LongStream.range(0, cases(cases)).map(i -> Long.getLong("firstSeed", 0) + i);
         ExecutorService pool = Executors.newFixedThreadPool(threads);
         List<CompletableFuture<Void>> runs = seeds.mapToObj(
                         seed -> CompletableFuture.runAsync(() -> check(seed, property), pool))
@@ -37,8 +40,14 @@ public final class Dice {
         assertAll(runs.stream().map(run -> run::join));
     }
 
-    public static boolean replaying() {
-        return Long.getLong("seed") != null;
+    /** How many of a property's cases this run tries. */
+    public static int cases(int all) {
+        return Integer.getInteger("cases", all / ONE_CASE_IN);
+    }
+
+    /** Whether a test may expect that its cases, taken together, have reached every path. */
+    public static boolean runsAllCases() {
+        return Long.getLong("seed") == null && ONE_CASE_IN == 1;
     }
 
     private static void check(long seed, Consumer<Dice> property) {

@@ -83,7 +83,7 @@ class JoinPropertyTest {
             }
         });
 
-        if (!Dice.replaying()) {
+        if (Dice.runsAllCases()) {
             assertThat(coverage.missing()).as("never tried").isEmpty();
             assertThat(Saboteur.TASKS_FAILED).hasPositiveValue();
         }
@@ -104,7 +104,7 @@ class JoinPropertyTest {
             spark.sparkContext().setLocalProperty(Saboteur.ARMED, null);
         });
 
-        if (!Dice.replaying()) {
+        if (Dice.runsAllCases()) {
             assertThat(withChunks).hasValueGreaterThan(CASES / 8);
         }
     }
@@ -137,7 +137,7 @@ class JoinPropertyTest {
             folded.addAndGet(trial.isFolded() ? 1 : 0);
         });
 
-        if (!Dice.replaying()) {
+        if (Dice.runsAllCases()) {
             assertThat(folded).hasValueGreaterThan(cases * 3 / 4);
         }
     }

@@ -28,6 +28,7 @@ import org.apache.commons.io.output.ProxyOutputStream;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,6 +91,7 @@ class BoundedJoinTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"r.v <= l.v", "(l.v ^ r.v) % 3 = 0"})
+    @Tag("slow")
     void refusesWhatASampleProvesOfAConditionBeforeAnyRowIsWritten(String condition) {
         assertThatThrownBy(() -> write(
                         JOIN.formatted("xxhash64(id)", 400_000) + " AND " + condition,

@@ -15,10 +15,12 @@ import java.util.List;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Predictions beside the real results. {@code -Devenjoin.scale=10} makes the tables ten times as large. */
+@Tag("slow")
 class PredictionTest {
     private static final int SCALE = Integer.getInteger("evenjoin.scale", 1);
     private static final String SIDE = "(SELECT %s k, %s t, %s v FROM range(0, %d, 1, 4))";

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random schemas and pieces, under limits so small that every unit of the writer fills up many times. */
 class RoundTripTest {
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 120));
+        return IntStream.range(0, Integer.getInteger("seeds", 120 / Integer.getInteger("oneCaseIn", 1)));
     }
 
     @ParameterizedTest(name = "seed {0}")
