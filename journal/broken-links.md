@@ -4,7 +4,8 @@
 worker. A late fetch is repeated through such a proxy only if a probe of the link fails. Serving shuffle blocks has priority over
 running tasks.
 
-**Since 0.1.** The proxies are in [an optional plugin](../resilience), and work through Spark's own block fetcher. [Spark's
+**Since 0.1.** The proxies are in [an optional plugin](resilience-plugin.md), and work through Spark's own block fetcher.
+Tasks no longer run at a lower priority, which gained nothing when measured alone. [Spark's
 speculation under a load cap](load-cap.md) has replaced the speculative attempts of our own that are described below.
 
 ## The problem

@@ -48,7 +48,7 @@ advice.
 1.25 that we want for equal workers.
 
 **Not measured.** Executors connect to each other during the map stage, because a first fetch opens its connections one after
-another. That had run on 400 workers, but never beside a run without it.
+another. That had run on 400 workers, but never beside a run without it. [Measured since](resilience-plugin.md), it gained nothing and is gone.
 
 ## Merging cold keys into the tasks of products
 

@@ -4,7 +4,7 @@
 killing it. The HDFS client avoids that worker's data node too. One monitor, with one clock, fails a job that has too few
 machines, so that it never hangs.
 
-**Since 0.1.** The failure detector and the HDFS client are [an optional plugin](../resilience). [Spark's own
+**Since 0.1.** The failure detector and the HDFS client are [an optional plugin](resilience-plugin.md). [Spark's own
 recovery](load-cap.md) has replaced our resubmitting of stages, and the majority rule holds only where it is set, as the command
 line does.
 

@@ -45,7 +45,7 @@ final class DriverAgent implements DriverPlugin {
 
     /** Unlike {@link #init}, this is called once Spark has a scheduler. */
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // It fails only once Spark has stopped.
+    @SuppressWarnings("FutureReturnValueIgnored") // A tick logs its own failure.
     public void registerMetrics(String applicationId, PluginContext context) {
         if (!spark.isLocal()) {
             SchedulerControl scheduler = new SchedulerControl(spark);
@@ -64,10 +64,18 @@ final class DriverAgent implements DriverPlugin {
         DataNodeExclusion.avoid(Set.of());
     }
 
+    /** An exception must not end the timer, or an excluded executor would never be readmitted. */
     private synchronized void tick(SchedulerControl scheduler) {
-        if (timer.isShutdown()) {
-            return;
+        try {
+            if (!timer.isShutdown()) {
+                detectAndAct(scheduler);
+            }
+        } catch (RuntimeException | OutOfMemoryError e) {
+            LOG.warn("The failure detector has missed a tick", e);
         }
+    }
+
+    private void detectAndAct(SchedulerControl scheduler) {
         coordinator.tick(scheduler.registeredExecutors());
         DataNodeExclusion.avoid(coordinator.addressesToAvoid());
         Set<String> nowExcluded = scheduler.exclude(coordinator.excluded());

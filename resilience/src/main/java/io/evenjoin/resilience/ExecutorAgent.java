@@ -53,13 +53,10 @@ final class ExecutorAgent implements ExecutorPlugin {
         timer.scheduleWithFixedDelay(() -> poll(context), 0, DriverAgent.TICK.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** Tasks run at the lowest priority, so that serving shuffle blocks is not starved. Needs the JVM's priority options. */
     @Override
-    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
     public void onTaskStart() {
         if (executor != null) {
             executor.attachToShuffle();
-            Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
         }
     }
 

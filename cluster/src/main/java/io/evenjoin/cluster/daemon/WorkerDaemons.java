@@ -26,9 +26,9 @@ public final class WorkerDaemons {
 
     private static final String WITHOUT_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
 
-    /** Tasks and the compiler give way to whatever serves other workers. Not on loopback, where they would yield to any program. */
-    private static final List<String> SERVING_FIRST = List.of(
-            "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10", "-XX:CompilerThreadPriority=10");
+    /** The compiler gives way to whatever serves other workers. Not on loopback, where it would yield to any program. */
+    private static final List<String> SERVING_FIRST =
+            List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=10");
 
     private final Installation installation = Installation.current();
     private final Node node;

@@ -25,7 +25,6 @@ public final class ExecutorServices {
     final BlockStoreClient client = spark.blockManager().blockStoreClient();
     final HedgedFetcher fetcher = new HedgedFetcher(spark.executorId());
     final FetchProxy fetchProxy = new FetchProxy(spark, threads);
-    final ConnectionWarmer connections = new ConnectionWarmer(spark.blockManager(), threads);
     private final Proxy proxy = fetchProxy.serve();
 
     public Peer asPeer() throws UnknownHostException {

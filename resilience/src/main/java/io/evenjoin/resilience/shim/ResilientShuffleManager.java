@@ -7,8 +7,6 @@ import org.apache.spark.shuffle.BaseShuffleHandle;
 import org.apache.spark.shuffle.ShuffleHandle;
 import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
 import org.apache.spark.shuffle.ShuffleReader;
-import org.apache.spark.shuffle.ShuffleWriteMetricsReporter;
-import org.apache.spark.shuffle.ShuffleWriter;
 import org.apache.spark.shuffle.sort.SortShuffleManager;
 
 /** Spark's sort shuffle, read through a {@link HedgedShuffleReader}. The plugin sets it unless another manager is named. */
@@ -22,15 +20,6 @@ public final class ResilientShuffleManager extends SortShuffleManager {
 
     void attach(ExecutorServices services) {
         executor = services;
-    }
-
-    @Override
-    public <K, V> ShuffleWriter<K, V> getWriter(
-            ShuffleHandle handle, long mapId, TaskContext task, ShuffleWriteMetricsReporter metrics) {
-        if (executor != null) {
-            executor.connections.warmUp();
-        }
-        return super.getWriter(handle, mapId, task, metrics);
     }
 
     /** A push-based shuffle has merged copies of its own to fall back on, and keeps Spark's reader. */

@@ -19,12 +19,10 @@ public final class DaemonThreads {
         named("evenjoin-close").newThread(close).start();
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // It would inherit a task's low one.
     public static ThreadFactory named(String name) {
         return work -> {
             Thread thread = new Thread(work, name);
             thread.setDaemon(true);
-            thread.setPriority(Thread.NORM_PRIORITY);
             return thread;
         };
     }
