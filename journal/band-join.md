@@ -3,6 +3,8 @@
 **Decision.** Up to two inequalities between the sides form a *band*. Inside a task, one side of each key is sorted, so only pairs
 in range are tested. Across tasks, a hot key is range-partitioned, with boundaries taken from what the first map stage saw.
 
+**Since 0.1.** A tile or bucket that would emit more than was foreseen [hands the work back](load-bound.md).
+
 ## The problem
 
 The [`attribution`](../workloads/README.md) workload at scale 5 joins under a time window, and has a key with 3 million clicks and

@@ -1,11 +1,11 @@
 # Broken links and slow machines on 400 workers: fetch proxies and hedged requests
 
 **Decision.** A worker with broken links gets no tasks, but keeps its shuffle output, which the others fetch through a third
-worker. A late fetch is repeated through such a proxy only if a probe of the link fails. Serving shuffle blocks has priority over
-running tasks.
+worker. A late fetch is repeated through such a proxy only if a probe of the link fails. In 0.1, serving shuffle blocks also had
+priority over running tasks.
 
 **Since 0.1.** The proxies are in [an optional plugin](resilience-plugin.md), and work through Spark's own block fetcher.
-Tasks no longer run at a lower priority, which gained nothing when measured alone. [Spark's
+The lower priority of tasks, and opening connections ahead of time, gained nothing when measured on 80 workers, and are gone. [Spark's
 speculation under a load cap](load-cap.md) has replaced the speculative attempts of our own that are described below.
 
 ## The problem

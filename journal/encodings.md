@@ -35,7 +35,7 @@ the vectorised reader of older Spark versions lacks it.
 
 ## Tuning the writer
 
-The writer's benchmark, in its `pairs` mode, writes 1.4 million rows of 12 columns, gathered at random from batches of a million.
+The writer's benchmark of 0.1 (`d87c592`), in its `pairs` mode, wrote 1.4 million rows of 12 columns, gathered at random from batches of a million.
 It ran on one core of a busy machine, in a warm JVM. Compare times only within one group of rows.
 
 | | bytes a row | ns a row |

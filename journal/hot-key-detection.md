@@ -3,7 +3,8 @@
 **Decision.** Before each join, a profile stage samples the key columns and counts repeats; it uses no frequent-items sketch. The
 sample need not be complete: a hash partition counts its keys exactly, and defers any that prove heavy to the next round.
 
-**Since 0.1.** Which rows are sampled [depends on the job's random seed](hashing.md).
+**Since 0.1.** Which rows are sampled [depends on the job's random seed](hashing.md). A bucket now defers a key [by what it would
+emit](load-bound.md), and sizes count bytes as well as rows.
 
 ## The problem
 

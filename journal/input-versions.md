@@ -29,7 +29,7 @@ number a file anew; neither was tried.
 The price is that `chmod` or a new hard link on a local input counts as a change. What goes unnoticed is an HDFS file that is truncated,
 appended to its old length and given its old time.
 
-A folder is listed once, and 16 at a time: 300 files in 3 folders cost the name node 3 calls . 200,000 local files
+A folder is listed once, and 16 at a time: 300 files in 3 folders cost the name node 3 calls. 200,000 local files
 took 3.1 s in a cold JVM, then 0.7 and 0.3 s, on a busy machine.
 
 ## When it is compared

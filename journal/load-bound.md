@@ -21,46 +21,47 @@ broke it. These runs are on eight one-core workers on one busy machine, one run 
 | one key of 200 rows of 1 MB among them | | 1.08, 1.06 |
 | one row of 100 KB with 10,000 partners, under a band | | 1.10, 1.13 |
 
-## Output that no count foretells
+## Output that counts cannot predict
 
 A task must stop at a point that a replay can find again with other memory, since [a join that feeds other operators](spark-sql.md) runs twice.
 
 | option | why not |
 | --- | --- |
-| Stop after so many pairs, and hand on the rest with the matches so far | The order of the pairs depends on how memory slices both sides, and a bucket's rows have no identity. |
+| Stop after so many pairs, and defer the rest with the matches so far | The order of the pairs depends on how memory slices both sides, and a bucket's rows have no identity. |
 | Throw the output away when it passes the budget | Simple and exact. But where all tasks emit much, all waste a budget's worth of writing. |
 | Count every pair first | Evaluates the condition twice. |
 | **Estimate first, and decide before anything is emitted** | Chosen. |
 
-Without a condition the keys' counts give the output exactly. With one, `OutputEstimator` tries a random sample of the candidates, so
+Without a condition the keys' counts give the output exactly. With one, the task tries a random sample of the candidates, so
 thin that 32 pairs pass of an output as large as the budget. A key or tile is then joined whole or not touched, so padding keeps its one
-owner, and the decision is a few numbers that the replay gets as facts (`TileOutcome.replayOf`).
+owner, and the decision is a few numbers that the replay gets as facts.
 
-- **A key** over a sixteenth of a core's load is passed on, as before; but the bar is now on what it emits, against the load that the
-  job is sure to have. It used to be on candidate pairs, which a condition inflates by thousands.
-- **A bucket** that would emit half a core's load stops. It joins its keys in the order of a hash, and every division for memory or cache
-  is a range of that order, so one number says where. The next round has buckets for the rest, under another hash.
-- **A tile** of a hot key emits nothing and reports its estimate. It is then cut into *shares* of a Latin square, which divide every row's
-  partners evenly. A grid would cut the pairs of one wide row only by the square root. Each share fetches the whole tile again, which
-  needs no routing; a tile is not cut into shares that would emit less than they read.
+- **A key** over a sixteenth of a core's load is deferred to the next round, as before; but the threshold is now on what it emits,
+  against the load that the job is sure to have. It used to be on candidate pairs, which a condition inflates by thousands.
+- **A bucket** that would emit half a core's load stops. It joins its keys in the order of a hash, and every division for memory
+  or cache is a range of that order, so one number says where. The next round has buckets for the rest, under another hash.
+- **A tile** of a hot key emits nothing and reports its estimate. It is then cut into *shares* of a Latin square, which divide
+  every row's partners evenly. A grid would cut the pairs of one wide row only by the square root. Each share fetches the whole
+  tile again, which needs no routing; a tile is not cut into shares that would emit less than they read.
 
 Rounds are bounded: buckets have no output budget from round 3, and are not hashed anew from round 4.
 
-`HeavyKeys` and `BucketPairs` stay, though we had hoped to replace them. Only a key that is known by its hash can get tiles, and only the
-buckets' covariance tells a job whose buckets all emit 15 times their input from one where a single bucket does. Under a condition nothing
-tells that. So a conditional join whose cold keys emit over about eight times their rows now takes a second round; we have not timed it.
+The search for heavy keys in a bucket and the estimate of the buckets' pairs stay, though we had hoped to replace them. Only a key
+that is known by its hash can get tiles, and only the buckets' covariance tells a job whose buckets all emit 15 times their input
+from one where a single bucket does. Under a condition nothing tells that. So a conditional join whose cold keys emit over about
+eight times their rows now takes a second round; we have not timed it.
 
 ## Heavy buckets
 
-A random seed makes these unlikely, but a seed can be fixed, and one key of a few fat rows is invisible to a profile that reads only keys.
-The driver has exact counts, so no task fetches a bucket above half a core's share: its pieces are routed again where they lie. If that
+A random seed makes these unlikely, but a seed can be fixed, and one key of a few very wide rows is invisible to a profile that reads only keys.
+The driver has exact counts, so no task fetches a bucket above half a core's share: its shuffle blocks are routed again where they lie. If that
 leaves it heavy, a majority vote among each bucket's bytes names the key. The first round does not vote, as that would slow every row.
 
 ## Wide rows in the scan
 
 Each step was forced by a file that the one before had missed. The figures are ratios in bytes.
 
-| what the splits weigh | first 2% wide | all in one row group | first 0.2%, ten times as wide |
+| what the splits are sized by | first 2% wide | all in one row group | first 0.2%, ten times as wide |
 | --- | --- | --- | --- |
 | rows | 2.95 | | |
 | the footers' sizes of row groups | 1.36 | 2.20 | 2.25 |
@@ -73,7 +74,7 @@ the files of parquet-java, which a test holds.
 
 ## The search
 
-`WorstLoadTest` builds tables from a few clumps of like keys (aimed at one bucket or not, with bursts, crowds and wide rows), and climbs
+A randomised test builds tables from a few clumps of like keys (aimed at one bucket or not, with bursts, crowds and wide rows), and climbs
 towards a higher ratio on the simulated cluster, with one worker fast or slow.
 
     mvn test -pl core -Dtest='WorstLoadTest#hill*' -Dcases=1000 -Dsteps=15      16,000 joins
@@ -83,7 +84,7 @@ towards a higher ratio on the simulated cluster, with one worker fast or slow.
 | wide rows at one end of a hot key all went to few workers | 2.83 | placement evens out both measures, and makes up for earlier stages |
 | a band's tile that was expected to be heavy was never cut | 2.33 | no budget is above twice a task's load |
 | tasks that cut a key again, or pad it, were sized by rows | 2.68 | by bytes too |
-| a fast worker took the tasks whose output was real, while the others' was a guess (`LoadBoundTest`) | 2.003 | the cap also holds for the certain part of the load |
+| a fast worker took the tasks whose output was real, while the others' was a guess (found by the test of the load bound) | 2.003 | the cap also holds for the certain part of the load |
 
 After those, the 16,000 joins have a highest ratio of 1.75, and the median climb ends at 1.29. Another 6,400, from seeds that
 had no part in the mending, reach 1.82.
@@ -94,6 +95,6 @@ had no part in the mending, reach 1.82.
 
 - A task cannot be smaller than a row, and the scan cannot see inside a plain page, which DuckDB makes up to 100 MB.
 - A side that Spark scans for us keeps Spark's partitions. Later stages give a worker that scanned much less to do, but cannot undo it.
-- A fold's tasks have no budget, because a lost one runs again on its own. Its heavy buckets are hashed anew like any other.
+- The tasks of a partial aggregate have no budget, because a lost one runs again on its own. Its heavy buckets are hashed anew like any other.
 
 In each of these cases a job that ends above 2 says so.

@@ -4,7 +4,7 @@
 No worker was named by more than 1.25 times the average load, so the bound held whatever the workers' speeds.
 
 **Since 0.1.** [A load cap on Spark's own scheduler](load-cap.md) has replaced the long wait, the fallback workers and the stage
-supervisor. Tasks still get their preferred worker as described here.
+supervisor. Tasks still get their preferred worker much as described here, but [by bytes as well as rows](load-bound.md).
 
 ## The problem
 
@@ -48,7 +48,8 @@ advice.
 1.25 that we want for equal workers.
 
 **Not measured.** Executors connect to each other during the map stage, because a first fetch opens its connections one after
-another. That had run on 400 workers, but never beside a run without it. [Measured since](resilience-plugin.md), it gained nothing and is gone.
+another. That had run on 400 workers, but never beside a run without it. [Measured
+since](resilience-plugin.md#what-each-mechanism-is-worth) on 80 workers, it gained nothing and is gone.
 
 ## Merging cold keys into the tasks of products
 

@@ -38,9 +38,10 @@ its tasks, and starts over. But when the join feeds Spark's operators, some tile
 | Keep two copies of the routed side | It survives one loss, and a cluster may shrink to one. |
 | **Leave the join to Spark, and say why in the plan** | Chosen. |
 
-**One exception: sums of doubles.** At first they too left the join to Spark. An audit showed that this took our own reports away from us, since
-their sides are pre-aggregated with such sums. But where a side is an aggregate that outputs all its groups, the groups tell its rows apart. We then
-sort by the other columns and compare only row counts, and a rerun's sums may differ in their last bits, as they do on Spark 4.1. Our write still compares every byte.
+**One exception: sums of doubles.** At first they too left the join to Spark. An audit showed that this took our own reports away
+from us, since their sides are pre-aggregated with such sums. But where a side is an aggregate that outputs all its groups, the
+groups tell its rows apart. We then sort by the other columns and compare only row counts, and a rerun's sums may differ in their
+last bits, as they do on Spark 4.1. Our write still compares every byte.
 
 The rest is a real loss: on a cluster, a deduplicated side that feeds an aggregate no longer gets our protection from skew unless it has the hint
 `EVENJOIN`. It shrinks as more writes become ours. One process loses no executor, so there we take such joins as before.

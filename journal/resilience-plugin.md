@@ -14,15 +14,15 @@ The two earlier entries, [surviving faults](surviving-faults.md) and [broken lin
 | --- | --- |
 | Kill or decommission it | Cannot be taken back, and the replacement starts on the same bad machine with a clean record. |
 | `spark.excludeOnFailure` | Counts failed tasks. A frozen executor fails none, and one that has lost its peers blames them. |
-| Kill its tasks and wait for the answer, as 0.1 did for `verify` | A frozen executor never answers, so its tasks stay running until Spark's time-out. |
-| **Mark it inactive, and report its attempts as killed on its behalf** | Chosen: `shim/SchedulerControl`. Spark reruns only those tasks, counts no failure, and ignores what they say later. |
+| Kill its tasks and wait for the answer, as 0.1 did for `verify` | A frozen executor never answers, so its tasks stay running until Spark's timeout. |
+| **Mark it inactive, and report its attempts as killed on its behalf** | Chosen. Spark reruns only those tasks, counts no failure, and ignores what they say later. |
 
 The mark is Spark's "loss reason pending". The other mark, "pending removal", would stop Spark from replacing an executor that stays
 frozen, and clearing it could undo a removal by dynamic allocation. If no executor would be left, none is excluded.
 
 A dead executor's map output is unregistered, and a reader that has waited 1 s for it gives up. That fetch failure names no executor,
 on purpose. One that names it makes Spark drop its block manager, and an inactive executor that tries to register again is told to exit.
-Each such failure costs the stage an attempt, so `FaultSettings` allows 100 where it allowed 10.
+Each such failure costs the stage an attempt, so our settings allow 100 where they allowed 10.
 
 ## Fetching through Spark's own reader
 
@@ -30,28 +30,29 @@ Each such failure costs the stage an attempt, so `FaultSettings` allows 100 wher
 
 | option | why not, or why |
 | --- | --- |
-| Keep that reader, behind an interface and a setting | Other jobs would still wait out the time-outs, and its memory limit was its own. |
+| Keep that reader, behind an interface and a setting | Other jobs would still wait out the timeouts, and its memory limit was its own. |
 | Replace the block manager's client by reflection | The least code, but it writes a final field, and cannot know which blocks are too large for a proxy. |
 | **A shuffle manager that gives Spark's block fetcher a hedging client** | Chosen. Limits, corruption checks and metrics are Spark's. |
 
-The price is `HedgedShuffleReader`, which repeats Spark's reader because that takes no other client. A tile needs several ranges of the
+The price is a shuffle reader that repeats Spark's, because that takes no other client. A tile needs several ranges of the
 shuffle, and Spark's interface reads one; so the join opens up to eight readers ahead, within Spark's limit on bytes in flight.
 
 ## A damaged block is a failed fetch
 
 Spark takes the end of a stream inside a record for a clean end, and any other error of a deserializer for a failure of the task.
-`DamagedShuffleTest` damages the shuffle files in five ways during a join. On 0.1's reader all five failed it: emptied, halved and zeroed files as
-`INPUT_CHANGED`, and the others with a wrong checksum or a negative array size, since a block's header had no checksum.
+A test damages the shuffle files in five ways during a join. On 0.1's reader all five failed it: emptied, halved and zeroed files as
+`INPUT_CHANGED`, and the others with a wrong checksum or a negative array size, since a frame's header had no checksum.
 
-The deserializer does not know whose block it reads, so it cannot report a failed fetch. We could have read each parcel again to find
-the culprit, but a file cut exactly between two blocks would still look whole. So each parcel now ends with a marker of 49 bytes, damage
-ends the stream, and a missing marker names the mapper. Spark then makes that executor's output again.
+The deserializer does not know whose block it reads, so it cannot report a failed fetch. We could have read each block again to find
+the culprit, but a file cut exactly between two frames would still look whole. So each shuffle block now ends with a marker of 49 bytes, damage
+ends the stream, and a missing marker names the map task. Spark then makes that executor's output again.
 
 ## What each mechanism is worth
 
-`nightly` with 200 million rows a side, as a full join to HDFS, on 80 virtual machines of one core (`0c6c2f1`, with a temporary switch for each mechanism).
-Each figure is one run of the whole command, in seconds, after one run to warm the cluster. Faults struck 29 s in, during the join stage, and lasted. Every run committed the same
-number of rows; they were not verified further. The machines' processors differ, and their network uses their cores.
+`nightly` with 200 million rows a side, as a full join to HDFS, on 80 virtual machines of one core (`0c6c2f1`, with a temporary
+switch for each mechanism). Each figure is one run of the whole command, in seconds, after one run to warm the cluster. Faults
+struck 29 s in, during the join stage, and lasted. Every run committed the same number of rows; they were not verified further.
+The machines' processors differ, and their network uses their cores.
 
 | fault | 0.1 | now | with one mechanism off | so |
 | --- | --- | --- | --- | --- |
@@ -66,9 +67,9 @@ number of rows; they were not verified further. The machines' processors differ,
 Commit `0c6c2f1` still has both deleted mechanisms. They were added for 400 workers, and we have measured them only on 80. Losing four workers
 cost 5 s more than with 0.1, in one run of each.
 
-The hung disk measured nothing: the job ended before the probe had excluded anybody, so the two runs differ by chance. The probe stays because it also
-finds broken disks, and because speculation, which is all that would be left, is off in a stock Spark. The JIT compiler's low priority and the search for
-the active name node were not switched off.
+The hung disk measured nothing: the job ended before the probe had excluded anybody, so the two runs differ by chance. The probe
+stays because it also finds broken disks, and because speculation, which is all that would be left, is off in a stock Spark. The
+JIT compiler's low priority and the search for the active name node were not switched off.
 
 The fault harness found no violation in 42 faulted jobs on 5 workers, on a busy machine, with the code of `2602823`:
 
@@ -77,6 +78,8 @@ The fault harness found no violation in 42 faulted jobs on 5 workers, on a busy 
 
 ## Not solved
 
-- A map task's share of more than 16 MB is never proxied. Over a broken link its fetch fails, and Spark replaces the excluded holder.
-- An executor on the same machine is fetched from over the network, as in 0.1: Spark's short cut first asks it for its folders, and would wait for a frozen one.
+- A map task's share of more than 16 MB is never proxied. Over a broken link its fetch fails, and Spark replaces the excluded
+  executor that has the block.
+- An executor on the same machine is fetched from over the network, as in 0.1: Spark's short cut first asks it for its folders,
+  and would wait for a frozen one.
 - The shim has been built and run only against Spark 4.3.

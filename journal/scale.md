@@ -4,7 +4,7 @@
 clusters get fewer map tasks, fewer partitions and fewer keys that are wrongly hot. Timeouts grow with the cluster, and the driver
 reads all footers itself.
 
-**Since 0.1.** The failure detector is [an optional plugin](../resilience), and the loss of a worker [no longer cancels the
+**Since 0.1.** The failure detector is [an optional plugin](resilience-plugin.md), and the loss of a worker [no longer cancels the
 others' tasks](load-cap.md).
 
 Each worker had 5 million rows a side of the [`nightly`](../workloads/README.md) workload, so perfect scaling would be the same
@@ -68,4 +68,5 @@ The data nodes had just been restarted for both runs, which may have hidden a sm
   stage keep its finished tasks when it is submitted again, and such a run then took 170 s. We did not check whether that run met
   an unreachable block.
 - [Many hot keys](many-hot-keys.md) and [`verify`](verify-on-workers.md) at this scale have entries of their own.
-- Executors connect to each other during the map stage. By 0.1, we had not measured whether that helps.
+- Executors connect to each other during the map stage. By 0.1, we had not measured whether that helps. [Measured
+  since](resilience-plugin.md#what-each-mechanism-is-worth) on 80 workers, it gained nothing, and is gone.

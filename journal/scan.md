@@ -4,6 +4,8 @@
 columns. Scan tasks have equal numbers of rows, and may start inside a row group, so that even one giant row group is read by many
 workers.
 
+**Since 0.1.** Scan tasks are [sized by bytes as well as rows](load-bound.md#wide-rows-in-the-scan).
+
 ## The problem
 
 The operator works on columns of longs and bytes, and reads each table twice: first the keys, to sample them, and then everything.

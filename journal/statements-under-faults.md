@@ -63,8 +63,9 @@ at a load average of 20 to 115 on 32 cores, and 15 to 35 s if it replaced an inp
 | `5c04528` | 104 | 8 | `--scenarios LOST_EXECUTORS,SHRINKING,EXCLUSION,ALL_EXECUTORS,CHANGING_INPUT,DYNAMIC_ALLOCATION --sides NUMBERED,SUMMED,REPARTITIONED,GROUPED --sinks WRITE,INSERT_OVERWRITE` | nothing |
 | `5c04528` | 105 | 8 | `--scenarios CHANGING_INPUT` | nothing: all eight said `INPUT_CHANGED` |
 
-No time is promised with only the jar, but one difference stood out. With an executor excluded, we took 56, 64 and 75 s at `5c04528`, and the control 28, 28 and 33.
-The log of one shows pauses of about 7 s in each stage, probably for tasks that still prefer that executor.
+No time is promised with only the jar, but one difference stood out. With an executor excluded, we took 56, 64 and 75 s at
+`5c04528`, and the control 28, 28 and 33. The log of one shows pauses of about 7 s in each stage, probably for tasks that still
+prefer that executor.
 
 **Wrong guesses.**
 

@@ -47,8 +47,8 @@ wrote 1.15 GB.
 
 ## Tiles of other shapes
 
-One core of a busy machine, in a warm JVM; the times vary by half from run to run. The writer's benchmark in `storage` repeats
-this.
+One core of a busy machine, in a warm JVM; the times vary by half from run to run. The benchmark that made this table is in
+`d87c592`; `benchmarks/run Writer` has replaced it.
 
 | tile | bytes a row | ns a row |
 | --- | --- | --- |

@@ -4,6 +4,8 @@
 grid of tiles, from those exact counts, and several tiles fetch the same shuffle block. The sample decides only which keys get
 shuffle partitions of their own.
 
+**Since 0.1.** A tile or bucket whose output or bytes prove too large [also takes a further stage or round](load-bound.md).
+
 ## The problem
 
 In the [tree join](https://arxiv.org/abs/2209.08475), the published algorithm that we started from, a map task copies a hot row

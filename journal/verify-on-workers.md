@@ -4,7 +4,7 @@
 inputs are grouped, shuffled by key into slices, and joined slice by slice. A giant key under a time window is spread by cells of
 the time axis.
 
-**Since 0.1.** Keeping tasks off failing workers, which `verify` did by itself, is the job of [the plugin](../resilience).
+**Since 0.1.** Keeping tasks off failing workers, which `verify` did by itself, is the job of [the plugin](resilience-plugin.md).
 
 ## The problem
 
