@@ -4,7 +4,7 @@
 every job, a simulation of the engine without Spark, and random joins on Spark compared with DuckDB.
 
 **Since 0.1.** Each task also [accounts for its pairs](task-guarantees.md). A bucket that proves too heavy is [hashed
-again](load-bound.md#heavy-buckets), so the load bound no longer rests on the sample.
+again](load-bound.md#heavy-buckets).
 
 ## The question
 

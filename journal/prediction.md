@@ -1,11 +1,11 @@
 # Predicting a result's size
 
 **Decision.** A result is predicted by joining and writing samples of the real rows, with the real kernel and writer. A random
-sample says how many pairs pass; dense blocks around passing pairs say what a pair costs. A join is refused only on a lower bound
+sample says how many pairs pass; dense samples around passing pairs say what a pair costs. A join is refused only on a lower bound
 that holds whatever size its tiles turn out to have, never on the estimate.
 
 **The problem.** 0.1 predicted 363 MB for `right.t <= left.t` on a key of 200,000 x 100,000 rows; the join had written 4.9 GB after 19 s
-and went on. It took every pair to pass, which is too high, and weighed them as tiles, which is a hundred times too low: pairs under a
+and went on. It took every pair to pass, which is too high, and sized them as tiles, which is a hundred times too low: pairs under a
 condition are listed one by one. It also took a row outside the products to cost what it did in its table, whatever `--select` left of it.
 
 ## How
@@ -16,14 +16,15 @@ condition are listed one by one. It also took a row outside the products to cost
 | Which heavy keys | Up to 32, by their rows and by their pairs | By pairs alone, a giant key under a narrow window hides the keys that make the result. |
 | Pairs that pass | All pairs of two random samples, doubled from 2,048 rows while few pass | A task's first rows, which 0.1 took, are no sample of a table in time order. |
 | Rows without a partner | The Chao-Lin estimator, from the rows that found one or two | In a thin sample most rows seem to have none. Counting exactly needs another scan with probes. |
-| Bytes of a pair | A second scan takes all rows around a passing pair, as many as a tile has | Thinning shortens every run and window, and the cost follows those. |
+| Bytes of a pair | A second scan takes all rows around a passing pair, as many as a tile has | A thinner sample shortens every run and window, and the cost follows those. |
 
-Only the first way in each row was built; the others were rejected by argument. The price is that `explain` scans both tables once or twice, where it read
-little but the keys: on `nightly` 0.1, 10 to 21 s in place of 9 to 16, on a very busy machine.
+Only the first way in each row was built; the others were rejected by argument. The price is that `explain` scans both tables once
+or twice, where it read little but the keys: on `nightly` 0.1, 10 to 21 s in place of 9 to 16, on a very busy machine.
 
 ## Predicted over real
 
-`nightly` 0.1 through the command line, on 4 cores. The bytes of the three joins under a condition were predicted before the lanes and the halved block (below) came in.
+`nightly` 0.1 through the command line, on 4 cores. The bytes of the three joins under a condition were predicted before the two
+changes to the sample that "What failed" describes.
 
 | join | real rows | real bytes | rows | bytes | 0.1: rows | 0.1: bytes |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -34,7 +35,7 @@ little but the keys: on `nightly` 0.1, 10 to 21 s in place of 9 to 16, on a very
 | left, a window of 10 minutes | 2.3 M | 35.6 MB | 0.99 | 0.94 | 24.01 | 1.58 |
 | anti, `cost > bid` | 1.0 M | 16.3 MB | 1.01 | 0.96 | 0.88 | 1.11 |
 
-`PredictionTest` prints the next table. Key 0 is one key for all rows; *wide* is 1 KB; *least* is what a refusal would rest on.
+The predictor's test prints the next table. Key 0 is one key for all rows; *wide* is 1 KB; *least* is what a refusal would rest on.
 
 | join | key | times | values | condition | real rows | real bytes | rows | bytes | least rows | least bytes |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -76,22 +77,27 @@ With `-Devenjoin.scale=10` (three shapes at a half or a third of that), before h
 | left | `0` | in order | 32 B | `l.t % 10 = 0` | 1.80e+08 | 1.01e+07 | 1.00 | 0.72 | 1.00 | 0.09 |
 | inner | `0` | in order | 32 B |  | 1.80e+09 | 3.27e+07 | 1.00 | 0.79 | 1.00 | 0.24 |
 
-The join that began this, 200,000 x 100,000 rows with scattered times, really has 9.96 billion rows in 48.5 GB. The first version predicted 1.07 times the rows and 3.9 times the bytes; the final one was not run on it.
+The join that began this, 200,000 x 100,000 rows with scattered times, really has 9.96 billion rows in 48.5 GB. The first version
+predicted 1.07 times the rows and 3.9 times the bytes; the final one was not run on it.
 
 ## What failed
 
-- **The cost of a listed pair has a cliff.** A tile repeats the rows of one side. While those fit in the writer's first megabyte, it sees the
-  repeats and uses a dictionary; beyond that it may write each in full. The first version weighed one block of the planned size, in the table's
-  order. At scale 10 it predicted 2.8, 3.0, 5.2 and, for wide rows, 20 times the real bytes under a band. A band's tiles come from halving and may be half
-  as long as planned, and a cut by range brings their rows roughly in order. Blocks are now put in lanes, and the estimate is the geometric mean of the whole block and its middle half.
-- **So the lower bound is weak on purpose.** It takes the cheapest of blocks down to 1/64 of the planned side, because a join that fits must never be
-  refused, and tiles may be cut smaller than was foreseen. A conditional join is thus refused for its bytes only if it is from 3 to over 50 times too
-  large. In between, `explain` warns, and `join` runs until the disk is full. Its rows are bounded within a factor of two where many pairs pass, and hardly at all under a narrow window.
+- **The cost of a listed pair has a cliff.** A tile repeats the rows of one side. While those fit in the writer's first megabyte,
+  it sees the repeats and uses a dictionary; beyond that it may write each in full. The first version wrote one sample tile of the
+  planned size, in the table's order. At scale 10 it predicted 2.8, 3.0, 5.2 and, for wide rows, 20 times the real bytes under a
+  band. A band's tiles come from halving and may be half as long as planned, and a cut by range brings their rows roughly in
+  order. A sample's rows are now ordered as its sub-partitions would be, and the estimate is the geometric mean of the whole
+  sample and its middle half.
+- **So the lower bound is weak on purpose.** It takes the cheapest of sample tiles down to 1/64 of the planned side, because a
+  join that fits must never be refused, and tiles may be cut smaller than was foreseen. A conditional join is thus refused for its
+  bytes only if it is from 3 to over 50 times too large. In between, `explain` warns, and `join` runs until the disk is full. Its
+  rows are bounded within a factor of two where many pairs pass, and hardly at all under a narrow window.
 
 ## When a join pays for it
 
-Without a condition, as before: only if the profile puts it near the limit. Under a condition the profile knows nothing, and a giant key under a narrow
-window is an ordinary job. So the check waits for the routing, after which the plan has estimated the window's pairs, and predicts only if those
-could be too many. No row has been written by then.
+Without a condition, as before: only if the profile puts it near the limit. Under a condition the profile knows nothing, and a
+giant key under a narrow window is an ordinary job. So the check waits for the routing, after which the plan has estimated the
+window's pairs, and predicts only if those could be too many. No row has been written by then.
 
-**Not predicted.** A partitioned result is weighed as if its stored columns went into one folder. `explain` has no partitions, so that serves only the lower bound; it was not compared with real results.
+**Not predicted.** A partitioned result is sized as if its stored columns went into one folder. `explain` has no partitions, so
+that serves only the lower bound; it was not compared with real results.

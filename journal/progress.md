@@ -4,14 +4,15 @@
 they arrive in the executors' heartbeats. The time left comes from the pace of the current stage alone. After 15 s without any
 advance the display says so, and gives no time.
 
-**The problem.** In 0.1 progress counted finished tasks. A join of `right.t <= left.t` on one key of 200,000 x 100,000 rows has
-a few long tasks, so it stayed at 45%. The time left was the time so far, scaled by the share left, so it only grew; and it looked
-just the same in a job that hung. Separately, Spark's UI and listeners saw 0 for our input and output, and a shuffle block of 4,096 rows as one record.
+**The problem.** In 0.1 progress counted finished tasks. A join of `right.t <= left.t` on one key of 200,000 x 100,000 rows has a
+few long tasks, so it stayed at 45%. The time left was the time so far, scaled by the share left, so it only grew; and it looked
+just the same in a job that hung. Separately, Spark's UI and listeners saw 0 for our input and output, and a shuffle frame of
+4,096 rows as one record.
 
 | how the driver learns of a running task | |
 | --- | --- |
 | Finished tasks only | What 0.1 did. |
-| An accumulator of our own, with the work of each task | Needs a path to the scan, the mapper, the kernel and the writer. The writer is the hard one: a tile of 10^11 pairs is one call. |
+| An accumulator of our own, with the work of each task | Needs a path to the scan, the shuffle writer, the kernel and the writer. The writer is the hard one: a tile of 10^11 pairs is one call. |
 | Messages of our own | Needs the plugin, which is optional. |
 | Spark's task metrics in heartbeats | Chosen. They had to be right anyway. Only the pairs that a condition tests have no metric, and get an accumulator, `pairs joined`. |
 
@@ -21,16 +22,16 @@ share approaches 100% without reaching it: it still advances, and is not taken f
 
 Heartbeats come every second in embedded Spark, where we set that, and every 5 or 10 s on a cluster. Hence the 15 s.
 
-**A wrong guess.** At first each stage kept its fixed share of the job, and `join 1` ended at 94%. But a key under a band is often cut by
-range and joined only in round 2, which then spent the whole job between 94% and 97%. Now a stage shares what is left with the pairs that
-are known to wait for later rounds. `ProgressTest` stops the join after a twentieth of all pairs, in either round, and expects to see that.
-It later caught the same fault again: a tile that proves too heavy ends at once and is joined in a `spread` stage. So a product's task that did under half of its planned work
-counts only for what it did.
+**A wrong guess.** At first each stage kept its fixed share of the job, and `join 1` ended at 94%. But a key under a band is often
+cut by range and joined only in round 2, which then spent the whole job between 94% and 97%. Now a stage shares what is left with
+the pairs that are known to wait for later rounds. A test stops the join after a twentieth of all pairs, in either round, and
+expects to see that. It later caught the same fault again: a tile that proves too heavy ends at once and is joined in a `spread`
+stage. So a product's task that did under half of its planned work counts only for what it did.
 
 **What remains untrue.** Up to the end of the routing, the shares are those of a typical job, and the time left knows nothing of a giant product.
 Pairs of keys that lie in buckets are only partly planned, so a join of many such keys runs ahead of itself within each task.
 
-**Metrics.** `MetricsTest` writes one full join with stock Spark and with the extension. Input records of the mappers, shuffle records written
+**Metrics.** A test writes one full join with stock Spark and with the extension. Input records of the map tasks, shuffle records written
 and read, output records, the scan nodes' rows, files and sizes, and the write node's rows and partitions are equal. Output bytes equal the files'
 sizes. Input bytes are what Hadoop counts for the task's thread, as in Spark; tasks that share a row group read some of it twice. The profile's tasks
 report their own reading, so a job's total input is somewhat above the tables' size. The scan nodes' figures are set on the driver after
