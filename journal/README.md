@@ -64,6 +64,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Undocumented Spark behaviour](what-spark-users-assume.md): overwriting one's own input, `randomSplit`, and other things that users rely on.
 - [Errors in an ON clause](errors-in-conditions.md): counted first, and raised only if Spark would reach them.
 - [Progress and metrics](progress.md): our tasks report Spark's own metrics, and progress is computed from them.
+- [Splitting the command line into three modules](modules.md): where the cluster launcher and the reference went, and what they share.
 - [Batches of jobs](night.md): a fair pool for each job, and how the finish is predicted.
 - [Tables that other programs wrote](other-tables.md): partition folder names, hidden files and other inputs that were misread.
 

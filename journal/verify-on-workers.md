@@ -5,6 +5,7 @@ inputs are grouped, shuffled by key into slices, and joined slice by slice. A gi
 the time axis.
 
 **Since 0.1.** Keeping tasks off failing workers, which `verify` did by itself, is the job of [the plugin](resilience-plugin.md).
+The code now calls a slice a partition, and a cell a bin.
 
 ## The problem
 

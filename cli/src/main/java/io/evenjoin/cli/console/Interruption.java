@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.hadoop.service.launcher.IrqHandler;
 
 /**
  * Handles Ctrl-C and SIGTERM by cancelling the command's work, which then cleans up as after any failure. A commit that
@@ -33,7 +34,7 @@ public final class Interruption {
     public static <T> T guard(Callable<T> work, Runnable cancel) throws Exception {
         Interruption interruption = new Interruption();
         for (String signal : List.of("INT", "TERM")) {
-            Signals.handle(signal, () -> interruption.receive(signal, cancel));
+            new IrqHandler(signal, ignored -> interruption.receive(signal, cancel)).bind();
         }
         try {
             return work.call();

@@ -24,7 +24,7 @@ import scala.Tuple2;
  * Parquet file per partition, and a reducer joins one partition's files.
  *
  * @param groups each side's query, which reads {@link DistributedDuckDb#TASK_FILE}
- * @param types of those queries' columns
+ * @param types the types of those queries' columns
  * @param setUp statements that the join's condition needs
  */
 record GroupShuffle(Both<String> groups, Both<Map<String, String>> types, String setUp, GroupJoin join)

@@ -19,12 +19,12 @@ import java.util.stream.Stream;
  *
  * <pre>
  *   bins        |    7    |    8    |    9    |
- *   points         .   .    .    .      .         each lies in one bin, and all of its partners come there
+ *   points         .   .    .    .      .         each lies in one bin, and its partners all go there
  *   intervals     [--]   [--]      [--]           each goes to every bin that it touches
  * </pre>
  *
- * DuckDB still tests the whole condition, so a bin can add no pair. An interval may be in two bins, and so must not be
- * of a side that is padded.
+ * DuckDB still tests the whole condition, so binning adds no pair. An interval may be in two bins, so its side
+ * must not be one that is padded.
  *
  * @param points the side of the point
  * @param point like {@code from} and {@code to}, the SQL of its bin's number

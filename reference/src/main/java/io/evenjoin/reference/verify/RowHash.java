@@ -3,7 +3,11 @@ package io.evenjoin.reference.verify;
 import static io.evenjoin.reference.duckdb.DuckDb.identifier;
 
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.storage.definition.OutputColumn;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -17,6 +21,26 @@ import java.util.stream.Collectors;
 record RowHash(Side side, Map<OutputColumn, String> types) {
     private static final Pattern HASHED_DIRECTLY = Pattern.compile(
             "BOOLEAN|U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\\((\\d|1[0-8]),\\d+\\)|VARCHAR|BLOB|DATE|TIMESTAMP[A-Z_ ]*");
+
+    /**
+     * Builds a side's hash. Input and result may store a column as different types, as with unsigned numbers, so both
+     * are widened to a common one.
+     */
+    static RowHash forSide(DuckDb duckDb, ReferenceSide side, List<OutputColumn> columns) throws SQLException {
+        Map<OutputColumn, String> types = new LinkedHashMap<>();
+        for (OutputColumn column : columns) {
+            if (column.side() == side.side()) {
+                String both = "SELECT %s AS value FROM %s UNION ALL SELECT %s FROM %s"
+                        .formatted(
+                                identifier(column.source()),
+                                side.view(),
+                                identifier(column.name()),
+                                ResultScan.FIRST_FILE);
+                types.put(column, duckDb.describe(both).get("value"));
+            }
+        }
+        return new RowHash(side.side(), types);
+    }
 
     String ofInputRow() {
         return of(column -> identifier(column.source()));

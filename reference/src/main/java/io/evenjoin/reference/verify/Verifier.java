@@ -1,6 +1,5 @@
 package io.evenjoin.reference.verify;
 
-import static io.evenjoin.reference.duckdb.DuckDb.identifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,28 +7,23 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.core.report.Units;
 import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.commit.InputDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.OutputColumn;
-import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -49,7 +43,7 @@ public final class Verifier {
     private final JoinProgress progress;
     private final List<String> changedInputs = new ArrayList<>();
 
-    /** @param workers if present they do the reading, and this machine only looks at one file of each table */
+    /** @param workers if present, they read the tables, and this machine reads only one file of each for its columns */
     public Verifier(
             DuckDb duckDb,
             Configuration hadoop,
@@ -69,7 +63,7 @@ public final class Verifier {
         this.progress = progress;
     }
 
-    /** @param restated the join's condition in DuckDB's SQL, where a translation will not do */
+    /** @param restated the join's condition in DuckDB's SQL, if the translation from Spark SQL does not suffice */
     public VerificationResult verify(TableFiles visible, Optional<String> restated) throws IOException, SQLException {
         Map<Side, ReferenceSide> sides =
                 new EnumMap<>(Map.of(Side.LEFT, input(Side.LEFT), Side.RIGHT, input(Side.RIGHT)));
@@ -87,25 +81,22 @@ public final class Verifier {
         requireColumns(columns, scan.columns());
         Map<Side, RowHash> hashes = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
-            hashes.put(side.side(), rowHash(side, columns));
+            hashes.put(side.side(), RowHash.forSide(duckDb, side, columns));
         }
         CompletableFuture<Fingerprint> expected =
                 expected(new ReferenceJoin(duckDb, definition, condition, sides, hashes, indicator));
         if (!manifest.packed()) {
-            return compare(Stream.of(visible), found(scan, hashes), expected.join());
+            return VerificationResult.of(
+                    manifest, Stream.of(visible), found(scan, hashes), expected.join(), changedInputs);
         }
         ProductScan products = ProductScan.open(duckDb, visible);
         CompletableFuture<Fingerprint> packed = workers.isEmpty()
                 ? completedFuture(products.fingerprint(hashes))
                 : products.fingerprint(hashes, workers.get());
-        return compare(
-                Stream.of(
-                        visible,
-                        flat,
-                        products.chunks().left(),
-                        products.chunks().right()),
-                found(scan, hashes).plus(packed.join()),
-                expected.join());
+        Stream<TableFiles> tables = Stream.of(
+                visible, flat, products.chunks().left(), products.chunks().right());
+        return VerificationResult.of(
+                manifest, tables, found(scan, hashes).plus(packed.join()), expected.join(), changedInputs);
     }
 
     private CompletableFuture<Fingerprint> expected(ReferenceJoin reference) throws IOException, SQLException {
@@ -138,30 +129,6 @@ public final class Verifier {
 
     private long inputRows() {
         return manifest.report().counts().left() + manifest.report().counts().right();
-    }
-
-    private VerificationResult compare(Stream<TableFiles> tables, Fingerprint found, Fingerprint expected) {
-        List<String> discrepancies = new ArrayList<>();
-        if (!found.rows().equals(expected.rows())) {
-            discrepancies.add("The result has %s rows, and DuckDB's join has %s."
-                    .formatted(Units.count(found.rows()), Units.count(expected.rows())));
-        } else if (!found.equals(expected)) {
-            discrepancies.add("The result has the right number of rows, but not the rows of DuckDB's join.");
-        }
-        if (!discrepancies.isEmpty()) {
-            discrepancies.addAll(changedInputs);
-        }
-        if (!found.rows().equals(manifest.rows())) {
-            discrepancies.add("The manifest promises " + Units.count(manifest.rows()) + " rows.");
-        }
-        Set<String> listed = manifest.files().stream().map(DataFile::name).collect(Collectors.toSet());
-        Set<String> present = tables.flatMap(table -> table.files().stream())
-                .map(file -> file.getPath().getName())
-                .collect(Collectors.toSet());
-        if (!present.equals(listed)) {
-            discrepancies.add("The folder's files are not those that the manifest lists.");
-        }
-        return new VerificationResult(found.rows(), expected.rows(), discrepancies);
     }
 
     private ReferenceSide input(Side side) throws IOException, SQLException {
@@ -217,25 +184,5 @@ public final class Verifier {
                     "The result has the columns " + found + ", but a join of its inputs has " + expected + ".",
                     "Unless the inputs have changed since the commit, the result is wrong.");
         }
-    }
-
-    /**
-     * Builds a side's hash. Input and result may store a column as different types, as with unsigned numbers, so both
-     * are widened to a common one.
-     */
-    private RowHash rowHash(ReferenceSide side, List<OutputColumn> columns) throws SQLException {
-        Map<OutputColumn, String> types = new LinkedHashMap<>();
-        for (OutputColumn column : columns) {
-            if (column.side() == side.side()) {
-                String both = "SELECT %s AS value FROM %s UNION ALL SELECT %s FROM %s"
-                        .formatted(
-                                identifier(column.source()),
-                                side.view(),
-                                identifier(column.name()),
-                                ResultScan.FIRST_FILE);
-                types.put(column, duckDb.describe(both).get("value"));
-            }
-        }
-        return new RowHash(side.side(), types);
     }
 }
