@@ -133,7 +133,7 @@ abstract class TableCommitContract {
         StagingArea staging;
         NewFile open;
         try (PendingCommit commit =
-                (PendingCommit) output.admit(new JobDescription(input, input, Map.of()), IfExists.KEEP)) {
+                (PendingCommit) output.begin(new JobDescription(input, input, Map.of()), IfExists.KEEP)) {
             staging = commit.staging();
             open = staging.filesOf(FileKind.PLAIN, "early").create();
             open.stream().write(1);

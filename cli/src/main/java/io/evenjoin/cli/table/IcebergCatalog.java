@@ -3,8 +3,8 @@ package io.evenjoin.cli.table;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.iceberg.catalog.Tables;
+import io.evenjoin.iceberg.read.ParquetExport;
 import io.evenjoin.iceberg.read.PinnedTable;
-import io.evenjoin.iceberg.read.PlainCopy;
 import io.evenjoin.iceberg.write.SnapshotManifest;
 import io.evenjoin.iceberg.write.TableOutput;
 import io.evenjoin.storage.commit.Manifest;
@@ -71,7 +71,7 @@ public final class IcebergCatalog {
     /** Copies a table's rows into a new local folder, as plain Parquet. */
     public TableFiles copy(String location, Path scratch) throws IOException {
         Path folder = Files.createTempDirectory(scratch, "table");
-        PlainCopy.write(PinnedTable.open(tables, location), folder);
+        ParquetExport.write(PinnedTable.open(tables, location), folder);
         return TableFiles.list(tables.hadoop(), "file:" + folder.toAbsolutePath());
     }
 

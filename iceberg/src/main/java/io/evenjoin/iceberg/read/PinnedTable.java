@@ -56,7 +56,9 @@ public record PinnedTable(
 
     public Dataset<Row> read(SparkSession spark) {
         return spark.baseRelationToDataFrame(
-                PlainFiles.suffice(this) ? PlainFiles.relation(spark, this) : new SnapshotRelation(spark, this));
+                ParquetFileIndex.suffice(this)
+                        ? ParquetFileIndex.relation(spark, this)
+                        : new SnapshotRelation(spark, this));
     }
 
     public long bytes() {
@@ -69,8 +71,8 @@ public record PinnedTable(
                 location, files.size() + 1, bytes(), table.uuid() + location.substring(location.indexOf('@')));
     }
 
-    LiveRows rows() {
-        return new LiveRows(table.io(), schema, new HashMap<>(table.properties()));
+    LiveRowReader rows() {
+        return new LiveRowReader(table.io(), schema, new HashMap<>(table.properties()));
     }
 
     private static Optional<Snapshot> snapshot(Table table, String id) {

@@ -75,7 +75,7 @@ final class SnapshotRelation extends BaseRelation implements PrunedScan, Version
     public RDD<Row> buildScan(String[] columns) {
         Schema wanted = new Schema(
                 Stream.of(columns).map(table.schema().asStruct()::field).toList());
-        LiveRows rows = table.rows();
+        LiveRowReader rows = table.rows();
         List<CombinedScanTask> splits = splits();
         RDD<?> scan = JavaSparkContext.fromSparkContext(spark.sparkContext())
                 .parallelize(splits, Math.max(1, splits.size()))
@@ -96,7 +96,7 @@ final class SnapshotRelation extends BaseRelation implements PrunedScan, Version
         return splits;
     }
 
-    private static Iterator<InternalRow> read(LiveRows rows, CombinedScanTask split, Schema wanted) {
+    private static Iterator<InternalRow> read(LiveRowReader rows, CombinedScanTask split, Schema wanted) {
         Iterable<CloseableIterable<Record>> files = CloseableIterable.transform(
                 CloseableIterable.withNoopClose(split.files()), file -> rows.of(file, wanted));
         CloseableIterator<InternalRow> iterator = CloseableIterator.transform(

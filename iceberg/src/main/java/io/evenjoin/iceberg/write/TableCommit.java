@@ -55,7 +55,7 @@ final class TableCommit implements PendingCommit {
     private final String jobId = UUID.randomUUID().toString();
     private final Optional<Content> replaced;
     private final JobFiles folder;
-    private Proposal proposal;
+    private PendingMetadata proposal;
     private boolean swapSent;
     private Optional<RuntimeException> refusal = Optional.empty();
 
@@ -85,8 +85,8 @@ final class TableCommit implements PendingCommit {
 
     /** Readers find a column by its field id, which outlives a change of its name. */
     @Override
-    public ResultLayout adopt(ResultLayout layout) {
-        return layout.labelled(schema -> ParquetSchemaUtil.applyNameMapping(
+    public ResultLayout adaptLayout(ResultLayout layout) {
+        return layout.annotated(schema -> ParquetSchemaUtil.applyNameMapping(
                 schema, MappingUtil.create(proposal.table().schema())));
     }
 
@@ -97,7 +97,7 @@ final class TableCommit implements PendingCommit {
         Manifest manifest = Manifest.of(jobId, job, winners, report);
         keepOnly(winners);
         steps.accept(CommitStep.STAGED);
-        var listed = new Footers(folder, proposal.table()).describe(winners);
+        var listed = new DataFileFactory(folder, proposal.table()).describe(winners);
         Map<String, String> summary = SnapshotManifest.summary(manifest);
         for (int attempt = 1; ; attempt++) {
             Optional<Table> found = look();

@@ -44,7 +44,7 @@ public final class TableOutput implements Output {
 
     /** A commit removes no file, so a job may even replace the table that it reads. */
     @Override
-    public void requireApartFrom(Collection<Path> inputs) {}
+    public void requireNoOverlap(Collection<Path> inputs) {}
 
     @Override
     public Optional<Committed> preview(JobDescription job, IfExists ifExists) {
@@ -54,7 +54,7 @@ public final class TableOutput implements Output {
     }
 
     @Override
-    public BeginResult admit(JobDescription job, IfExists ifExists) {
+    public BeginResult begin(JobDescription job, IfExists ifExists) {
         Optional<Table> found = find();
         return found.isPresent() && ifExists == IfExists.KEEP
                 ? earlierResult(job, found.get(), "already holds")
@@ -62,7 +62,7 @@ public final class TableOutput implements Output {
     }
 
     @Override
-    public boolean answers() {
+    public boolean isReachable() {
         try {
             find();
             return true;
@@ -90,12 +90,12 @@ public final class TableOutput implements Output {
         return tables.find(name);
     }
 
-    Proposal propose(Optional<Table> found) {
-        return found.map(table -> Proposal.toReplace(table, schema))
-                .orElseGet(() -> Proposal.toCreate(tables.catalog(), name, schema));
+    PendingMetadata propose(Optional<Table> found) {
+        return found.map(table -> PendingMetadata.toReplace(table, schema))
+                .orElseGet(() -> PendingMetadata.toCreate(tables.catalog(), name, schema));
     }
 
-    JobFiles beginFiles(Proposal proposal, String jobId) {
+    JobFiles beginFiles(PendingMetadata proposal, String jobId) {
         String folder = proposal.table().locationProvider().newDataLocation(jobId);
         try {
             Optional<DurableFolder> durable = durable(folder.substring(0, folder.lastIndexOf('/')));

@@ -43,7 +43,7 @@ final class FileSystemCheck implements HealthCheck {
     }
 
     private void ask() {
-        if (output.answers()) {
+        if (output.isReachable()) {
             outage.end();
         }
     }

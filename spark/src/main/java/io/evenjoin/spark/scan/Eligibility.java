@@ -86,7 +86,7 @@ record Eligibility(List<String> fields, List<ScanColumn> columns, String datetim
                 footer -> Optional.of(new Checked(
                         new FileRows(file, footer.rowGroupRows(), footer.rowGroupBytes(fields)),
                         columns.stream()
-                                .filter(column -> !footer.offers(column) || needsRebase(column, footer))
+                                .filter(column -> !footer.canRead(column) || needsRebase(column, footer))
                                 .map(ScanColumn::name)
                                 .toList())));
     }

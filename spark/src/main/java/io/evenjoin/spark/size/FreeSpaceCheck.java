@@ -49,7 +49,7 @@ public final class FreeSpaceCheck {
 
     /** In what way the result was too large, if that is why the join failed. */
     Optional<String> breachBehind(Exception failure) {
-        if (freeBeforeWriting < 0 || !StorageFailure.mayBeForLackOfRoom(failure)) {
+        if (freeBeforeWriting < 0 || !StorageFailure.mayBeOutOfSpace(failure)) {
             return Optional.empty();
         }
         try {

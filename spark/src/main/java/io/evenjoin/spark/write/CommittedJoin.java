@@ -47,10 +47,10 @@ public final class CommittedJoin {
         this.inputs = inputs;
         this.output = output;
         this.request = request;
-        output.requireApartFrom(inputs.roots());
+        output.requireNoOverlap(inputs.roots());
         if (request.overwrite()) {
             // An input's folder may hold links to the files that are about to be replaced.
-            output.requireApartFrom(inputs.files());
+            output.requireNoOverlap(inputs.files());
         }
         this.job = inputs.describe(request);
     }
@@ -79,7 +79,7 @@ public final class CommittedJoin {
     public boolean isCommitted() {
         try {
             return output.preview(job, IfExists.KEEP)
-                    .filter(found -> !job.outdates(found.manifest().job()))
+                    .filter(found -> !job.conditionDiffersFrom(found.manifest().job()))
                     .isPresent();
         } catch (EvenJoinException refusal) {
             if (refusal.code() != ErrorCode.OUTPUT_EXISTS) {
@@ -105,7 +105,7 @@ public final class CommittedJoin {
     /** It also settles an unknown outcome: the earlier run did commit. */
     private Committed requireCurrent(Committed found) {
         Manifest result = found.manifest();
-        if (job.outdates(result.job())) {
+        if (job.conditionDiffersFrom(result.job())) {
             throw new EvenJoinException(
                     ErrorCode.STALE_RESULT,
                     "This command committed %s rows to %s at %s, when its condition meant %s. Now it means %s."
@@ -131,7 +131,7 @@ public final class CommittedJoin {
             CommitLatch<Committed> gate,
             JoinProgress progress) {
 
-        BeginResult admission = output.admit(job, ifExists());
+        BeginResult admission = output.begin(job, ifExists());
         if (admission instanceof Committed earlier) {
             scans.forEach(ScannedFiles::requireUnchanged);
             return earlier;
@@ -139,7 +139,7 @@ public final class CommittedJoin {
         try (PendingCommit commit = (PendingCommit) admission) {
             PlannedJoin flat = planner.get();
             PlannedJoin join = job.options().containsKey(WriteRequest.PACKED) ? flat.packed() : flat;
-            StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join, request, commit::adopt));
+            StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join, request, commit::adaptLayout));
             watchdog.awaitWorkers();
             SizeLimit limit = request.limit();
             FreeSpaceCheck room = new FreeSpaceCheck(output::freeBytes, commit.staging()::writtenBytes);

@@ -21,7 +21,7 @@ import org.apache.spark.sql.types.{LongType, StructField, StructType}
  */
 private final class SparkColumns(val schema: StructType, reader: PartitionedFile => Iterator[InternalRow]) extends Serializable {
   def open(slice: RowRange, hadoop: Configuration): SparkColumns.Rows = new SparkColumns.Rows {
-    private val middles = InputParquetFile.middlesOfRowGroups(slice, hadoop)
+    private val middles = InputParquetFile.rowGroupMidpoints(slice, hadoop)
     private val path = SparkPath.fromUri(slice.file.path)
     private val rows = naming {
       val length = middles.getMax + 1 - middles.getMin

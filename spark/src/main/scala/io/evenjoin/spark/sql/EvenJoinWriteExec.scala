@@ -36,7 +36,7 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
     metrics("numFiles").set(files.size.toLong)
     metrics("numOutputBytes").set(files.map(_.bytes).sum)
     metrics("numOutputRows").set(files.map(_.rows).sum)
-    metrics("numParts").set(files.filter(_.liesInFolder).map(file => file.name.stripSuffix(file.baseName)).distinct.size.toLong)
+    metrics("numParts").set(files.filter(_.isInFolder).map(file => file.name.stripSuffix(file.baseName)).distinct.size.toLong)
     JoinMetrics.post(sparkContext, metrics.values)
   }
 

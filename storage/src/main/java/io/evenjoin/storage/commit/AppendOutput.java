@@ -35,8 +35,8 @@ public final class AppendOutput implements Output {
     }
 
     @Override
-    public void requireApartFrom(Collection<Path> inputs) {
-        whole.requireApartFrom(inputs);
+    public void requireNoOverlap(Collection<Path> inputs) {
+        whole.requireNoOverlap(inputs);
     }
 
     @Override
@@ -45,7 +45,7 @@ public final class AppendOutput implements Output {
     }
 
     @Override
-    public BeginResult admit(JobDescription job, IfExists ifExists) {
+    public BeginResult begin(JobDescription job, IfExists ifExists) {
         try {
             new DeadJobCleaner(inside.store()).sweep();
             return new AppendCommit(this, StagedResult.begin(inside, job));
@@ -55,8 +55,8 @@ public final class AppendOutput implements Output {
     }
 
     @Override
-    public boolean answers() {
-        return inside.answers();
+    public boolean isReachable() {
+        return inside.isReachable();
     }
 
     @Override

@@ -54,7 +54,7 @@ final class DeadJobCleaner {
 
     private boolean removeIfAbandoned(JobFolder folder) {
         try {
-            boolean abandoned = store.reap(folder.lease());
+            boolean abandoned = store.deleteIfExpired(folder.lease());
             if (abandoned) {
                 folder.remove();
             }

@@ -49,7 +49,7 @@ public final class FolderOutput implements Output {
 
     /** Refuses to write into an input, or over one. */
     @Override
-    public void requireApartFrom(Collection<Path> inputs) {
+    public void requireNoOverlap(Collection<Path> inputs) {
         try {
             for (Path path : inputs) {
                 Location input = Location.of(path, hadoop);
@@ -67,7 +67,7 @@ public final class FolderOutput implements Output {
 
     /** Settles what earlier jobs left undone here, then answers with the job's result or lets it begin. */
     @Override
-    public BeginResult admit(JobDescription job, IfExists ifExists) {
+    public BeginResult begin(JobDescription job, IfExists ifExists) {
         try {
             new DeadJobCleaner(store).settle(name());
             Optional<ExistingOutput> occupant = occupant();
@@ -82,7 +82,7 @@ public final class FolderOutput implements Output {
     }
 
     @Override
-    public boolean answers() {
+    public boolean isReachable() {
         try {
             store.exists(name());
             return true;

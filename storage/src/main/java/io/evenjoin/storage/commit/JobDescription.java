@@ -10,7 +10,7 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
     /** The option that holds a condition with the values that {@code now()} and the like had. */
     public static final String WHERE_AS_RUN = "where-as-run";
 
-    /** Why the earlier job is another one, if it is. The result of the same one may still be {@linkplain #outdates stale}. */
+    /** Why the earlier job is another one, if it is. The result of the same one may still be {@linkplain #conditionDiffersFrom stale}. */
     public Optional<String> differenceFrom(JobDescription earlier) {
         if (!asGiven().equals(earlier.asGiven())) {
             return Optional.of("a join with other options, " + earlier.options);
@@ -25,7 +25,7 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
     }
 
     /** Whether the same condition means something else now. */
-    public boolean outdates(JobDescription earlier) {
+    public boolean conditionDiffersFrom(JobDescription earlier) {
         return !Objects.equals(options.get(WHERE_AS_RUN), earlier.options.get(WHERE_AS_RUN));
     }
 

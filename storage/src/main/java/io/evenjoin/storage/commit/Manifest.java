@@ -109,7 +109,7 @@ public record Manifest(
     }
 
     public boolean partitioned() {
-        return files.stream().anyMatch(DataFile::liesInFolder);
+        return files.stream().anyMatch(DataFile::isInFolder);
     }
 
     public List<DataFile> files(FileKind kind) {

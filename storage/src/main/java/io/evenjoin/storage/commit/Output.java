@@ -7,16 +7,16 @@ import org.apache.hadoop.fs.Path;
 /** Where a result is committed: a folder, or a table in a catalog. */
 public interface Output {
     /** Refuses an output whose commit could change or destroy one of these. */
-    void requireApartFrom(Collection<Path> inputs);
+    void requireNoOverlap(Collection<Path> inputs);
 
-    /** Refuses now what {@link #admit} would refuse later, or gives the result that it would answer with. Changes nothing. */
+    /** Refuses now what {@link #begin} would refuse later, or gives the result that it would answer with. Changes nothing. */
     Optional<Committed> preview(JobDescription job, IfExists ifExists);
 
     /** Answers with the job's result, or lets it begin. */
-    BeginResult admit(JobDescription job, IfExists ifExists);
+    BeginResult begin(JobDescription job, IfExists ifExists);
 
     /** Whether it answers at all. May block for as long as its client retries. */
-    boolean answers();
+    boolean isReachable();
 
     /** As {@link io.evenjoin.storage.store.Store#freeBytes}. */
     long freeBytes(long wantedBytes);

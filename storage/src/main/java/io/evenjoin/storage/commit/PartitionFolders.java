@@ -27,7 +27,7 @@ final class PartitionFolders {
             store.makeFolder(result + "/" + folder);
         }
         for (DataFile file : files) {
-            if (file.liesInFolder() && !store.rename(result + "/" + file.baseName(), result + "/" + file.name())) {
+            if (file.isInFolder() && !store.rename(result + "/" + file.baseName(), result + "/" + file.name())) {
                 throw new IOException("Could not move " + file.name() + " into its folder");
             }
         }

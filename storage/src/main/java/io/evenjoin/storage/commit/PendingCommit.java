@@ -11,7 +11,7 @@ public non-sealed interface PendingCommit extends BeginResult, AutoCloseable {
     StagingArea staging();
 
     /** The layout, with whatever more this output needs its files to say. */
-    default ResultLayout adopt(ResultLayout layout) {
+    default ResultLayout adaptLayout(ResultLayout layout) {
         return layout;
     }
 

@@ -49,7 +49,7 @@ public final class StorageFailure {
     }
 
     /** HDFS says the same of data nodes that are full as of those that are down. */
-    public static boolean mayBeForLackOfRoom(Throwable failure) {
+    public static boolean mayBeOutOfSpace(Throwable failure) {
         return Stream.of(FULL, NO_PIPELINE, ReplicaCheck.TOO_FEW)
                 .anyMatch(reason -> find(failure, reason).isPresent());
     }

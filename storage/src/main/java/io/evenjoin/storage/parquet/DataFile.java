@@ -16,7 +16,7 @@ public record DataFile(String name, long rows, long bytes) implements Serializab
         return baseName(name);
     }
 
-    public boolean liesInFolder() {
+    public boolean isInFolder() {
         return name.contains("/");
     }
 

@@ -19,7 +19,7 @@ import org.apache.parquet.schema.PrimitiveType;
  * <p>Row {@code i} gets the {@code i}-th such id, whether or not its value is new, and spare entries are zero. That is
  * only done to numbers: Arrow misreads a dictionary of strings that has duplicates, when asked to keep it encoded.
  */
-final class DeBruijnDictionary implements ChunkDictionary {
+final class DeBruijnDictionary implements ColumnDictionary {
     private final PlainValues entries;
 
     DeBruijnDictionary(PrimitiveType type) {

@@ -6,12 +6,12 @@ import org.apache.parquet.format.Encoding;
 
 /** Each value as its id in the chunk's dictionary. */
 final class DictionaryEncoder implements ValueEncoder {
-    private final ChunkDictionary dictionary;
+    private final ColumnDictionary dictionary;
     private final IntList scratch;
     private int[] ids;
     private int bitWidth;
 
-    DictionaryEncoder(ChunkDictionary dictionary, IntList scratch) {
+    DictionaryEncoder(ColumnDictionary dictionary, IntList scratch) {
         this.dictionary = dictionary;
         this.scratch = scratch;
     }
@@ -48,7 +48,7 @@ final class DictionaryEncoder implements ValueEncoder {
     }
 
     @Override
-    public Optional<ChunkDictionary> dictionary() {
+    public Optional<ColumnDictionary> dictionary() {
         return Optional.of(dictionary);
     }
 }

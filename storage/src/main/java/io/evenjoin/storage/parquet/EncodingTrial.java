@@ -35,9 +35,9 @@ final class EncodingTrial {
     private final PlainValues values;
     private final List<RepeatedEntries> stretches;
     private final PageEncoder pageEncoder;
-    private final ChunkShape shape;
+    private final ColumnChunkSpec shape;
 
-    EncodingTrial(LeafBuffer leaf, List<RepeatedEntries> stretches, PageEncoder pageEncoder, ChunkShape shape) {
+    EncodingTrial(LeafBuffer leaf, List<RepeatedEntries> stretches, PageEncoder pageEncoder, ColumnChunkSpec shape) {
         this.leaf = leaf;
         this.values = leaf.values();
         this.stretches = stretches;
@@ -51,7 +51,7 @@ final class EncodingTrial {
     }
 
     /** Whether expanding the values is so costly that it is better to start a new row group. */
-    static boolean needsRunsAtOnce(PlainValues values, List<RepeatedEntries> stretches, ChunkShape shape) {
+    static boolean needsRunsAtOnce(PlainValues values, List<RepeatedEntries> stretches, ColumnChunkSpec shape) {
         return needsRuns(values, stretches) && expandedBytes(values, stretches) > shape.pageBytes();
     }
 
@@ -100,7 +100,7 @@ final class EncodingTrial {
     }
 
     /** A dictionary that has seen most of the column's values is paid for once, and one that has not, in every stage. */
-    private Choice withDictionaryCost(Choice ids, ChunkDictionary dictionary) {
+    private Choice withDictionaryCost(Choice ids, ColumnDictionary dictionary) {
         double coverage = HashDictionary.coverage(pageEncoder.ids().array(), values.count());
         double cost = costOf(List.of(pageEncoder.dictionaryPage(dictionary)));
         double stagesServed = Math.max(1, coverage * shape.stages());

@@ -20,7 +20,8 @@ sealed interface FieldBuffer {
         List<LeafBuffer> leaves =
                 schema.getColumns().stream().map(LeafBuffer::new).toList();
         if (field instanceof ResultField.Shredded shredded) {
-            RecordConsumer consumer = new ColumnIOFactory().getColumnIO(schema).getRecordWriter(new LeafStore(leaves));
+            RecordConsumer consumer =
+                    new ColumnIOFactory().getColumnIO(schema).getRecordWriter(new LeafWriteStore(leaves));
             return new Shredded(leaves, consumer, shredded.shredder().writingTo(consumer));
         }
         return new Flat(leaves, scratch);

@@ -10,7 +10,7 @@ import org.apache.parquet.schema.PrimitiveType;
  * Each distinct value once, in the order of arrival. A value is looked up by a key of 64 bits. A number is its own key,
  * and so is a binary of up to seven bytes; a longer one's key is a negative hash, and only then are bytes compared.
  */
-final class HashDictionary implements ChunkDictionary {
+final class HashDictionary implements ColumnDictionary {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     /** Random, so that nobody can choose values that share a slot. The ids, and so the files, do not depend on it. */

@@ -17,7 +17,7 @@ final class PageEncoder implements AutoCloseable {
         return ids;
     }
 
-    Page dictionaryPage(ChunkDictionary dictionary) {
+    Page dictionaryPage(ColumnDictionary dictionary) {
         return compressor.dictionaryPage(dictionary.entries());
     }
 

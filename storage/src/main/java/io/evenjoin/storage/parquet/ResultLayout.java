@@ -41,7 +41,7 @@ public final class ResultLayout implements Serializable {
     }
 
     /** @param labels adds to the schema, such as field ids, and changes no name or type */
-    public ResultLayout labelled(UnaryOperator<MessageType> labels) {
+    public ResultLayout annotated(UnaryOperator<MessageType> labels) {
         Map<String, String> metadata = new HashMap<>();
         emptyFooter.getKey_value_metadata().forEach(entry -> metadata.put(entry.getKey(), entry.getValue()));
         return new ResultLayout(labels.apply(schema()), metadata, fields);

@@ -7,10 +7,10 @@ import java.util.List;
 final class SideWriter {
     private final SideBuffer stage;
     private final PageEncoder pageEncoder;
-    private final ChunkShape shape;
-    private final List<ChunkWriter> chunks = new ArrayList<>();
+    private final ColumnChunkSpec shape;
+    private final List<ColumnChunkWriter> chunks = new ArrayList<>();
 
-    SideWriter(SideBuffer stage, PageEncoder pageEncoder, ChunkShape shape) {
+    SideWriter(SideBuffer stage, PageEncoder pageEncoder, ColumnChunkSpec shape) {
         this.stage = stage;
         this.pageEncoder = pageEncoder;
         this.shape = shape;
@@ -26,11 +26,11 @@ final class SideWriter {
     }
 
     long encodedBytes() {
-        return chunks.stream().mapToLong(ChunkWriter::heldBytes).sum();
+        return chunks.stream().mapToLong(ColumnChunkWriter::heldBytes).sum();
     }
 
     void encodeStage() {
-        for (ChunkWriter chunk : chunks) {
+        for (ColumnChunkWriter chunk : chunks) {
             chunk.addStage(stage.spans());
         }
         stage.clear();
@@ -49,7 +49,7 @@ final class SideWriter {
     private void startChunks() {
         chunks.clear();
         for (LeafBuffer leaf : stage.leaves()) {
-            chunks.add(new ChunkWriter(leaf, pageEncoder, shape));
+            chunks.add(new ColumnChunkWriter(leaf, pageEncoder, shape));
         }
     }
 }

@@ -20,7 +20,7 @@ interface ValueEncoder {
     /** Writes the values of one page. */
     void write(List<RepeatedEntries> page, ByteList out);
 
-    default Optional<ChunkDictionary> dictionary() {
+    default Optional<ColumnDictionary> dictionary() {
         return Optional.empty();
     }
 }

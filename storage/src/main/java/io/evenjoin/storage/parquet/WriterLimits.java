@@ -60,12 +60,12 @@ record WriterLimits(
         return clamp(attemptRows / GROUPS_PER_ATTEMPT, minGroupRows, maxGroupRows);
     }
 
-    ChunkShape sharedChunk() {
-        return new ChunkShape(TYPICAL_STAGES_PER_GROUP, pageBytes);
+    ColumnChunkSpec sharedChunk() {
+        return new ColumnChunkSpec(TYPICAL_STAGES_PER_GROUP, pageBytes);
     }
 
-    ChunkShape blockChunk() {
-        return new ChunkShape(1, tilePageBytes);
+    ColumnChunkSpec blockChunk() {
+        return new ColumnChunkSpec(1, tilePageBytes);
     }
 
     long fileRows() {

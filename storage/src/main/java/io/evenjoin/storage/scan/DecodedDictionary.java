@@ -6,7 +6,7 @@ import org.apache.parquet.format.SchemaElement;
 record DecodedDictionary(long[] entries, byte[] bytes) {
     static final DecodedDictionary NONE = new DecodedDictionary(new long[0], new byte[0]);
 
-    static DecodedDictionary read(SchemaElement column, Cursor page, int count) {
+    static DecodedDictionary read(SchemaElement column, ByteCursor page, int count) {
         MalformedFileException.unless(
                 count <= (long) page.remaining() * Byte.SIZE, "a dictionary is shorter than its header says");
         long[] entries = new long[count];
@@ -14,7 +14,7 @@ record DecodedDictionary(long[] entries, byte[] bytes) {
         return new DecodedDictionary(entries, page.bytes());
     }
 
-    Decoder decoder(Cursor page) {
+    Decoder decoder(ByteCursor page) {
         int widthBits = (int) page.readNumber(1);
         RleBitPackingDecoder indexes = new RleBitPackingDecoder(page, widthBits);
         return new Decoder() {

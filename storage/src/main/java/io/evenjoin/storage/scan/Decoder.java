@@ -6,7 +6,8 @@ import org.apache.parquet.format.Type;
 
 /** One page's values that are not null, in order. */
 interface Decoder {
-    static Decoder of(Encoding encoding, SchemaElement column, Cursor page, int rows, DecodedDictionary dictionary) {
+    static Decoder of(
+            Encoding encoding, SchemaElement column, ByteCursor page, int rows, DecodedDictionary dictionary) {
         return switch (encoding) {
             case PLAIN -> new PlainDecoder(column, page);
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> dictionary.decoder(page);
@@ -15,7 +16,7 @@ interface Decoder {
             case DELTA_BINARY_PACKED ->
                 new DeltaDecoder(page, column.getType() == Type.INT32 ? Integer.SIZE : Long.SIZE);
             case DELTA_LENGTH_BYTE_ARRAY -> new DeltaLengthDecoder(page);
-            case DELTA_BYTE_ARRAY -> new PrefixDecoder(page, rows);
+            case DELTA_BYTE_ARRAY -> new DeltaByteArrayDecoder(page, rows);
             default -> throw new MalformedFileException("values are encoded as " + encoding);
         };
     }

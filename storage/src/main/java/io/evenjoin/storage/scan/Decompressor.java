@@ -34,7 +34,7 @@ final class Decompressor implements AutoCloseable {
         };
     }
 
-    void decompress(CompressionCodec stated, Cursor source, byte[] target, int length) {
+    void decompress(CompressionCodec stated, ByteCursor source, byte[] target, int length) {
         CompressionCodec codec =
                 stated == CompressionCodec.LZ4 && !isFramed(source.fork(), length) ? CompressionCodec.LZ4_RAW : stated;
         // Hadoop's framing starts with two lengths, and its code allocates whatever the second says.
@@ -78,12 +78,12 @@ final class Decompressor implements AutoCloseable {
      * Under the name LZ4, fastparquet and early Arrow write bare blocks, and parquet-java puts Hadoop's frame around them.
      * A frame starts with the length of some of the page. A bare block's first byte is at least 16, which would make that 256 MiB.
      */
-    private static boolean isFramed(Cursor page, int length) {
+    private static boolean isFramed(ByteCursor page, int length) {
         return page.remaining() >= 2 * Integer.BYTES
                 && Integer.compareUnsigned(Integer.reverseBytes(page.readInt()), length) <= 0;
     }
 
-    private static boolean firstBlockFits(Cursor frame) {
+    private static boolean firstBlockFits(ByteCursor frame) {
         frame.advance(Integer.BYTES);
         return Integer.toUnsignedLong(Integer.reverseBytes(frame.readInt())) <= frame.remaining();
     }

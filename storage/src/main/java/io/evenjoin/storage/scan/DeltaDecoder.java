@@ -11,7 +11,7 @@ import io.evenjoin.core.batch.Words;
  * </pre>
  */
 final class DeltaDecoder implements Decoder {
-    private final Cursor input;
+    private final ByteCursor input;
     private final int unusedBits;
     private final int miniblocks;
     private final int miniblockValues;
@@ -26,7 +26,7 @@ final class DeltaDecoder implements Decoder {
     private long nextBit;
 
     /** Sums wrap around in the column's own number of bits. */
-    DeltaDecoder(Cursor input, int valueBits) {
+    DeltaDecoder(ByteCursor input, int valueBits) {
         this.input = input;
         unusedBits = Long.SIZE - valueBits;
         int blockValues = Math.toIntExact(input.readVarint());
@@ -38,8 +38,8 @@ final class DeltaDecoder implements Decoder {
     }
 
     /** Moves the cursor past a whole sequence of 32-bit numbers, and returns a decoder for them. */
-    static DeltaDecoder take(Cursor input) {
-        Cursor start = input.fork();
+    static DeltaDecoder take(ByteCursor input) {
+        ByteCursor start = input.fork();
         DeltaDecoder skipper = new DeltaDecoder(input, Integer.SIZE);
         for (long left = skipper.total - 1L; left > 0; left -= skipper.miniblockValues) {
             skipper.startMiniblock(left);

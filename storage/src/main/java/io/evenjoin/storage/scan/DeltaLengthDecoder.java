@@ -3,9 +3,9 @@ package io.evenjoin.storage.scan;
 /** All values' lengths as differences, then all their bytes. */
 final class DeltaLengthDecoder implements Decoder {
     private final DeltaDecoder lengths;
-    private final Cursor page;
+    private final ByteCursor page;
 
-    DeltaLengthDecoder(Cursor page) {
+    DeltaLengthDecoder(ByteCursor page) {
         lengths = DeltaDecoder.take(page);
         this.page = page;
     }

@@ -31,13 +31,13 @@ public final class DictionaryRows {
 
     /** The size of each few rows, or nothing if the chunk is not of that kind or the limit is reached. */
     List<Volume> sizes(InputParquetFile file, Footer footer, RowGroup group, ColumnMetaData chunk) {
-        if (ChunkSizes.byDictionary(chunk) < MIN_MEAN_LENGTH * group.getNum_rows()
+        if (ColumnChunkSizes.byDictionary(chunk) < MIN_MEAN_LENGTH * group.getNum_rows()
                 || bytesLeft.addAndGet(-chunk.getTotal_uncompressed_size()) < 0) {
             return List.of();
         }
         return Stream.of(Kind.STRING, Kind.BINARY)
                 .map(kind -> new ScanColumn(chunk.getPath_in_schema().get(0), kind))
-                .filter(footer::offers)
+                .filter(footer::canRead)
                 .findFirst()
                 .map(column -> decode(file, footer.source(column).orElseThrow(), group, column))
                 .orElse(List.of());

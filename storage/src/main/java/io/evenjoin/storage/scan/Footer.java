@@ -67,7 +67,7 @@ public final class Footer {
         return rowGroups().stream()
                 .mapToLong(group -> chunks(group, names)
                         .map(ColumnChunk::getMeta_data)
-                        .mapToLong(ChunkSizes::decodedBytes)
+                        .mapToLong(ColumnChunkSizes::decodedBytes)
                         .sum())
                 .toArray();
     }
@@ -109,14 +109,14 @@ public final class Footer {
     }
 
     /** Whether a {@link SplitReader} can read this column of this file. */
-    public boolean offers(ScanColumn column) {
+    public boolean canRead(ScanColumn column) {
         return source(column)
                 .filter(source -> rowGroups().stream().allMatch(group -> isReadable(group, source)))
                 .isPresent();
     }
 
     /** As parquet-java works them out: given a range of bytes, it reads the row groups whose middles lie in it. */
-    LongSummaryStatistics middlesOfRowGroups(RowRange slice) {
+    LongSummaryStatistics rowGroupMidpoints(RowRange slice) {
         LongSummaryStatistics middles = new LongSummaryStatistics();
         long firstRow = 0;
         for (RowGroup group : rowGroups()) {

@@ -64,8 +64,8 @@ public final class InputParquetFile implements AutoCloseable {
     }
 
     /** The positions by which another reader is asked for the row groups that hold a slice. */
-    public static LongSummaryStatistics middlesOfRowGroups(RowRange slice, Configuration hadoop) {
-        return inspect(slice.file(), hadoop, footer -> Optional.of(footer.middlesOfRowGroups(slice)))
+    public static LongSummaryStatistics rowGroupMidpoints(RowRange slice, Configuration hadoop) {
+        return inspect(slice.file(), hadoop, footer -> Optional.of(footer.rowGroupMidpoints(slice)))
                 .orElseThrow();
     }
 
@@ -85,7 +85,7 @@ public final class InputParquetFile implements AutoCloseable {
         requireUnchanged();
         MalformedFileException.unless(
                 file.lengthBytes() >= MAGIC.length() + TAIL_BYTES, "it is too short to be Parquet");
-        Cursor tail = Cursor.allocate(TAIL_BYTES);
+        ByteCursor tail = ByteCursor.allocate(TAIL_BYTES);
         read(file.lengthBytes() - TAIL_BYTES, tail.bytes(), 0, TAIL_BYTES);
         int length = tail.readInt();
         String magic = new String(tail.bytes(), tail.position(), MAGIC.length(), US_ASCII);

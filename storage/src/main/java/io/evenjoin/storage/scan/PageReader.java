@@ -22,7 +22,7 @@ final class PageReader {
     static final int GIANT_BYTES = 8 << 20;
 
     private final Decompressor decompressor;
-    private final ChunkInput input = new ChunkInput();
+    private final ColumnChunkInput input = new ColumnChunkInput();
     private SchemaElement column;
     private ColumnMetaData chunk;
     private DecodedDictionary dictionary;
@@ -127,7 +127,7 @@ final class PageReader {
     }
 
     private void readDictionary(PageHeader header) {
-        Cursor page = Cursor.allocate(header.getUncompressed_page_size());
+        ByteCursor page = ByteCursor.allocate(header.getUncompressed_page_size());
         decompressor.decompress(chunk.getCodec(), body(header), page.bytes(), page.remaining());
         dictionary = DecodedDictionary.read(
                 column, page, header.getDictionary_page_header().getNum_values());
@@ -136,26 +136,26 @@ final class PageReader {
     /** The levels are compressed together with the values, and start with their length. */
     private Page version1(PageHeader header, long rowsPassed) {
         DataPageHeader data = header.getData_page_header();
-        Cursor page = decompress(chunk.getCodec(), body(header), header.getUncompressed_page_size());
+        ByteCursor page = decompress(chunk.getCodec(), body(header), header.getUncompressed_page_size());
         MalformedFileException.unless(
                 !allowsNulls() || data.getDefinition_level_encoding() == Encoding.RLE, "its levels are not runs");
-        Cursor levels = page.copy(allowsNulls() ? page.readInt() : 0);
+        ByteCursor levels = page.copy(allowsNulls() ? page.readInt() : 0);
         return page(header, rowsPassed, levels, data.getEncoding(), page);
     }
 
     /** The levels come first, uncompressed. */
     private Page version2(PageHeader header, long rowsPassed) {
         DataPageHeaderV2 data = header.getData_page_header_v2();
-        Cursor body = body(header);
+        ByteCursor body = body(header);
         body.advance(data.getRepetition_levels_byte_length());
-        Cursor levels = body.copy(data.getDefinition_levels_byte_length());
+        ByteCursor levels = body.copy(data.getDefinition_levels_byte_length());
         int length = header.getUncompressed_page_size() - data.getRepetition_levels_byte_length() - levels.remaining();
-        Cursor values =
+        ByteCursor values =
                 decompress(data.isIs_compressed() ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED, body, length);
         return page(header, rowsPassed, levels, data.getEncoding(), values);
     }
 
-    private Page page(PageHeader header, long rowsPassed, Cursor levels, Encoding encoding, Cursor values) {
+    private Page page(PageHeader header, long rowsPassed, ByteCursor levels, Encoding encoding, ByteCursor values) {
         return new Page(
                 rowsPassed,
                 rows(header),
@@ -167,8 +167,8 @@ final class PageReader {
                 values.bytes().length > GIANT_BYTES);
     }
 
-    private Cursor body(PageHeader header) {
-        Cursor body = input.take(header.getCompressed_page_size());
+    private ByteCursor body(PageHeader header) {
+        ByteCursor body = input.take(header.getCompressed_page_size());
         if (header.isSetCrc()) {
             CRC32 crc = new CRC32();
             crc.update(body.bytes(), body.position(), body.remaining());
@@ -178,14 +178,14 @@ final class PageReader {
         return body;
     }
 
-    private Cursor decompress(CompressionCodec codec, Cursor source, int length) {
+    private ByteCursor decompress(CompressionCodec codec, ByteCursor source, int length) {
         byte[] target = length + SLACK_BYTES <= buffer.length ? buffer : new byte[roomFor(length + SLACK_BYTES)];
         giantPageBytes = target.length > GIANT_BYTES ? target.length : 0;
         if (giantPageBytes == 0) {
             buffer = target;
         }
         decompressor.decompress(codec, source, target, length);
-        return new Cursor(target, 0, length);
+        return new ByteCursor(target, 0, length);
     }
 
     private boolean allowsNulls() {

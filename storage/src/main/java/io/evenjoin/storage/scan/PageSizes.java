@@ -86,7 +86,7 @@ public final class PageSizes {
     private void add(long start, RowGroup group) {
         double unexplained = 0;
         for (ColumnChunk chunk : Footer.chunks(group, fields).toList()) {
-            long bytes = ChunkSizes.decodedBytes(chunk.getMeta_data());
+            long bytes = ColumnChunkSizes.decodedBytes(chunk.getMeta_data());
             boolean matters = bytes >= minBytes
                     && chunk.getMeta_data().getType() == Type.BYTE_ARRAY
                     && !chunk.isSetCrypto_metadata();
@@ -126,7 +126,7 @@ public final class PageSizes {
         if (!chunk.isSetOffset_index_offset() || !chunk.getMeta_data().isSetSize_statistics()) {
             return List.of();
         }
-        ChunkInput input = new ChunkInput();
+        ColumnChunkInput input = new ColumnChunkInput();
         input.open(file, chunk.getOffset_index_offset(), chunk.getOffset_index_length());
         OffsetIndex index = Thrift.read(new OffsetIndex(), input, input.remainingBytes(), "an index of pages");
         List<Volume> pages = new ArrayList<>();

@@ -9,19 +9,19 @@ final class PlainDecoder implements Decoder {
     private static final int INT96_BYTES = 12;
 
     private final SchemaElement column;
-    private final Cursor page;
+    private final ByteCursor page;
     private long bitsRead;
 
-    PlainDecoder(SchemaElement column, Cursor page) {
+    PlainDecoder(SchemaElement column, ByteCursor page) {
         this.column = column;
         this.page = page;
     }
 
     /** A page that holds all values' first bytes, then all their second bytes, and so on. */
-    static PlainDecoder ofByteStreams(SchemaElement column, Cursor streams) {
+    static PlainDecoder ofByteStreams(SchemaElement column, ByteCursor streams) {
         int width = widthBytes(column);
         int count = streams.remaining() / width;
-        Cursor plain = Cursor.allocate(streams.remaining());
+        ByteCursor plain = ByteCursor.allocate(streams.remaining());
         for (int stream = 0; stream < width; stream++) {
             int start = streams.advance(count);
             for (int i = 0; i < count; i++) {
@@ -52,7 +52,7 @@ final class PlainDecoder implements Decoder {
         if (column.getType() == Type.BOOLEAN) {
             return this;
         }
-        Cursor kept = page.fork();
+        ByteCursor kept = page.fork();
         for (int i = 0; i < count && page.remaining() > 0; i++) {
             page.advance(column.getType() == Type.BYTE_ARRAY ? page.readInt() : widthBytes(column));
         }

@@ -13,14 +13,14 @@ import java.util.Arrays;
  * </pre>
  */
 final class RleBitPackingDecoder implements Decoder {
-    private final Cursor input;
+    private final ByteCursor input;
     private final int widthBits;
     private long leftInRun;
     private boolean packed;
     private long repeatedValue;
     private long nextBit;
 
-    RleBitPackingDecoder(Cursor input, int widthBits) {
+    RleBitPackingDecoder(ByteCursor input, int widthBits) {
         MalformedFileException.unless(widthBits <= Integer.SIZE, "packed values are wider than 32 bits");
         this.input = input;
         this.widthBits = widthBits;

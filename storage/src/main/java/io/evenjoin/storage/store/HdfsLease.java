@@ -39,7 +39,7 @@ final class HdfsLease {
         return lease;
     }
 
-    static boolean reap(DistributedFileSystem hdfs, Path file) throws IOException {
+    static boolean deleteIfExpired(DistributedFileSystem hdfs, Path file) throws IOException {
         try {
             if (!hdfs.isFileClosed(file) && isHeld(hdfs, file)) {
                 return false;

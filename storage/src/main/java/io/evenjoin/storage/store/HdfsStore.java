@@ -148,8 +148,8 @@ final class HdfsStore implements Store {
     }
 
     @Override
-    public boolean reap(String lease) throws IOException {
-        return HdfsLease.reap(hdfs, resolve(lease));
+    public boolean deleteIfExpired(String lease) throws IOException {
+        return HdfsLease.deleteIfExpired(hdfs, resolve(lease));
     }
 
     private Path resolve(String path) {

@@ -43,7 +43,7 @@ final class LocalLease implements Closeable {
         }
     }
 
-    static synchronized boolean reap(Path file) throws IOException {
+    static synchronized boolean deleteIfExpired(Path file) throws IOException {
         if (HELD.contains(file)) {
             return false;
         }

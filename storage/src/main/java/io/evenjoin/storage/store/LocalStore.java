@@ -168,8 +168,8 @@ final class LocalStore implements Store {
     }
 
     @Override
-    public boolean reap(String lease) throws IOException {
-        return LocalLease.reap(root.resolve(lease));
+    public boolean deleteIfExpired(String lease) throws IOException {
+        return LocalLease.deleteIfExpired(root.resolve(lease));
     }
 
     private static void makeDurably(Path folder) throws IOException {

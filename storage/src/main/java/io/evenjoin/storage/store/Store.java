@@ -80,5 +80,5 @@ public interface Store {
     Closeable lease(String file) throws IOException;
 
     /** Deletes a lease that nobody holds. False if it is held. */
-    boolean reap(String lease) throws IOException;
+    boolean deleteIfExpired(String lease) throws IOException;
 }

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of the commit, on every file system that it supports. {@link CommitFaultContract} adds the faults. */
 abstract class CommitContract extends PartitionContract {
-    Site site;
+    CommitFixture site;
 
     static void assertFails(ErrorCode code, String message, ThrowingCallable call) {
         assertThatThrownBy(call)
@@ -64,7 +64,7 @@ abstract class CommitContract extends PartitionContract {
                     stream.write(bytes, done, step);
                 }
             }
-            commit.publish(List.of(new DataFile(file.name(), 1, bytes.length)), Site.report(1), step -> {});
+            commit.publish(List.of(new DataFile(file.name(), 1, bytes.length)), CommitFixture.report(1), step -> {});
             try (var in = site.files().open(new Path(site.out(), file.name()))) {
                 assertThat(in.readAllBytes()).isEqualTo(bytes);
             }
@@ -75,18 +75,18 @@ abstract class CommitContract extends PartitionContract {
     void aRepeatSucceedsWithoutWork() {
         Manifest first = site.run("first", KEEP).manifest();
 
-        assertThat(site.destination().admit(Site.job("first"), KEEP)).isEqualTo(new Committed(first, true));
+        assertThat(site.destination().begin(CommitFixture.job("first"), KEEP)).isEqualTo(new Committed(first, true));
     }
 
     @Test
     void otherOptionsOrInputsAreNoRepeat() {
         site.run("first", KEEP);
-        JobDescription job = Site.job("first");
+        JobDescription job = CommitFixture.job("first");
         JobDescription changed =
                 new JobDescription(job.left(), new InputDescription("clicks", 1, 1, "another digest"), job.options());
 
         assertFails(ErrorCode.OUTPUT_EXISTS, "other options", () -> site.run("second", KEEP));
-        assertFails(ErrorCode.OUTPUT_EXISTS, "clicks", () -> site.destination().admit(changed, KEEP));
+        assertFails(ErrorCode.OUTPUT_EXISTS, "clicks", () -> site.destination().begin(changed, KEEP));
     }
 
     @Test
@@ -125,15 +125,15 @@ abstract class CommitContract extends PartitionContract {
     void refusesAnOutputThatOverlapsAnInput() {
         for (Path input : List.of(site.out(), site.root(), new Path(site.out(), "day=1/a.parquet"))) {
             assertFails(
-                    ErrorCode.BAD_OPTION, "overlaps", () -> site.destination().requireApartFrom(List.of(input)));
+                    ErrorCode.BAD_OPTION, "overlaps", () -> site.destination().requireNoOverlap(List.of(input)));
         }
-        site.destination().requireApartFrom(List.of(new Path(site.root(), "outer"), new Path("s3a://bucket/")));
+        site.destination().requireNoOverlap(List.of(new Path(site.root(), "outer"), new Path("s3a://bucket/")));
     }
 
     @Test
     void refusesAnOutputBelowAFile() throws IOException {
         site.put("file", "precious");
-        Site below = new Site(site.hadoop(), new Path(site.root(), "file"));
+        CommitFixture below = new CommitFixture(site.hadoop(), new Path(site.root(), "file"));
 
         assertFails(ErrorCode.BAD_OPTION, "file/out", () -> below.run("first", KEEP));
     }
@@ -145,9 +145,13 @@ abstract class CommitContract extends PartitionContract {
             DataFile longer = new DataFile(file.name(), 1, file.bytes() + 1);
 
             assertFails(
-                    ErrorCode.COUNTS_DISAGREE, "2 rows", () -> commit.publish(List.of(file), Site.report(2), s -> {}));
+                    ErrorCode.COUNTS_DISAGREE,
+                    "2 rows",
+                    () -> commit.publish(List.of(file), CommitFixture.report(2), s -> {}));
             assertFails(
-                    ErrorCode.COUNTS_DISAGREE, "sizes", () -> commit.publish(List.of(longer), Site.report(1), s -> {}));
+                    ErrorCode.COUNTS_DISAGREE,
+                    "sizes",
+                    () -> commit.publish(List.of(longer), CommitFixture.report(1), s -> {}));
         }
         assertThat(site.names()).isEmpty();
     }
@@ -160,7 +164,7 @@ abstract class CommitContract extends PartitionContract {
             zombie = commit.staging().filesOf("zombie");
             halfWritten = zombie.create().stream();
             List<DataFile> winners = List.of(site.write(commit, "a", "first"), site.write(commit, "b", "first"));
-            commit.publish(winners, Site.report(2), step -> tryToWrite(() -> zombie.create().stream()));
+            commit.publish(winners, CommitFixture.report(2), step -> tryToWrite(() -> zombie.create().stream()));
         }
         tryToWrite(() -> halfWritten);
 
@@ -179,7 +183,7 @@ abstract class CommitContract extends PartitionContract {
             assertFails(
                     ErrorCode.INTERRUPTED,
                     "Stop",
-                    () -> commit.publish(files, Site.report(1), step -> {
+                    () -> commit.publish(files, CommitFixture.report(1), step -> {
                         if (step == stop) {
                             Thread.currentThread().interrupt();
                             throw new EvenJoinException(ErrorCode.INTERRUPTED, "Stop.", "");
@@ -218,7 +222,7 @@ abstract class CommitContract extends PartitionContract {
 
     static final class IdleJob {
         public static void main(String[] arguments) throws IOException {
-            BeginResult job = FolderOutput.of(new Configuration(), arguments[0]).admit(Site.job("idle"), KEEP);
+            BeginResult job = FolderOutput.of(new Configuration(), arguments[0]).begin(CommitFixture.job("idle"), KEEP);
             System.out.println(((FolderCommit) job).staging().folder());
             System.in.read();
         }

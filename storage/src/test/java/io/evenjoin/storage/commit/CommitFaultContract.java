@@ -1,8 +1,8 @@
 package io.evenjoin.storage.commit;
 
+import static io.evenjoin.storage.commit.CommitFixture.NOTHING;
 import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
-import static io.evenjoin.storage.commit.Site.NOTHING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.commit.Tripwire.Fault;
+import io.evenjoin.storage.commit.FaultInjector.Fault;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
@@ -38,7 +38,7 @@ abstract class CommitFaultContract {
     }
 
     /** An empty site whose root does not exist yet. */
-    abstract Site newSite();
+    abstract CommitFixture newSite();
 
     @ParameterizedTest
     @CsvSource({
@@ -48,9 +48,9 @@ abstract class CommitFaultContract {
     void theOutcomeIsTrueAndTheSameCommandSettlesIt(Fault fault, IfExists ifExists) throws IOException {
         Set<String> seen = new HashSet<>();
         for (int call = 0; ; call++) {
-            Site site = siteFor(ifExists);
+            CommitFixture site = siteFor(ifExists);
             String before = site.read();
-            Tripwire wire = Tripwire.failing(call, fault);
+            FaultInjector wire = FaultInjector.failing(call, fault);
             Outcome outcome = run(site, wire, "new", ifExists);
             if (!wire.tripped()) {
                 break;
@@ -93,10 +93,10 @@ abstract class CommitFaultContract {
 
     /** False if the call arrived after all others. */
     private boolean delay(IfExists ifExists, int call, int arrival) throws IOException {
-        Site site = siteFor(ifExists);
+        CommitFixture site = siteFor(ifExists);
         String before = site.read();
-        Tripwire delayed = Tripwire.failing(call, Fault.DELAYED);
-        Tripwire clock = Tripwire.pausing(arrival, delayed::arrive);
+        FaultInjector delayed = FaultInjector.failing(call, Fault.DELAYED);
+        FaultInjector clock = FaultInjector.pausing(arrival, delayed::arrive);
         FolderOutput faulty = site.destination().through(delayed::around).through(clock::around);
         Outcome outcome = outcome(catchThrowable(() -> site.run(faulty, "new", ifExists)));
         delayed.dropLeases();
@@ -121,10 +121,10 @@ abstract class CommitFaultContract {
     @Test
     void aPausedSweeperThrowsAwayNothingThatItHasNotSeen() throws IOException {
         for (int call = 0; ; call++) {
-            Site site = siteFor(OVERWRITE);
+            CommitFixture site = siteFor(OVERWRITE);
             Store store = site.destination().store();
             JobFolder job = JobFolder.forNewJob(store, "out");
-            Tripwire wire = Tripwire.pausing(
+            FaultInjector wire = FaultInjector.pausing(
                     call,
                     () -> assertThatCode(() -> {
                                 store.makeFolder(job.staging());
@@ -147,9 +147,9 @@ abstract class CommitFaultContract {
     @Test
     void aJobThatCannotTellWhetherItCommittedSaysSo() throws IOException {
         int publish = indexOfCall("rename.*/result, out]");
-        Site site = siteFor(OVERWRITE);
-        Tripwire lost = Tripwire.failing(publish, Fault.ANSWER_LOST);
-        Tripwire pause = Tripwire.pausing(publish + 1, () -> {
+        CommitFixture site = siteFor(OVERWRITE);
+        FaultInjector lost = FaultInjector.failing(publish, Fault.ANSWER_LOST);
+        FaultInjector pause = FaultInjector.pausing(publish + 1, () -> {
             takeForDead(site, lost);
             site.run("later", OVERWRITE);
         });
@@ -163,8 +163,8 @@ abstract class CommitFaultContract {
     @Test
     void nothingIsCleanedUpAfterAnUnknownOutcome() throws IOException {
         int publish = indexOfCall("rename.*/result, out]");
-        Site site = siteFor(OVERWRITE);
-        Tripwire wire = Tripwire.failing(publish + 1, Fault.DISK_FULL);
+        CommitFixture site = siteFor(OVERWRITE);
+        FaultInjector wire = FaultInjector.failing(publish + 1, Fault.DISK_FULL);
 
         assertThat(run(site, wire, "new", OVERWRITE)).isEqualTo(Outcome.UNKNOWN);
         assertThat(wire.calls()).hasSize(publish + 2);
@@ -174,10 +174,10 @@ abstract class CommitFaultContract {
     void aCrashWhileSettlingACrashLosesNothingEither() throws IOException {
         int publish = indexOfCall("rename.*/result, out]");
         for (int call = 0; ; call++) {
-            Site site = siteFor(OVERWRITE);
-            run(site, Tripwire.failing(publish, Fault.CRASH), "new", OVERWRITE);
+            CommitFixture site = siteFor(OVERWRITE);
+            run(site, FaultInjector.failing(publish, Fault.CRASH), "new", OVERWRITE);
             assertThat(site.read()).isEqualTo(NOTHING);
-            Tripwire wire = Tripwire.failing(call, Fault.CRASH);
+            FaultInjector wire = FaultInjector.failing(call, Fault.CRASH);
             run(site, wire, "old", KEEP);
 
             assertThat(settle(site)).as("%s", wire.calls()).isEqualTo("old");
@@ -192,10 +192,10 @@ abstract class CommitFaultContract {
     void ofTwoRacingJobsOneWinsWhereverTheOtherIsPaused(IfExists ifExists) throws IOException {
         Set<String> winners = new HashSet<>();
         for (int call = 0; ; call++) {
-            Site site = siteFor(ifExists);
+            CommitFixture site = siteFor(ifExists);
             List<Outcome> outcomes = new ArrayList<>();
             FolderCommit rival = site.begin("rival", ifExists);
-            Tripwire wire = Tripwire.pausing(call, () -> outcomes.add(finish(site, rival)));
+            FaultInjector wire = FaultInjector.pausing(call, () -> outcomes.add(finish(site, rival)));
             outcomes.add(run(site, wire, "new", ifExists));
             if (!wire.tripped()) {
                 rival.close();
@@ -221,8 +221,8 @@ abstract class CommitFaultContract {
     @Test
     void aJobThatSawTheOldResultNeverMovesItsRivals() throws IOException {
         int setAside = indexOfCall("rename\\[out, .*");
-        Site site = siteFor(OVERWRITE);
-        Tripwire wire = Tripwire.pausing(setAside, () -> site.run("rival", OVERWRITE));
+        CommitFixture site = siteFor(OVERWRITE);
+        FaultInjector wire = FaultInjector.pausing(setAside, () -> site.run("rival", OVERWRITE));
 
         assertThat(run(site, wire, "new", OVERWRITE)).isEqualTo(Outcome.NOT_COMMITTED);
         assertThat(wire.calls().get(setAside)).startsWith("rename[out, ");
@@ -236,10 +236,10 @@ abstract class CommitFaultContract {
     void aJobThatHasLostPutsNothingIntoALaterJobsGap(IfExists ifExists) throws IOException {
         int raced = 0;
         for (int call = indexOfCall("makeRoot"); ; call++) {
-            Site site = siteFor(ifExists);
+            CommitFixture site = siteFor(ifExists);
             List<Outcome> rivals = new ArrayList<>();
             FolderCommit rival = site.begin("rival", ifExists);
-            Tripwire wire = Tripwire.pausing(call, () -> {
+            FaultInjector wire = FaultInjector.pausing(call, () -> {
                 rivals.add(finish(site, rival));
                 dieInTheGap(site);
             });
@@ -258,9 +258,9 @@ abstract class CommitFaultContract {
     @Test
     void aPausedJobThatIsTakenForDeadCanDoNoHarmWhenItWakes() throws IOException {
         for (int call = 0; ; call++) {
-            Site site = siteFor(OVERWRITE);
-            List<Tripwire> wire = new ArrayList<>();
-            wire.add(Tripwire.pausing(call, () -> takeForDead(site, wire.get(0))));
+            CommitFixture site = siteFor(OVERWRITE);
+            List<FaultInjector> wire = new ArrayList<>();
+            wire.add(FaultInjector.pausing(call, () -> takeForDead(site, wire.get(0))));
             Outcome outcome = run(site, wire.get(0), "new", OVERWRITE);
 
             assertThat(site.read()).isEqualTo(outcome == Outcome.COMMITTED ? "new" : "old");
@@ -274,7 +274,7 @@ abstract class CommitFaultContract {
     @ParameterizedTest
     @EnumSource
     void ofManyRunsOfOneJobAtOnceOneCommitsAndAllSucceed(IfExists ifExists) {
-        Site site = siteFor(ifExists);
+        CommitFixture site = siteFor(ifExists);
         List<FolderCommit> runs = atOnce(Collections.nCopies(6, "new"), word -> site.begin(word, ifExists));
         List<Committed> results = atOnce(runs, commit -> {
             try (commit) {
@@ -302,8 +302,8 @@ abstract class CommitFaultContract {
         return started.stream().map(CompletableFuture::join).toList();
     }
 
-    private Site siteFor(IfExists ifExists) {
-        Site site = newSite();
+    private CommitFixture siteFor(IfExists ifExists) {
+        CommitFixture site = newSite();
         if (ifExists == OVERWRITE) {
             site.run("old", KEEP);
         }
@@ -311,7 +311,7 @@ abstract class CommitFaultContract {
     }
 
     private List<String> callsOf(IfExists ifExists) throws IOException {
-        Tripwire wire = Tripwire.none();
+        FaultInjector wire = FaultInjector.none();
         run(siteFor(ifExists), wire, "new", ifExists);
         return wire.calls();
     }
@@ -325,12 +325,12 @@ abstract class CommitFaultContract {
     }
 
     /** What a reader sees once the next job, whatever it is, has looked at the folder. */
-    private static String settle(Site site) throws IOException {
+    private static String settle(CommitFixture site) throws IOException {
         new DeadJobCleaner(site.destination().store()).settle("out");
         return site.read();
     }
 
-    private static void takeForDead(Site site, Tripwire wire) {
+    private static void takeForDead(CommitFixture site, FaultInjector wire) {
         try {
             wire.dropLeases();
             settle(site);
@@ -339,27 +339,28 @@ abstract class CommitFaultContract {
         }
     }
 
-    private static void dieInTheGap(Site site) {
-        Tripwire wire = Tripwire.none();
+    private static void dieInTheGap(CommitFixture site) {
+        FaultInjector wire = FaultInjector.none();
         FolderCommit commit =
-                (FolderCommit) site.destination().through(wire::around).admit(Site.job("third"), OVERWRITE);
+                (FolderCommit) site.destination().through(wire::around).begin(CommitFixture.job("third"), OVERWRITE);
         List<DataFile> files = List.of(site.write(commit, "a", "third"));
-        assertThatThrownBy(() -> commit.publish(files, Site.report(1), step -> {
+        assertThatThrownBy(() -> commit.publish(files, CommitFixture.report(1), step -> {
                     if (step == CommitStep.SET_ASIDE) {
-                        throw new Tripwire.Crash();
+                        throw new FaultInjector.Crash();
                     }
                 }))
-                .isInstanceOf(Tripwire.Crash.class);
+                .isInstanceOf(FaultInjector.Crash.class);
         assertThatCode(wire::dropLeases).doesNotThrowAnyException();
     }
 
-    private static Outcome run(Site site, Tripwire wire, String word, IfExists ifExists) throws IOException {
+    private static Outcome run(CommitFixture site, FaultInjector wire, String word, IfExists ifExists)
+            throws IOException {
         Throwable failure = catchThrowable(() -> site.run(site.destination().through(wire::around), word, ifExists));
         wire.dropLeases();
         return outcome(failure);
     }
 
-    private static Outcome finish(Site site, FolderCommit rival) {
+    private static Outcome finish(CommitFixture site, FolderCommit rival) {
         try (rival) {
             return outcome(catchThrowable(() -> site.finish(rival, "rival")));
         }
@@ -369,7 +370,7 @@ abstract class CommitFaultContract {
         if (failure == null) {
             return Outcome.COMMITTED;
         }
-        if (failure instanceof Tripwire.Crash) {
+        if (failure instanceof FaultInjector.Crash) {
             return Outcome.CRASHED;
         }
         if (failure instanceof EvenJoinException e && e.code() == ErrorCode.COMMIT_UNKNOWN) {

@@ -56,8 +56,8 @@ class HdfsCommitTest extends CommitContract {
     }
 
     @Override
-    Site newSite() {
-        return new Site(hadoop, new Path(cluster.getURI() + "/" + UUID.randomUUID() + "/a b%20c"));
+    CommitFixture newSite() {
+        return new CommitFixture(hadoop, new Path(cluster.getURI() + "/" + UUID.randomUUID() + "/a b%20c"));
     }
 
     @Test
@@ -76,7 +76,7 @@ class HdfsCommitTest extends CommitContract {
     void aWriteFailsOnTooFewDataNodes() {
         Configuration demanding = new Configuration(hadoop);
         demanding.setInt(ReplicaCheck.SETTING, DATA_NODES + 1);
-        Site small = new Site(demanding, site.root());
+        CommitFixture small = new CommitFixture(demanding, site.root());
 
         assertFails(ErrorCode.TOO_FEW_MACHINES, "on 3 of the 4 data nodes", () -> small.run("first", KEEP));
     }
@@ -93,7 +93,7 @@ class HdfsCommitTest extends CommitContract {
             assertFails(
                     ErrorCode.TOO_FEW_MACHINES,
                     file.name(),
-                    () -> commit.publish(List.of(file), Site.report(1), step -> {}));
+                    () -> commit.publish(List.of(file), CommitFixture.report(1), step -> {}));
         }
         assertThat(site.names()).isEmpty();
     }
@@ -114,7 +114,7 @@ class HdfsCommitTest extends CommitContract {
                     firstBlock(commit.staging().folder(), files.get(0)).getLocations().length > 1; ) {
                 assertThat(patience.pause()).isTrue();
             }
-            commit.publish(files, Site.report(2), step -> {});
+            commit.publish(files, CommitFixture.report(2), step -> {});
 
             assertThat(firstBlock("out", files.get(0)).getBlock()).isNotEqualTo(block.getBlock());
         }
@@ -128,12 +128,12 @@ class HdfsCommitTest extends CommitContract {
         cluster.getNewFileSystemInstance(0).create(lease);
 
         assertThat(Store.at(hdfs.getUri().resolve("/"), hdfs::getConf)
-                        .reap(lease.toUri().getPath()))
+                        .deleteIfExpired(lease.toUri().getPath()))
                 .isFalse();
         cluster.setLeasePeriod(-1, Long.MAX_VALUE);
         try {
             assertThat(Store.at(hdfs.getUri().resolve("/"), hdfs::getConf)
-                            .reap(lease.toUri().getPath()))
+                            .deleteIfExpired(lease.toUri().getPath()))
                     .isTrue();
         } finally {
             cluster.setLeasePeriod(60_000, Long.MAX_VALUE);

@@ -5,7 +5,7 @@ import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.storage.commit.Tripwire.Fault;
+import io.evenjoin.storage.commit.FaultInjector.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -22,8 +22,8 @@ class LocalCommitTest extends CommitContract {
     static java.nio.file.Path scratch;
 
     @Override
-    Site newSite() {
-        return new Site(HADOOP, new Path(scratch + "/" + UUID.randomUUID() + "/a b%20c"));
+    CommitFixture newSite() {
+        return new CommitFixture(HADOOP, new Path(scratch + "/" + UUID.randomUUID() + "/a b%20c"));
     }
 
     @Override
@@ -53,7 +53,7 @@ class LocalCommitTest extends CommitContract {
         site.run("old", KEEP);
         Path link = new Path(link().toString());
 
-        assertFails(ErrorCode.BAD_OPTION, "overlaps", () -> site.destination().requireApartFrom(List.of(link)));
+        assertFails(ErrorCode.BAD_OPTION, "overlaps", () -> site.destination().requireNoOverlap(List.of(link)));
     }
 
     @Test

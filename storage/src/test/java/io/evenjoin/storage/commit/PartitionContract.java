@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.commit.Tripwire.Fault;
+import io.evenjoin.storage.commit.FaultInjector.Fault;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -53,8 +53,8 @@ abstract class PartitionContract extends CommitFaultContract {
     private void overwriteUnder(Fault fault) throws IOException {
         Set<List<String>> seen = new HashSet<>();
         for (int call = 0; ; call++) {
-            Site site = siteWithOld();
-            Tripwire wire = Tripwire.failing(call, fault);
+            CommitFixture site = siteWithOld();
+            FaultInjector wire = FaultInjector.failing(call, fault);
             FolderOutput faulty = site.destination().replacingPartitions().through(wire::around);
             Throwable failure = catchThrowable(() -> commit(faulty, OVERWRITE, NEW));
             wire.dropLeases();
@@ -77,8 +77,8 @@ abstract class PartitionContract extends CommitFaultContract {
     private void appendUnder(Fault fault) throws IOException {
         Set<List<String>> seen = new HashSet<>();
         for (int call = 0; ; call++) {
-            Site site = siteWithOld();
-            Tripwire wire = Tripwire.failing(call, fault);
+            CommitFixture site = siteWithOld();
+            FaultInjector wire = FaultInjector.failing(call, fault);
             Throwable failure = append(site, wire);
 
             List<String> visible = visible(site, "out");
@@ -87,7 +87,7 @@ abstract class PartitionContract extends CommitFaultContract {
                 assertThat(visible).as("%s", wire.calls()).isEqualTo(failure == null ? ALL : OLD);
             }
             if (!visible.equals(ALL)) {
-                assertThat(append(site, Tripwire.none())).isNull();
+                assertThat(append(site, FaultInjector.none())).isNull();
             } else if (wire.tripped()) {
                 new DeadJobCleaner(inside(site).store()).sweep();
             }
@@ -106,9 +106,9 @@ abstract class PartitionContract extends CommitFaultContract {
     @Test
     void aCrashWhileRollingAnAppendBackLeavesTheRestToTheNextJob() throws IOException {
         for (int call = 0; ; call++) {
-            Site site = siteWithOld();
+            CommitFixture site = siteWithOld();
             dieHalfwayThroughAnAppend(site).dropLeases();
-            Tripwire wire = Tripwire.failing(call, Fault.CRASH);
+            FaultInjector wire = FaultInjector.failing(call, Fault.CRASH);
             Throwable unused = catchThrowable(
                     () -> new DeadJobCleaner(wire.around(inside(site).store())).sweep());
             new DeadJobCleaner(inside(site).store()).sweep();
@@ -124,10 +124,10 @@ abstract class PartitionContract extends CommitFaultContract {
     /** On HDFS, a lease outlives a driver on another machine by a minute. */
     @Test
     void anAppendWaitsUntilItsDeadPredecessorIsRolledBack() throws IOException {
-        Site site = siteWithOld();
-        Tripwire dead = dieHalfwayThroughAnAppend(site);
+        CommitFixture site = siteWithOld();
+        FaultInjector dead = dieHalfwayThroughAnAppend(site);
         int longAfterItsUsualEnd = callsOfAnAppend().size() + 10;
-        Tripwire rerun = Tripwire.pausing(
+        FaultInjector rerun = FaultInjector.pausing(
                 longAfterItsUsualEnd, () -> assertThatCode(dead::dropLeases).doesNotThrowAnyException());
 
         assertThat(append(site, rerun)).isNull();
@@ -136,7 +136,7 @@ abstract class PartitionContract extends CommitFaultContract {
 
     @Test
     void anOverwriteReplacesADeadAppendWithAllElse() throws IOException {
-        Site site = siteWithOld();
+        CommitFixture site = siteWithOld();
         dieHalfwayThroughAnAppend(site).dropLeases();
         commit(site.destination().replacingPartitions(), OVERWRITE, NEW);
 
@@ -146,7 +146,7 @@ abstract class PartitionContract extends CommitFaultContract {
 
     @Test
     void aPartitionedTableIsReplacedOnlyByThoseWhoMay() throws IOException {
-        Site site = siteWithOld();
+        CommitFixture site = siteWithOld();
         assertThatThrownBy(() -> site.run("flat", OVERWRITE)).hasMessageContaining("holds day=1");
 
         site.put("out/day=1/notes.txt", "old");
@@ -156,56 +156,57 @@ abstract class PartitionContract extends CommitFaultContract {
 
     @Test
     void aPartitionedResultCountsAsARepeat() {
-        Site site = siteWithOld();
+        CommitFixture site = siteWithOld();
 
-        assertThat(site.destination().admit(Site.job(OLD.toString()), KEEP)).isInstanceOf(Committed.class);
+        assertThat(site.destination().begin(CommitFixture.job(OLD.toString()), KEEP))
+                .isInstanceOf(Committed.class);
     }
 
-    private Site siteWithOld() {
-        Site site = newSite();
+    private CommitFixture siteWithOld() {
+        CommitFixture site = newSite();
         commit(site.destination(), KEEP, OLD);
         return site;
     }
 
-    private static FolderOutput inside(Site site) {
+    private static FolderOutput inside(CommitFixture site) {
         return FolderOutput.of(site.hadoop(), site.out() + "/" + AppendOutput.NAME);
     }
 
     /** Returns its failure, if any, after its process has ended. */
-    private static Throwable append(Site site, Tripwire wire) throws IOException {
+    private static Throwable append(CommitFixture site, FaultInjector wire) throws IOException {
         Throwable failure = appendAndKeepLease(site, wire);
         wire.dropLeases();
         return failure;
     }
 
-    private static Throwable appendAndKeepLease(Site site, Tripwire wire) {
+    private static Throwable appendAndKeepLease(CommitFixture site, FaultInjector wire) {
         Output output = new AppendOutput(site.destination(), inside(site).through(wire::around));
         return catchThrowable(() -> commit(output, KEEP, NEW));
     }
 
     private List<String> callsOfAnAppend() throws IOException {
-        Tripwire wire = Tripwire.none();
+        FaultInjector wire = FaultInjector.none();
         assertThat(append(siteWithOld(), wire)).isNull();
         return wire.calls();
     }
 
     /** After the new folder's rename, and before the file's. */
-    private Tripwire dieHalfwayThroughAnAppend(Site site) throws IOException {
+    private FaultInjector dieHalfwayThroughAnAppend(CommitFixture site) throws IOException {
         int lastMove = callsOfAnAppend().indexOf("exists[day=3]") + 2;
-        Tripwire wire = Tripwire.failing(lastMove, Fault.CRASH);
-        assertThat(appendAndKeepLease(site, wire)).isInstanceOf(Tripwire.Crash.class);
+        FaultInjector wire = FaultInjector.failing(lastMove, Fault.CRASH);
+        assertThat(appendAndKeepLease(site, wire)).isInstanceOf(FaultInjector.Crash.class);
         assertThat(visible(site, "out")).hasSize(ALL.size() - 1);
         return wire;
     }
 
     private static boolean isUnknown(Throwable failure) {
-        return failure instanceof Tripwire.Crash
+        return failure instanceof FaultInjector.Crash
                 || (failure instanceof EvenJoinException e && e.code() == ErrorCode.COMMIT_UNKNOWN);
     }
 
     /** @param contents for each file, its folder, a space and its text */
     private static void commit(Output output, IfExists ifExists, List<String> contents) {
-        try (PendingCommit commit = (PendingCommit) output.admit(Site.job(contents.toString()), ifExists)) {
+        try (PendingCommit commit = (PendingCommit) output.begin(CommitFixture.job(contents.toString()), ifExists)) {
             var source = commit.staging().filesOf(FileKind.PLAIN, "task");
             List<DataFile> files = new ArrayList<>();
             for (String content : contents) {
@@ -216,18 +217,18 @@ abstract class PartitionContract extends CommitFaultContract {
                 }
                 files.add(new DataFile(file.name(), 1, folderAndText[1].length()).in(folderAndText[0]));
             }
-            commit.publish(files, Site.report(files.size()), step -> {});
+            commit.publish(files, CommitFixture.report(files.size()), step -> {});
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static FileStatus[] hidden(Site site) throws IOException {
+    private static FileStatus[] hidden(CommitFixture site) throws IOException {
         return site.files().listStatus(site.out(), path -> path.getName().startsWith("."));
     }
 
     /** What a reader of Parquet finds, in the form that {@link #commit} takes. */
-    private static List<String> visible(Site site, String folder) throws IOException {
+    private static List<String> visible(CommitFixture site, String folder) throws IOException {
         List<String> contents = new ArrayList<>();
         Path path = new Path(site.root(), folder);
         for (FileStatus child : site.files().exists(path) ? site.files().listStatus(path) : new FileStatus[0]) {

@@ -33,7 +33,7 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 
 /** A sample's files, as two readers that share nothing with the writer see them. */
-record ReadBack(Sample sample, Path folder, List<DataFile> files) {
+record ReadBack(SampleResult sample, Path folder, List<DataFile> files) {
     void assertExact() throws IOException, SQLException {
         Map<List<String>, Long> expected = sample.expectedRows();
         assertSame("parquet-java", readWithParquetJava(), expected);
@@ -105,7 +105,7 @@ record ReadBack(Sample sample, Path folder, List<DataFile> files) {
 
     /** Bounds are exact, but for long binaries, which may be cut, and zeros, which stand for both signs. */
     private <T extends Comparable<T>> void assertStatistics(Statistics<T> statistics, List<Group> records, int field) {
-        Kind kind = sample.fields.get(field).kind();
+        ColumnKind kind = sample.fields.get(field).kind();
         List<Object> entries = new ArrayList<>();
         records.forEach(row -> addEntries(kind, row, field, entries));
         @SuppressWarnings("unchecked")
@@ -132,7 +132,7 @@ record ReadBack(Sample sample, Path folder, List<DataFile> files) {
         }
     }
 
-    private static void addEntries(Kind kind, Group row, int field, List<Object> entries) {
+    private static void addEntries(ColumnKind kind, Group row, int field, List<Object> entries) {
         if (row.getFieldRepetitionCount(field) == 0) {
             entries.add(null);
             return;
@@ -150,7 +150,7 @@ record ReadBack(Sample sample, Path folder, List<DataFile> files) {
                     entries.add(null);
                 }
                 for (int i = 0; i < list.getFieldRepetitionCount(0); i++) {
-                    addEntries(Kind.INT, list.getGroup(0, i), 0, entries);
+                    addEntries(ColumnKind.INT, list.getGroup(0, i), 0, entries);
                 }
             }
         }

@@ -32,7 +32,7 @@ class ResultWriterTest {
 
     @Test
     void aGiantTileCostsItsChunksAndIsDealtIntoBoundedFiles() throws IOException {
-        Sample sample = distinct(50_000, Kind.LONG, Kind.INT, Kind.DOUBLE);
+        SampleResult sample = distinct(50_000, ColumnKind.LONG, ColumnKind.INT, ColumnKind.DOUBLE);
         sample.addTile(100_000, 30_000, random);
 
         ReadBack result = write(sample);
@@ -45,12 +45,12 @@ class ResultWriterTest {
 
     @Test
     void aLargeBlockOfEveryKindReadsBack() throws Exception {
-        List<Sample.Field> fields = new ArrayList<>();
-        for (Kind kind : Kind.values()) {
-            fields.add(Sample.distinct(kind, LEFT, 700));
-            fields.add(Sample.distinct(kind, RIGHT, 700));
+        List<SampleResult.Field> fields = new ArrayList<>();
+        for (ColumnKind kind : ColumnKind.values()) {
+            fields.add(SampleResult.distinct(kind, LEFT, 700));
+            fields.add(SampleResult.distinct(kind, RIGHT, 700));
         }
-        Sample sample = new Sample(fields);
+        SampleResult sample = new SampleResult(fields);
         sample.addTile(600, 80, random);
         WriterLimits limits = new WriterLimits(MIB, 4096, 8192, 4 * MIB, 1 << 16, 1 << 16, 1 << 30);
 
@@ -62,7 +62,7 @@ class ResultWriterTest {
 
     @Test
     void smallTilesShareRowGroups() throws IOException {
-        Sample sample = distinct(1000, Kind.LONG, Kind.STRING);
+        SampleResult sample = distinct(1000, ColumnKind.LONG, ColumnKind.STRING);
         for (int i = 0; i < 100; i++) {
             sample.addTile(100, 100, random);
         }
@@ -73,14 +73,14 @@ class ResultWriterTest {
     @Test
     void eachColumnGetsTheEncodingThatSuitsIt() throws Exception {
         int rows = 20_000;
-        Sample sample = new Sample(List.of(
+        SampleResult sample = new SampleResult(List.of(
                 field(
-                        Kind.LONG,
+                        ColumnKind.LONG,
                         IntStream.range(0, rows).mapToObj(row -> "" + row * 7L).toList()),
                 field(
-                        Kind.STRING,
+                        ColumnKind.STRING,
                         random.ints(rows, 0, 50).mapToObj(n -> "country " + n).toList()),
-                Sample.distinct(Kind.DOUBLE, LEFT, rows)));
+                SampleResult.distinct(ColumnKind.DOUBLE, LEFT, rows)));
         sample.addPairs(IntStream.range(0, rows).toArray(), new int[rows]);
 
         ReadBack result = write(sample);
@@ -95,7 +95,7 @@ class ResultWriterTest {
 
     @Test
     void valuesOfSeveralMegabytesReadBack() throws Exception {
-        Sample sample = fat(3, 5 * MIB);
+        SampleResult sample = fat(3, 5 * MIB);
         sample.addPairs(new int[] {0, 1, 1, -1, 2}, new int[] {0, 1, 2, 2, -1});
         sample.addTile(2, 2, random);
 
@@ -104,7 +104,7 @@ class ResultWriterTest {
 
     @Test
     void aFatPartnerOfAHotKeyIsNotStoredForEachRow() throws IOException {
-        Sample sample = fat(2, MIB);
+        SampleResult sample = fat(2, MIB);
         sample.addPairs(new int[] {0, 1}, new int[] {0, 1});
         for (int piece = 0; piece < 4; piece++) {
             sample.addPairs(new int[64], random.ints(64, 0, 2).toArray());
@@ -115,9 +115,9 @@ class ResultWriterTest {
 
     @Test
     void thousandsOfColumnsReadBack() throws Exception {
-        Kind[] kinds = new Kind[1000];
-        Arrays.setAll(kinds, i -> Kind.values()[i % Kind.values().length]);
-        Sample sample = distinct(20, kinds);
+        ColumnKind[] kinds = new ColumnKind[1000];
+        Arrays.setAll(kinds, i -> ColumnKind.values()[i % ColumnKind.values().length]);
+        SampleResult sample = distinct(20, kinds);
         sample.addPairs(
                 random.ints(30, -1, 20).toArray(), random.ints(30, -1, 20).toArray());
         sample.addTile(3, 4, random);
@@ -135,18 +135,18 @@ class ResultWriterTest {
 
     @Test
     void noPieceMakesNoFileButAnEmptyResultCanHaveOne() throws Exception {
-        Sample sample = distinct(1, Kind.values());
+        SampleResult sample = distinct(1, ColumnKind.values());
         assertThat(write(sample).files()).isEmpty();
         assertThat(folder).isEmptyDirectory();
 
-        DataFile empty = ResultWriter.writeEmpty(sample.layout(), Sample.filesIn(folder));
+        DataFile empty = ResultWriter.writeEmpty(sample.layout(), SampleResult.filesIn(folder));
 
         new ReadBack(sample, folder, List.of(empty)).assertExact();
     }
 
     @Test
     void aFileThatCannotBeMadeDurableFailsTheAttempt() {
-        Sample sample = distinct(10, Kind.LONG);
+        SampleResult sample = distinct(10, ColumnKind.LONG);
         sample.addTile(2, 2, random);
         OutputStream failing = new OutputStream() {
             @Override
@@ -168,28 +168,29 @@ class ResultWriterTest {
                 .hasMessageContaining("No space left");
     }
 
-    private ReadBack write(Sample sample) throws IOException {
+    private ReadBack write(SampleResult sample) throws IOException {
         return new ReadBack(sample, folder, sample.write(folder, sample.layout().limits()));
     }
 
     /** Each kind on both sides. */
-    private static Sample distinct(int rows, Kind... kinds) {
-        return new Sample(Arrays.stream(Side.values())
-                .flatMap(side -> Arrays.stream(kinds).map(kind -> Sample.distinct(kind, side, rows)))
+    private static SampleResult distinct(int rows, ColumnKind... kinds) {
+        return new SampleResult(Arrays.stream(Side.values())
+                .flatMap(side -> Arrays.stream(kinds).map(kind -> SampleResult.distinct(kind, side, rows)))
                 .toList());
     }
 
-    private Sample fat(int rows, int valueBytes) {
+    private SampleResult fat(int rows, int valueBytes) {
         List<String> values = new ArrayList<>();
         byte[] value = new byte[valueBytes];
         for (int row = 0; row < rows; row++) {
             random.nextBytes(value);
             values.add(HexFormat.of().formatHex(value));
         }
-        return new Sample(List.of(field(Kind.BINARY, values), Sample.distinct(Kind.INT, RIGHT, rows)));
+        return new SampleResult(
+                List.of(field(ColumnKind.BINARY, values), SampleResult.distinct(ColumnKind.INT, RIGHT, rows)));
     }
 
-    private static Sample.Field field(Kind kind, List<String> values) {
-        return new Sample.Field(kind, LEFT, values);
+    private static SampleResult.Field field(ColumnKind kind, List<String> values) {
+        return new SampleResult.Field(kind, LEFT, values);
     }
 }

@@ -17,7 +17,7 @@ class RoundTripTest {
     @MethodSource("seeds")
     void readersSeeTheRowsThatThePiecesStandFor(int seed, @TempDir Path folder) throws Exception {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
-        Sample sample = Sample.random(random);
+        SampleResult sample = SampleResult.random(random);
         new ReadBack(sample, folder, sample.write(folder, randomLimits(random))).assertExact();
     }
 

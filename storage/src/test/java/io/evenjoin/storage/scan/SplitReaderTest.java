@@ -158,7 +158,7 @@ class SplitReaderTest {
                 input,
                 hadoop,
                 footer -> Optional.of(new FileRows(input, footer.rowGroupRows()))
-                        .filter(rows -> COLUMNS.stream().allMatch(footer::offers)));
+                        .filter(rows -> COLUMNS.stream().allMatch(footer::canRead)));
         return Splits.even(file.stream().toList(), tasks).stream()
                 .flatMap(split -> read(split).stream())
                 .toList();

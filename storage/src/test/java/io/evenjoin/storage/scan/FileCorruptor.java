@@ -21,7 +21,7 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 
 /** Damages a Parquet file: blindly, as a disk would, or by forging its footer and headers so that they still parse. */
-final class Vandal {
+final class FileCorruptor {
     private static final int TAIL_BYTES = 8;
     private static final long[] EXTREMES = {0, -1, 1 << 24, 1_500_000_000, Integer.MAX_VALUE, Long.MAX_VALUE};
     /** The number 2^31 - 1, a list of 60 million structs, and structs within structs. */
@@ -45,7 +45,7 @@ final class Vandal {
     private final int footerStart;
     private String forgery = "";
 
-    Vandal(Random random, byte[] intact) {
+    FileCorruptor(Random random, byte[] intact) {
         this.random = random;
         this.intact = intact;
         int tail = intact.length - TAIL_BYTES;

@@ -6,4 +6,4 @@ package io.evenjoin.storage.parquet;
  * @param stages how many stages it is expected to take; one means exactly one
  * @param pageBytes the most that a page takes before compression, unless one stage alone is more
  */
-record ChunkShape(int stages, int pageBytes) {}
+record ColumnChunkSpec(int stages, int pageBytes) {}

@@ -17,7 +17,7 @@ import org.apache.parquet.example.data.Group;
 import org.apache.parquet.io.api.RecordConsumer;
 
 /** The kinds of column that the tests write. Each value is handled as its text, and a null as {@code null}. */
-enum Kind {
+enum ColumnKind {
     BOOLEAN("boolean %s;", "%s::INTEGER"),
     INT("int32 %s;", "%s"),
     LONG("int64 %s;", "%s"),
@@ -33,7 +33,7 @@ enum Kind {
     final String parquetType;
     final String duckDbText;
 
-    Kind(String parquetType, String duckDbText) {
+    ColumnKind(String parquetType, String duckDbText) {
         this.parquetType = "optional " + parquetType;
         this.duckDbText = duckDbText;
     }

@@ -8,13 +8,13 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.PrimitiveType;
 
 /** Finds each stage's least and greatest value; parquet-java merges and truncates them by the type's rules. */
-final class ChunkStatistics {
+final class ColumnChunkStatistics {
     private static final int MAX_BOUND_BYTES = 64;
 
     private final Statistics<?> bounds;
     private boolean sawNaN;
 
-    ChunkStatistics(PrimitiveType type) {
+    ColumnChunkStatistics(PrimitiveType type) {
         bounds = Statistics.createStats(type);
     }
 

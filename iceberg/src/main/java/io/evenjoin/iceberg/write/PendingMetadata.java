@@ -25,18 +25,18 @@ import org.apache.iceberg.io.FileIO;
  *
  * @param base the metadata to replace, if the table exists
  */
-record Proposal(BaseTransaction transaction, Optional<TableMetadata> base) {
-    static Proposal toCreate(Catalog catalog, TableIdentifier name, Schema schema) {
-        return new Proposal((BaseTransaction) catalog.newCreateTableTransaction(name, schema), Optional.empty());
+record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base) {
+    static PendingMetadata toCreate(Catalog catalog, TableIdentifier name, Schema schema) {
+        return new PendingMetadata((BaseTransaction) catalog.newCreateTableTransaction(name, schema), Optional.empty());
     }
 
     /** Keeps the table's history and properties, and the ids of the columns whose names stay. */
-    static Proposal toReplace(Table table, Schema schema) {
+    static PendingMetadata toReplace(Table table, Schema schema) {
         TableOperations operations = ((HasTableOperations) table).operations();
         TableMetadata base = operations.current();
         TableMetadata empty = base.buildReplacement(
                 schema, PartitionSpec.unpartitioned(), SortOrder.unsorted(), base.location(), Map.of());
-        return new Proposal(
+        return new PendingMetadata(
                 (BaseTransaction) Transactions.replaceTableTransaction(table.name(), operations, empty),
                 Optional.of(base));
     }

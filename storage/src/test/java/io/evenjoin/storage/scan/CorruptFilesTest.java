@@ -10,9 +10,9 @@ import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.scan.FileCorruptor.Damage;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
-import io.evenjoin.storage.scan.Vandal.Damage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -44,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
  * A damaged file is refused, declined or read right, in little time and memory. Values may differ only where no
  * reader could tell: in a file without checksums, or if the damage made another valid file. {@code -Dseed=N -Dcases=N} runs other cases.
  */
-class HostileFilesTest {
+class CorruptFilesTest {
     private static final long SEED = Long.getLong("seed", 1);
     private static final int CASES = Integer.getInteger("cases", 3000);
     private static final int CASES_PER_FILE = 100;
@@ -80,7 +80,7 @@ class HostileFilesTest {
             assertThat(read(2)).contains(TRUTH);
             for (int number = first; number < first + CASES_PER_FILE; number++) {
                 Damage damage = Damage.values()[number % Damage.values().length];
-                Vandal vandal = new Vandal(random, intact);
+                FileCorruptor vandal = new FileCorruptor(random, intact);
                 Files.write(file(), vandal.inflict(damage));
                 String outcome = measuredOutcome(1 + random.nextInt(4), checksums);
                 outcomes.merge(outcome, 1, Integer::sum);
@@ -158,7 +158,7 @@ class HostileFilesTest {
                         input,
                         hadoop,
                         footer -> Optional.of(new FileRows(input, footer.rowGroupRows()))
-                                .filter(rows -> COLUMNS.stream().allMatch(footer::offers)))
+                                .filter(rows -> COLUMNS.stream().allMatch(footer::canRead)))
                 .map(file -> Splits.even(List.of(file), tasks).stream()
                         .flatMap(split -> read(split).stream())
                         .toList());

@@ -36,14 +36,14 @@ import scala.collection.immutable.Map$;
 import scala.collection.immutable.Seq;
 
 /** A snapshot that is no more than a list of Parquet files, and so can go to the engine's own, faster reader. */
-final class PlainFiles implements FileIndex, VersionedRelation {
+final class ParquetFileIndex implements FileIndex, VersionedRelation {
     private static final Set<TypeID> NEEDS_CONVERSION = Set.of(TypeID.UUID, TypeID.FIXED);
     private static final String ON_DISK_OR_HDFS = "(/|file:|hdfs:).*";
 
     private final PinnedTable table;
     private final FileStatus[] files;
 
-    private PlainFiles(PinnedTable table, Configuration hadoop) {
+    private ParquetFileIndex(PinnedTable table, Configuration hadoop) {
         this.table = table;
         this.files = table.files().stream().map(file -> status(file, hadoop)).toArray(FileStatus[]::new);
     }
@@ -51,8 +51,8 @@ final class PlainFiles implements FileIndex, VersionedRelation {
     /** Whether a reader that goes by names, and knows nothing of deletes, finds just the table's rows. */
     static boolean suffice(PinnedTable table) {
         List<NestedField> columns = table.schema().columns();
-        if (!columns.stream().allMatch(PlainFiles::isPlain)
-                || !table.files().stream().allMatch(PlainFiles::isPlain)) {
+        if (!columns.stream().allMatch(ParquetFileIndex::isPlain)
+                || !table.files().stream().allMatch(ParquetFileIndex::isPlain)) {
             return false;
         }
         MessageType expected = ParquetSchemaUtil.convert(table.schema(), "table");
@@ -65,7 +65,7 @@ final class PlainFiles implements FileIndex, VersionedRelation {
 
     static BaseRelation relation(SparkSession spark, PinnedTable table) {
         return new HadoopFsRelation(
-                new PlainFiles(table, spark.sessionState().newHadoopConf()),
+                new ParquetFileIndex(table, spark.sessionState().newHadoopConf()),
                 new StructType(),
                 ColumnTypes.toSpark(table.schema()),
                 Option.empty(),

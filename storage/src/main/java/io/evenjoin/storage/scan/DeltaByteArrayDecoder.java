@@ -5,7 +5,7 @@ import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 import java.util.Arrays;
 
 /** Each value as the length of the prefix that it shares with the one before, and the rest of its bytes. */
-final class PrefixDecoder implements Decoder {
+final class DeltaByteArrayDecoder implements Decoder {
     /** A small page can stand for many copies of one huge prefix. */
     private static final int MAX_PREFIX_BYTES_AT_ONCE = 16 << 20;
 
@@ -15,7 +15,7 @@ final class PrefixDecoder implements Decoder {
     private byte[] bytes = new byte[SLACK_BYTES];
     private long previous;
 
-    PrefixDecoder(Cursor page, int rows) {
+    DeltaByteArrayDecoder(ByteCursor page, int rows) {
         longestPrefixBytes = new DeltaDecoder(page.fork(), Integer.SIZE).largest(rows);
         prefixLengths = DeltaDecoder.take(page);
         suffixes = new DeltaLengthDecoder(page);

@@ -23,14 +23,14 @@ import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 
 /** A table's live rows as a local Parquet folder, for a reader that knows no Iceberg. Spark takes no part. */
-public final class PlainCopy {
+public final class ParquetExport {
     /** The footer's length, then the magic number. */
     private static final int TAIL_BYTES = 8;
 
-    private PlainCopy() {}
+    private ParquetExport() {}
 
     public static void write(PinnedTable table, Path folder) throws IOException {
-        LiveRows rows = table.rows();
+        LiveRowReader rows = table.rows();
         Schema schema = table.schema();
         IntStream.range(0, table.files().size())
                 .parallel()

@@ -26,7 +26,7 @@ import org.apache.hadoop.fs.Path;
  * A folder in which toy jobs commit to "out". A job is known by a word, which each of its two files holds. The site is
  * read through Hadoop's own file systems, and shares no code with the commit.
  */
-record Site(Configuration hadoop, Path root) {
+record CommitFixture(Configuration hadoop, Path root) {
     static final String NOTHING = "nothing";
 
     static JobDescription job(String word) {
@@ -48,7 +48,7 @@ record Site(Configuration hadoop, Path root) {
     }
 
     FolderCommit begin(String word, IfExists ifExists) {
-        return (FolderCommit) destination().admit(job(word), ifExists);
+        return (FolderCommit) destination().begin(job(word), ifExists);
     }
 
     Committed run(String word, IfExists ifExists) {
@@ -56,7 +56,7 @@ record Site(Configuration hadoop, Path root) {
     }
 
     Committed run(FolderOutput destination, String word, IfExists ifExists) {
-        BeginResult admission = destination.admit(job(word), ifExists);
+        BeginResult admission = destination.begin(job(word), ifExists);
         if (admission instanceof Committed earlier) {
             return earlier;
         }

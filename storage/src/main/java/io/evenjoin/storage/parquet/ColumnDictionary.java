@@ -1,7 +1,7 @@
 package io.evenjoin.storage.parquet;
 
 /** The values that a column chunk's ids stand for. */
-interface ChunkDictionary {
+interface ColumnDictionary {
     /** Fills in each value's id, and adds the entries that this takes. */
     void lookUp(PlainValues values, int[] ids);
 

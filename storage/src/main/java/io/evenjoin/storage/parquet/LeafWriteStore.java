@@ -7,7 +7,7 @@ import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.io.api.Binary;
 
 /** Lets parquet-java work out the levels of nested values, and catches them in leaves before it would encode them. */
-record LeafStore(List<LeafBuffer> leaves) implements ColumnWriteStore {
+record LeafWriteStore(List<LeafBuffer> leaves) implements ColumnWriteStore {
     @Override
     public ColumnWriter getColumnWriter(ColumnDescriptor path) {
         return leaves.stream()

@@ -14,7 +14,7 @@ import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Lets something happen at the n-th call that a job makes to its store, so that a test can try every n. */
-final class Tripwire {
+final class FaultInjector {
     /** The job's process is gone: no handler of its own can catch this and clean up. */
     static final class Crash extends Error {
         private static final long serialVersionUID = 1;
@@ -41,22 +41,22 @@ final class Tripwire {
     private final List<Closeable> leases = new ArrayList<>();
     private final List<ThrowingCallable> underWay = new ArrayList<>();
 
-    private Tripwire(int fatalCall, Fault fault, Runnable meanwhile) {
+    private FaultInjector(int fatalCall, Fault fault, Runnable meanwhile) {
         this.fatalCall = fatalCall;
         this.fault = fault;
         this.meanwhile = meanwhile;
     }
 
-    static Tripwire failing(int call, Fault fault) {
-        return new Tripwire(call, fault, () -> {});
+    static FaultInjector failing(int call, Fault fault) {
+        return new FaultInjector(call, fault, () -> {});
     }
 
-    static Tripwire none() {
+    static FaultInjector none() {
         return failing(Integer.MAX_VALUE, Fault.NONE);
     }
 
-    static Tripwire pausing(int call, Runnable meanwhile) {
-        return new Tripwire(call, Fault.NONE, meanwhile);
+    static FaultInjector pausing(int call, Runnable meanwhile) {
+        return new FaultInjector(call, Fault.NONE, meanwhile);
     }
 
     /** Lets a delayed call take effect. Nobody hears whether it succeeds. */

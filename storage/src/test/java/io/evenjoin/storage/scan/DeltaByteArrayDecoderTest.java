@@ -9,7 +9,7 @@ import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-class PrefixDecoderTest {
+class DeltaByteArrayDecoderTest {
     /** A block of 2^31 - 1 values in one miniblock, as many values in all, and nothing but zeros. */
     private static final String BILLIONS_OF_ZEROS = "ffffffff07" + "01" + "ffffffff07" + "00" + "00" + "00";
 
@@ -19,8 +19,8 @@ class PrefixDecoderTest {
         byte[] page = HexFormat.of().parseHex(BILLIONS_OF_ZEROS.repeat(2));
         long[] values = {-1};
         for (int pages = 0; pages < 1000; pages++) {
-            Cursor input = new Cursor(Arrays.copyOf(page, page.length + SLACK_BYTES), 0, page.length);
-            new PrefixDecoder(input, 1).read(values, 1);
+            ByteCursor input = new ByteCursor(Arrays.copyOf(page, page.length + SLACK_BYTES), 0, page.length);
+            new DeltaByteArrayDecoder(input, 1).read(values, 1);
             assertThat(ByteRange.length(values[0])).isZero();
         }
     }

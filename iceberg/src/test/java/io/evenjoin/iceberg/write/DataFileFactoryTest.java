@@ -18,7 +18,7 @@ import org.apache.parquet.schema.MessageType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class FootersTest {
+class DataFileFactoryTest {
     private static final MessageType SCHEMA = ParquetSchemaUtil.convert(
             new Schema(optional(1, "id", Types.LongType.get()), optional(2, "score", Types.DoubleType.get())), "rows");
 
@@ -38,7 +38,7 @@ class FootersTest {
                 Files.localInput(folder.resolve("rows.parquet").toFile()));
 
         assertThat(footer.getBlocks()).hasSize(2);
-        assertThat(Footers.metrics(footer, MetricsConfig.getDefault()).upperBounds())
+        assertThat(DataFileFactory.metrics(footer, MetricsConfig.getDefault()).upperBounds())
                 .containsOnlyKeys(1);
     }
 }

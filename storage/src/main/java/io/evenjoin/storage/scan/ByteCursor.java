@@ -5,24 +5,24 @@ import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 import io.evenjoin.core.batch.Words;
 
 /** A position in part of a byte array. The array has slack after that part, so it can be read in whole words. */
-final class Cursor {
+final class ByteCursor {
     private final byte[] bytes;
     private final int end;
     private int position;
 
-    Cursor(byte[] bytes, int start, int end) {
+    ByteCursor(byte[] bytes, int start, int end) {
         this.bytes = bytes;
         this.position = start;
         this.end = end;
     }
 
-    static Cursor allocate(int length) {
-        return new Cursor(new byte[length + SLACK_BYTES], 0, length);
+    static ByteCursor allocate(int length) {
+        return new ByteCursor(new byte[length + SLACK_BYTES], 0, length);
     }
 
     /** Another cursor at the same position. */
-    Cursor fork() {
-        return new Cursor(bytes, position, end);
+    ByteCursor fork() {
+        return new ByteCursor(bytes, position, end);
     }
 
     byte[] bytes() {
@@ -46,9 +46,9 @@ final class Cursor {
     }
 
     /** Moves past some bytes, and returns a copy that outlives this array's content. */
-    Cursor copy(int length) {
+    ByteCursor copy(int length) {
         int start = advance(length);
-        Cursor copy = allocate(length);
+        ByteCursor copy = allocate(length);
         System.arraycopy(bytes, start, copy.bytes, 0, length);
         return copy;
     }

@@ -6,7 +6,7 @@ import java.io.InputStream;
 
 /** One column chunk's bytes, fetched in large reads. It is a stream for the sake of the page headers' parser. */
 @SuppressWarnings("InputStreamSlowMultibyteRead") // Headers are a few bytes long.
-final class ChunkInput extends InputStream {
+final class ColumnChunkInput extends InputStream {
     private static final int READ_AHEAD_BYTES = 1 << 20;
     /** After a skipped page, the next is likely to be skipped too, and only its header is wanted. */
     private static final int HEADER_BYTES = 8 << 10;
@@ -37,11 +37,11 @@ final class ChunkInput extends InputStream {
     }
 
     /** The next bytes, which are valid until this is used again. */
-    Cursor take(int length) {
+    ByteCursor take(int length) {
         readAheadBytes = READ_AHEAD_BYTES;
         fetch(length);
         position += length;
-        Cursor taken = new Cursor(buffer, position - length, position);
+        ByteCursor taken = new ByteCursor(buffer, position - length, position);
         if (buffer.length > PageReader.GIANT_BYTES) {
             seek(position - limit);
             buffer = new byte[0];

@@ -19,7 +19,7 @@ import org.apache.iceberg.parquet.ParquetUtil;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 
 /** Describes written files as a table lists them. Reading each footer back also proves that the file is whole. */
-record Footers(JobFiles folder, Table table) {
+record DataFileFactory(JobFiles folder, Table table) {
     List<DataFile> describe(List<io.evenjoin.storage.parquet.DataFile> files) {
         MetricsConfig wanted = MetricsConfig.forTable(table);
         return FooterReader.map(

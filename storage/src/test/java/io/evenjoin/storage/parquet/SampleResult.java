@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
 import org.apache.parquet.schema.MessageTypeParser;
 
 /** A result's columns, and pieces of it, with the rows that those stand for worked out the plain way. */
-final class Sample {
-    record Field(Kind kind, Side side, List<String> values) {}
+final class SampleResult {
+    record Field(ColumnKind kind, Side side, List<String> values) {}
 
     final List<Field> fields;
     final List<OutputBatch> pieces = new ArrayList<>();
@@ -34,21 +34,21 @@ final class Sample {
     private final Batch right;
 
     /** All fields have equally many values. */
-    Sample(List<Field> fields) {
+    SampleResult(List<Field> fields) {
         this.fields = fields;
         this.batchRows = fields.get(0).values().size();
         this.left = batch(LEFT);
         this.right = batch(RIGHT);
     }
 
-    static Sample random(Random random) {
+    static SampleResult random(Random random) {
         int batchRows = 1 + random.nextInt(2000);
         List<Field> fields = new ArrayList<>();
         for (int i = random.nextInt(8); i >= 0; i--) {
-            Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
+            ColumnKind kind = ColumnKind.values()[random.nextInt(ColumnKind.values().length)];
             fields.add(new Field(kind, random.nextBoolean() ? LEFT : RIGHT, randomValues(kind, batchRows, random)));
         }
-        Sample sample = new Sample(fields);
+        SampleResult sample = new SampleResult(fields);
         for (int i = random.nextInt(8); i >= 0; i--) {
             if (random.nextBoolean()) {
                 int rows = 1 + random.nextInt(1500);
@@ -61,7 +61,7 @@ final class Sample {
         return sample;
     }
 
-    static Field distinct(Kind kind, Side side, int rows) {
+    static Field distinct(ColumnKind kind, Side side, int rows) {
         return new Field(
                 kind,
                 side,
@@ -164,7 +164,7 @@ final class Sample {
         return positions;
     }
 
-    private static List<String> randomValues(Kind kind, int rows, Random random) {
+    private static List<String> randomValues(ColumnKind kind, int rows, Random random) {
         int distinct = new int[] {1, 3, 100, 1_000_000}[random.nextInt(4)];
         double nullShare = new double[] {0, 0, 0.05, 0.5, 0.995, 1}[random.nextInt(6)];
         boolean rising = random.nextInt(3) == 0;

@@ -4,8 +4,8 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Type;
 
 /** Tells from a footer how large a column chunk is once it is decoded. */
-final class ChunkSizes {
-    private ChunkSizes() {}
+final class ColumnChunkSizes {
+    private ColumnChunkSizes() {}
 
     static long decodedBytes(ColumnMetaData chunk) {
         if (chunk.getType() != Type.BYTE_ARRAY) {

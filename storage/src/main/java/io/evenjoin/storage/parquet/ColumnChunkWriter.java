@@ -11,22 +11,22 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
 
 /** Builds one leaf's column chunk, a stage at a time. The first stage that has a value decides the encoding. */
-final class ChunkWriter {
+final class ColumnChunkWriter {
     private final LeafBuffer leaf;
     private final PageEncoder pageEncoder;
-    private final ChunkShape shape;
-    private final ChunkStatistics statistics;
+    private final ColumnChunkSpec shape;
+    private final ColumnChunkStatistics statistics;
     private final List<Page> pages = new ArrayList<>();
     private final Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
     private Optional<ValueEncoder> encoder = Optional.empty();
     private long entries;
     private long dataBytes;
 
-    ChunkWriter(LeafBuffer leaf, PageEncoder pageEncoder, ChunkShape shape) {
+    ColumnChunkWriter(LeafBuffer leaf, PageEncoder pageEncoder, ColumnChunkSpec shape) {
         this.leaf = leaf;
         this.pageEncoder = pageEncoder;
         this.shape = shape;
-        this.statistics = new ChunkStatistics(leaf.values().type());
+        this.statistics = new ColumnChunkStatistics(leaf.values().type());
     }
 
     /** Whether the chunk's encoding can take the rows that are staged now at a bearable cost. */
@@ -37,7 +37,7 @@ final class ChunkWriter {
     }
 
     long heldBytes() {
-        return dataBytes + dictionary().map(ChunkDictionary::heldBytes).orElse(0L);
+        return dataBytes + dictionary().map(ColumnDictionary::heldBytes).orElse(0L);
     }
 
     void addStage(List<RepeatedRows> spans) {
@@ -83,7 +83,7 @@ final class ChunkWriter {
         return new ColumnChunk(ordinal, metadata, dictionaryPage, pages);
     }
 
-    private Optional<ChunkDictionary> dictionary() {
+    private Optional<ColumnDictionary> dictionary() {
         return encoder.flatMap(ValueEncoder::dictionary);
     }
 
