@@ -14,18 +14,18 @@ public class SerializationBenchmark extends KernelBenchmark {
 
     private final Batch batch = Rows.of(Side.LEFT, ROWS, row -> row);
     private final BatchSerializer serializer = new BatchSerializer();
-    private final byte[] serialized = serializer.pack(batch, 0, ROWS);
+    private final byte[] serialized = serializer.serialize(batch, 0, ROWS);
     private final BatchBuilder builder = new BatchBuilder(Rows.TYPES, ROWS);
 
     @Benchmark
     public byte[] serialize() {
-        return serializer.pack(batch, 0, ROWS);
+        return serializer.serialize(batch, 0, ROWS);
     }
 
     @Benchmark
     public Batch deserialize() {
         builder.clear();
-        builder.unpack(serialized, ROWS);
+        builder.deserialize(serialized, ROWS);
         return builder.build();
     }
 }

@@ -16,7 +16,7 @@ import java.util.Map;
 
 /** Cuts pieces into strips of at most a batch's rows, since a tile may have more groups than there is room for. */
 final class AggregateInputs {
-    private final OutputBatches pieces;
+    private final OutputBatches outputs;
     private final Side narrow;
     private final List<AggregateCall> narrowTotals;
     private final int batchRows;
@@ -32,10 +32,10 @@ final class AggregateInputs {
      */
     record Strip(Both<Chunk> rows, long times, Map<AggregateCall, Accumulator> ofPartners) {}
 
-    AggregateInputs(OutputBatches pieces, PartialAggregate fold, int batchRows) {
-        this.pieces = pieces;
-        narrow = fold.narrow();
-        narrowTotals = fold.totals().stream()
+    AggregateInputs(OutputBatches outputs, PartialAggregate aggregate, int batchRows) {
+        this.outputs = outputs;
+        narrow = aggregate.narrow();
+        narrowTotals = aggregate.totals().stream()
                 .filter(total -> total.column().side() == narrow)
                 .distinct()
                 .toList();
@@ -51,18 +51,18 @@ final class AggregateInputs {
     Strip next() {
         if (tile == null || rowsDone == tile.chunk(narrow.other()).rows()) {
             tile = null;
-            OutputBatch piece = pieces.next();
-            if (piece == null) {
+            OutputBatch output = outputs.next();
+            if (output == null) {
                 return null;
             }
-            pairsTaken += (piece instanceof PackedTile packed ? packed.tile() : piece).rows();
-            if (piece instanceof RowPairs pairs) {
+            pairsTaken += (output instanceof PackedTile packed ? packed.tile() : output).rows();
+            if (output instanceof RowPairs pairs) {
                 return new Strip(
                         Both.of(side -> new Chunk(pairs.batch(side), pairs.positions(side), 0, pairs.count())),
                         1,
                         Map.of());
             }
-            tile = piece instanceof PackedTile packed ? packed.tile() : (Tile) piece;
+            tile = output instanceof PackedTile packed ? packed.tile() : (Tile) output;
             ofPartners = narrowTotals.stream()
                     .collect(toMap(total -> total, total -> Accumulator.of(total, tile.chunk(narrow))));
             rowsDone = 0;

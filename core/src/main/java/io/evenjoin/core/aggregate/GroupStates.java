@@ -22,28 +22,29 @@ final class GroupStates {
     /** A cell of the hash table at its emptiest, a hash, a row's number and the count. */
     private static final int BYTES_PER_GROUP = 56;
 
-    private final PartialAggregate fold;
+    private final PartialAggregate aggregate;
     private final Both<BatchBuilder> gathered;
-    private final GroupByHash numbering;
+    private final GroupByHash groupByHash;
     private final List<Accumulator> totals;
     private long[] rows = new long[0];
 
-    GroupStates(PartialAggregate fold, JoinSpec spec) {
-        this.fold = fold;
-        Both<List<ColumnType>> grouping = Both.of(side ->
-                fold.groups().on(side).stream().map(spec.shapes().on(side)::get).toList());
+    GroupStates(PartialAggregate aggregate, JoinSpec spec) {
+        this.aggregate = aggregate;
+        Both<List<ColumnType>> grouping = Both.of(side -> aggregate.groups().on(side).stream()
+                .map(spec.columnTypes().on(side)::get)
+                .toList());
         gathered = grouping.map(ofSide -> new BatchBuilder(ofSide, 0));
-        numbering = new GroupByHash(
+        groupByHash = new GroupByHash(
                 Stream.concat(grouping.left().stream(), grouping.right().stream())
                         .toList(),
                 spec.hash());
-        totals = fold.totals().stream().map(Accumulator::new).toList();
+        totals = aggregate.totals().stream().map(Accumulator::new).toList();
     }
 
     void add(Strip strip) {
-        int[] groups = numbering.numbers(groupingColumns(strip.rows()));
-        if (rows.length < numbering.size()) {
-            rows = Arrays.copyOf(rows, 2 * numbering.size());
+        int[] groups = groupByHash.groupIds(groupingColumns(strip.rows()));
+        if (rows.length < groupByHash.size()) {
+            rows = Arrays.copyOf(rows, 2 * groupByHash.size());
         }
         for (int group : groups) {
             rows[group] = Math.addExact(rows[group], strip.times());
@@ -51,7 +52,7 @@ final class GroupStates {
         for (Accumulator each : totals) {
             AggregateCall total = each.total();
             Side side = total.column().side();
-            each.makeRoom(numbering.size());
+            each.makeRoom(groupByHash.size());
             if (strip.ofPartners().containsKey(total)) {
                 each.addToEach(groups, strip.ofPartners().get(total));
             } else if (!isPadding(strip.rows().on(side))) {
@@ -66,21 +67,21 @@ final class GroupStates {
     }
 
     long sizeBytes() {
-        return numbering.keyBytes()
-                + numbering.size() * (BYTES_PER_GROUP + (long) totals.size() * Accumulator.WORDS * Long.BYTES);
+        return groupByHash.keyBytes()
+                + groupByHash.size() * (BYTES_PER_GROUP + (long) totals.size() * Accumulator.WORDS * Long.BYTES);
     }
 
     Batch build() {
-        List<Column> columns = new ArrayList<>(numbering.keys().columns());
+        List<Column> columns = new ArrayList<>(groupByHash.keys().columns());
         columns.add(new LongColumn(rows, null));
-        totals.forEach(total -> columns.addAll(total.columns(numbering.size())));
-        return new Batch(numbering.size(), columns);
+        totals.forEach(total -> columns.addAll(total.columns(groupByHash.size())));
+        return new Batch(groupByHash.size(), columns);
     }
 
     private Batch groupingColumns(Both<Chunk> pairs) {
         List<Column> columns = new ArrayList<>();
         for (Side side : Side.values()) {
-            gather(pairs.on(side), fold.groups().on(side), gathered.on(side));
+            gather(pairs.on(side), aggregate.groups().on(side), gathered.on(side));
             columns.addAll(gathered.on(side).build().columns());
         }
         return new Batch(pairs.left().rows(), columns);

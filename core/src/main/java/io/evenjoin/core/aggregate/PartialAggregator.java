@@ -26,17 +26,17 @@ public final class PartialAggregator implements Iterator<Batch> {
     /** Arrays double as they grow, and are copied once more as they leave. */
     private static final int MEMORY_PER_BYTE = 4;
 
-    private final PartialAggregate fold;
+    private final PartialAggregate aggregate;
     private final JoinSpec spec;
     private final AggregateInputs strips;
     private final long maxBytes;
     private Strip waiting;
-    private long rowsFolded;
+    private long rowsAggregated;
 
-    public PartialAggregator(PartialAggregate fold, JoinSpec spec, OutputBatches pieces, long memoryBytes) {
-        this.fold = fold;
+    public PartialAggregator(PartialAggregate aggregate, JoinSpec spec, OutputBatches outputs, long memoryBytes) {
+        this.aggregate = aggregate;
         this.spec = spec;
-        strips = new AggregateInputs(pieces, fold, spec.tuning().batchRows());
+        strips = new AggregateInputs(outputs, aggregate, spec.tuning().batchRows());
         maxBytes = memoryBytes / MEMORY_PER_BYTE;
     }
 
@@ -53,14 +53,14 @@ public final class PartialAggregator implements Iterator<Batch> {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        GroupStates groups = new GroupStates(fold, spec);
+        GroupStates groups = new GroupStates(aggregate, spec);
         do {
             groups.add(waiting);
             waiting = null;
         } while (groups.sizeBytes() < maxBytes && hasNext());
-        rowsFolded += groups.rows();
+        rowsAggregated += groups.rows();
         if (!hasNext()) {
-            CountCheck.require(strips.pairsTaken() - rowsFolded, "rows of the join are in no group");
+            CountCheck.require(strips.pairsTaken() - rowsAggregated, "rows of the join are in no group");
         }
         return groups.build();
     }

@@ -6,15 +6,15 @@ import java.util.List;
 /** Some rows of one side, a column at a time. */
 public record Batch(int rows, List<Column> columns) {
     /** Its columns share their arrays, so a wide one costs no more than a narrow one. */
-    public static Batch ofNulls(List<ColumnType> shapes, int rows) {
+    public static Batch ofNulls(List<ColumnType> columnTypes, int rows) {
         boolean[] nulls = new boolean[rows];
         Arrays.fill(nulls, true);
         Column longs = new LongColumn(new long[rows], nulls);
         Column bytes = new BytesColumn(new int[rows + 1], new byte[BytesColumn.SLACK_BYTES], nulls);
         return new Batch(
                 rows,
-                shapes.stream()
-                        .map(shape -> shape == ColumnType.LONG ? longs : bytes)
+                columnTypes.stream()
+                        .map(columnType -> columnType == ColumnType.LONG ? longs : bytes)
                         .toList());
     }
 

@@ -6,10 +6,10 @@ import java.util.List;
 public final class BatchBuilder {
     private final ColumnBuilder[] columns;
 
-    public BatchBuilder(List<ColumnType> shapes, int expectedRows) {
-        columns = new ColumnBuilder[shapes.size()];
+    public BatchBuilder(List<ColumnType> columnTypes, int expectedRows) {
+        columns = new ColumnBuilder[columnTypes.size()];
         for (int i = 0; i < columns.length; i++) {
-            columns[i] = switch (shapes.get(i)) {
+            columns[i] = switch (columnTypes.get(i)) {
                 case LONG -> new LongColumnBuilder(expectedRows);
                 case BYTES -> new BytesColumnBuilder(expectedRows);
             };
@@ -51,14 +51,14 @@ public final class BatchBuilder {
     }
 
     /** Appends the rows that {@link BatchSerializer} packed. */
-    public void unpack(byte[] packed, int rows) {
-        BatchDeserializer input = new BatchDeserializer(packed);
+    public void deserialize(byte[] serialized, int rows) {
+        BatchDeserializer input = new BatchDeserializer(serialized);
         for (ColumnBuilder column : columns) {
             column.reserve(rows);
             if (input.hasNulls()) {
                 input.nulls(column.writableNulls(), column.rows, rows);
             }
-            column.unpack(input, rows);
+            column.deserialize(input, rows);
         }
     }
 

@@ -18,7 +18,7 @@ public final class BatchSerializer {
     private long[] lengths = new long[0];
     private int position;
 
-    public byte[] pack(Batch batch, int from, int to) {
+    public byte[] serialize(Batch batch, int from, int to) {
         long perColumn = (long) COLUMN_HEADER_BYTES + (to - from) / Byte.SIZE + 1;
         long most = batch.sizeBytes(from, to) + perColumn * batch.columns().size() + Long.BYTES;
         if (output.length < most) {

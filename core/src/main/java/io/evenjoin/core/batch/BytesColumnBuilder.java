@@ -109,7 +109,7 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     }
 
     @Override
-    void unpack(BatchDeserializer input, int count) {
+    void deserialize(BatchDeserializer input, int count) {
         input.offsets(offsets, rows, count);
         int length = offsets[rows + count] - offsets[rows];
         reserveBytes(length, count);

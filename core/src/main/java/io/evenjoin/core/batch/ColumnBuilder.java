@@ -26,7 +26,7 @@ public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColum
     abstract void scatter(Column source, int[] targets, int count);
 
     /** Appends the values, but not the nulls, that {@link BatchSerializer} wrote. */
-    abstract void unpack(BatchDeserializer input, int count);
+    abstract void deserialize(BatchDeserializer input, int count);
 
     abstract long sizeBytes();
 

@@ -58,7 +58,7 @@ public final class LongColumnBuilder extends ColumnBuilder {
     }
 
     @Override
-    void unpack(BatchDeserializer input, int count) {
+    void deserialize(BatchDeserializer input, int count) {
         input.longs(values, rows, count);
         rows += count;
     }

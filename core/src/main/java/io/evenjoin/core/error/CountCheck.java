@@ -6,16 +6,16 @@ import java.math.BigInteger;
 public final class CountCheck {
     private CountCheck() {}
 
-    public static void require(long balance, String what) {
-        require(BigInteger.valueOf(balance), what);
+    public static void require(long difference, String what) {
+        require(BigInteger.valueOf(difference), what);
     }
 
     /** @param what completes a sentence that begins with the balance */
-    public static void require(BigInteger balance, String what) {
-        if (balance.signum() != 0) {
+    public static void require(BigInteger difference, String what) {
+        if (difference.signum() != 0) {
             throw new EvenJoinException(
                     ErrorCode.COUNTS_DISAGREE,
-                    balance + " " + what + ".",
+                    difference + " " + what + ".",
                     "Nothing was committed. This is a bug in evenjoin; please report it.");
         }
     }

@@ -15,9 +15,9 @@ public final class BatchJoin {
     public static OutputBatches pairs(JoinSpec spec, PairFilter filter, Both<Batch> batches, Both<BitSet> matched) {
         Both<LoadedSlice> sides = Both.of(side -> new LoadedSlice(batches.on(side), matched.on(side), 0));
         KeyGroups groups = KeyGroups.of(batches, spec.keys(), spec.hash());
-        PairAccounting balance = new PairAccounting(
+        PairAccounting accounting = new PairAccounting(
                 spec, (long) batches.left().rows() * batches.right().rows());
-        balance.grouped(batches, groups);
+        accounting.grouped(batches, groups);
         TaskResources none = new TaskResources(
                 0,
                 () -> {
@@ -25,6 +25,6 @@ public final class BatchJoin {
                 },
                 () -> {});
         BandWindows windows = spec.band().exists() ? new BandWindows(spec, batches, groups) : null;
-        return balance.checking(new PairEnumerator(spec, filter, sides, groups, windows, balance, none));
+        return accounting.checking(new PairEnumerator(spec, filter, sides, groups, windows, accounting, none));
     }
 }

@@ -4,16 +4,16 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.CountCheck;
-import io.evenjoin.core.join.TileOutcome.Rest;
+import io.evenjoin.core.join.TileOutcome.Remainder;
 import io.evenjoin.core.key.KeyIndex;
-import io.evenjoin.core.plan.TilePlan;
-import io.evenjoin.core.plan.TilePlan.Budget;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.TilePlan.Budget;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -33,99 +33,99 @@ final class BucketJoin {
     private final JoinSpec spec;
     private final PairFilter filter;
     private final TilePlan.Bucket bucket;
-    private final TaskResources workspace;
-    private final Emitter emitter;
-    private final GracePartitioner splitter;
-    private final List<KeyCount> passedOn = new ArrayList<>();
-    private Rest rest = Rest.NONE;
+    private final TaskResources resources;
+    private final TileEmitter emitter;
+    private final GracePartitioner partitioner;
+    private final List<KeyCount> deferred = new ArrayList<>();
+    private Remainder remainder = Remainder.NONE;
 
-    BucketJoin(JoinSpec spec, PairFilter filter, TilePlan.Bucket bucket, TaskResources workspace, Emitter emitter) {
+    BucketJoin(JoinSpec spec, PairFilter filter, TilePlan.Bucket bucket, TaskResources resources, TileEmitter emitter) {
         this.spec = spec;
         this.filter = filter;
         this.bucket = bucket;
-        this.workspace = workspace;
+        this.resources = resources;
         this.emitter = emitter;
-        splitter = new GracePartitioner(spec, workspace);
+        partitioner = new GracePartitioner(spec, resources);
     }
 
-    OutputBatches join(Iterator<Frame> blocks) {
+    OutputBatches join(Iterator<Frame> frames) {
         Fetch fetch = bucket.fetch();
         List<Both<SpillableBuffer>> parts =
-                TaskResources.workingBytes(fetch.rows(), fetch.bytes()) > workspace.workingBytes()
-                        ? splitter.receive(fetch, blocks)
-                        : List.of(SpillableBuffer.receive(spec, fetch, blocks, workspace));
+                TaskResources.workingBytes(fetch.rows(), fetch.bytes()) > resources.workingBytes()
+                        ? partitioner.receive(fetch, frames)
+                        : List.of(SpillableBuffer.receive(spec, fetch, frames, resources));
         parts.forEach(emitter::received);
         KeyOrder order = KeyOrder.of(fetch.round()).within(parts.size());
         return OutputBatches.ofEach(
-                        parts, part -> divide(without(part, bucket.passedOn(), bucket.joinedBelow()), order, 1))
+                        parts, part -> divide(without(part, bucket.deferred(), bucket.joinedBelow()), order, 1))
                 .thenRun(this::requireAllRowsJoined)
-                .thenRun(() -> emitter.leave(passedOn, rest));
+                .thenRun(() -> emitter.leave(deferred, remainder));
     }
 
     private void requireAllRowsJoined() {
         for (Side side : Side.values()) {
-            Emitter.RowCounter rows = emitter.rows(side);
-            CountCheck.require(rows.received - rows.joined - rows.passedOn, side + " rows of a bucket were in no part");
+            TileEmitter.RowCounter rows = emitter.rows(side);
+            CountCheck.require(rows.received - rows.joined - rows.deferred, side + " rows of a bucket were in no part");
         }
     }
 
-    private OutputBatches divide(Both<SpillableBuffer> spools, KeyOrder order, int depth) {
-        if (rest.exists()) {
-            return passOn(spools);
+    private OutputBatches divide(Both<SpillableBuffer> buffers, KeyOrder order, int depth) {
+        if (remainder.exists()) {
+            return defer(buffers);
         }
-        long bytes = workingBytes(spools);
-        if (bytes > workspace.workingBytes() && depth <= MAX_SPLIT_DEPTH) {
-            List<Both<SpillableBuffer>> parts = splitter.split(spools, order);
+        long bytes = workingBytes(buffers);
+        if (bytes > resources.workingBytes() && depth <= MAX_SPLIT_DEPTH) {
+            List<Both<SpillableBuffer>> parts = partitioner.split(buffers, order);
             return OutputBatches.ofEach(parts, part -> {
                 boolean mostlyOneKey = workingBytes(part) > 0.9 * bytes;
                 return divide(part, order.within(parts.size()), mostlyOneKey ? MAX_SPLIT_DEPTH + 1 : depth + 1);
             });
         }
-        List<Both<SpillableBuffer>> parts = bytes > workspace.workingBytes()
-                ? List.of(spools)
-                : new RadixPartitioner(spec, workspace, order).cluster(spools);
-        return OutputBatches.ofEach(parts, part -> rest.exists() ? passOn(part) : joinPart(part, order));
+        List<Both<SpillableBuffer>> parts = bytes > resources.workingBytes()
+                ? List.of(buffers)
+                : new RadixPartitioner(spec, resources, order).partition(buffers);
+        return OutputBatches.ofEach(parts, part -> remainder.exists() ? defer(part) : joinPart(part, order));
     }
 
-    private OutputBatches joinPart(Both<SpillableBuffer> spools, KeyOrder order) {
+    private OutputBatches joinPart(Both<SpillableBuffer> buffers, KeyOrder order) {
         Budget budget = bucket.budget();
-        BufferJoin join = new BufferJoin(spec, filter, spools, workspace);
-        List<KeyCount> heavy = new HeavyKeys(spec, budget).in(join, spools);
-        passedOn.addAll(heavy);
+        BufferJoin join = new BufferJoin(spec, filter, buffers, resources);
+        List<KeyCount> heavy = new HotKeyDetector(spec, budget).in(join, buffers);
+        deferred.addAll(heavy);
         Both<SpillableBuffer> light =
-                without(spools, heavy.stream().map(KeyCount::hash).toList(), KeyOrder.END);
-        BufferJoin ofLight = heavy.isEmpty() ? join : new BufferJoin(spec, filter, light, workspace);
+                without(buffers, heavy.stream().map(KeyCount::hash).toList(), KeyOrder.END);
+        BufferJoin ofLight = heavy.isEmpty() ? join : new BufferJoin(spec, filter, light, resources);
         Volume room = budget.output().minus(emitter.emitted());
         ofLight.outputAbove(room, budget.keyOutput())
-                .ifPresent(output -> rest = new Rest(splitter.firstPlace(light, order), output));
-        return rest.exists() ? passOn(light) : emitter.emit(ofLight, light);
+                .ifPresent(output -> remainder = new Remainder(partitioner.firstRank(light, order), output));
+        return remainder.exists() ? defer(light) : emitter.emit(ofLight, light);
     }
 
-    private OutputBatches passOn(Both<SpillableBuffer> spools) {
+    private OutputBatches defer(Both<SpillableBuffer> buffers) {
         for (Side side : Side.values()) {
-            emitter.rows(side).passedOn += spools.on(side).rows();
-            spools.on(side).discard();
+            emitter.rows(side).deferred += buffers.on(side).rows();
+            buffers.on(side).discard();
         }
         return OutputBatches.NONE;
     }
 
     /** Passes on these keys, and all from this place on. */
-    private Both<SpillableBuffer> without(Both<SpillableBuffer> spools, List<Long> hashes, long fromPlace) {
-        if (hashes.isEmpty() && fromPlace == KeyOrder.END) {
-            return spools;
+    private Both<SpillableBuffer> without(Both<SpillableBuffer> buffers, List<Long> hashes, long fromRank) {
+        if (hashes.isEmpty() && fromRank == KeyOrder.END) {
+            return buffers;
         }
         KeyIndex keys = new KeyIndex(hashes.stream().mapToLong(Long::longValue).toArray());
         KeyOrder order = KeyOrder.of(bucket.fetch().round());
-        Both<SpillableBuffer> kept = splitter.without(
-                spools, hash -> keys.indexOf(hash) != KeyIndex.ABSENT || order.place(hash) >= fromPlace);
+        Both<SpillableBuffer> kept = partitioner.without(
+                buffers, hash -> keys.indexOf(hash) != KeyIndex.ABSENT || order.rank(hash) >= fromRank);
         for (Side side : Side.values()) {
-            emitter.rows(side).passedOn +=
-                    spools.on(side).rows() - kept.on(side).rows();
+            emitter.rows(side).deferred +=
+                    buffers.on(side).rows() - kept.on(side).rows();
         }
         return kept;
     }
 
-    private static long workingBytes(Both<SpillableBuffer> spools) {
-        return spools.left().workingBytes() + spools.right().workingBytes();
+    private static long workingBytes(Both<SpillableBuffer> buffers) {
+        return buffers.left().workingBytes() + buffers.right().workingBytes();
     }
 }

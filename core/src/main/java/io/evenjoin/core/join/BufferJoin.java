@@ -9,10 +9,10 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.SpillableBuffer.Slice;
 import io.evenjoin.core.key.KeyGroups;
-import io.evenjoin.core.plan.TileShare;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.spec.JoinType.Alone;
+import io.evenjoin.core.spec.JoinType.Unpaired;
+import io.evenjoin.core.task.TileShare;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,9 +23,9 @@ import java.util.Optional;
 final class BufferJoin {
     private final JoinSpec spec;
     private final PairFilter filter;
-    private final Both<SpillableBuffer> spools;
-    private final TaskResources workspace;
-    private final PairAccounting balance;
+    private final Both<SpillableBuffer> buffers;
+    private final TaskResources resources;
+    private final PairAccounting accounting;
     private final Both<MatchedRows> matches;
     private final Side smaller;
     private final Both<List<Slice>> slices;
@@ -35,23 +35,23 @@ final class BufferJoin {
     /** Two slices, ready to be paired. The windows are null if there is no band. */
     private record Grouped(Both<Slice> slices, KeyGroups groups, BandWindows windows) {}
 
-    BufferJoin(JoinSpec spec, PairFilter filter, Both<SpillableBuffer> spools, TaskResources workspace) {
-        this(spec, filter, spools, TileShare.WHOLE, workspace);
+    BufferJoin(JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TaskResources resources) {
+        this(spec, filter, buffers, TileShare.WHOLE, resources);
     }
 
     BufferJoin(
-            JoinSpec spec, PairFilter filter, Both<SpillableBuffer> spools, TileShare share, TaskResources workspace) {
+            JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TileShare share, TaskResources resources) {
         this.share = share;
         this.spec = spec;
         this.filter = filter;
-        this.spools = spools;
-        this.workspace = workspace;
-        balance = new PairAccounting(spec, spools);
-        matches = spools.map(MatchedRows::new);
-        smaller = spools.left().workingBytes() < spools.right().workingBytes() ? LEFT : RIGHT;
-        long workingBytes = workspace.workingBytes();
-        long forSmaller = Math.min(spools.on(smaller).workingBytes(), workingBytes / 2);
-        slices = Both.of(side -> spools.on(side).slices(side == smaller ? forSmaller : workingBytes - forSmaller));
+        this.buffers = buffers;
+        this.resources = resources;
+        accounting = new PairAccounting(spec, buffers);
+        matches = buffers.map(MatchedRows::new);
+        smaller = buffers.left().workingBytes() < buffers.right().workingBytes() ? LEFT : RIGHT;
+        long workingBytes = resources.workingBytes();
+        long forSmaller = Math.min(buffers.on(smaller).workingBytes(), workingBytes / 2);
+        slices = Both.of(side -> buffers.on(side).slices(side == smaller ? forSmaller : workingBytes - forSmaller));
     }
 
     /** Whether each side is one slice, so that {@link #wholeGroups} may be called. */
@@ -86,7 +86,7 @@ final class BufferJoin {
     }
 
     Batch wholeBatch(Side side) {
-        return spools.on(side).load(slices.on(side).get(0));
+        return buffers.on(side).load(slices.on(side).get(0));
     }
 
     MatchedRows matches(Side side) {
@@ -94,33 +94,33 @@ final class BufferJoin {
     }
 
     OutputBatches pairs() {
-        return balance.checking(OutputBatches.ofEach(slicePairs(), this::pairs));
+        return accounting.checking(OutputBatches.ofEach(slicePairs(), this::pairs));
     }
 
     /** Call once the pairs are exhausted. */
-    OutputBatches alone(Side side) {
+    OutputBatches unpaired(Side side) {
         return OutputBatches.ofEach(
                 slices.on(side),
                 slice -> new UnpairedRows(
-                        spec, side, spools.on(side), slice, matches.on(side).rows()));
+                        spec, side, buffers.on(side), slice, matches.on(side).rows()));
     }
 
-    /** How many rows {@link #alone} leaves out. */
+    /** How many rows {@link #unpaired} leaves out. */
     long settledRows(Side side) {
         long matched = matches.on(side).rows().cardinality();
-        return spec.type().alone(side) == Alone.UNMATCHED
+        return spec.type().unpaired(side) == Unpaired.UNMATCHED
                 ? matched
-                : spools.on(side).rows() - matched;
+                : buffers.on(side).rows() - matched;
     }
 
     private OutputBatches pairs(Both<Slice> chosen) {
         Grouped ready = grouped(chosen);
         Both<LoadedSlice> sides = Both.of(side -> new LoadedSlice(
-                spools.on(side).load(chosen.on(side)),
+                buffers.on(side).load(chosen.on(side)),
                 matches.on(side).rows(),
                 chosen.on(side).firstRow()));
-        balance.grouped(sides.map(LoadedSlice::batch), ready.groups());
-        return new PairEnumerator(spec, filter, sides, ready.groups(), ready.windows(), balance, workspace);
+        accounting.grouped(sides.map(LoadedSlice::batch), ready.groups());
+        return new PairEnumerator(spec, filter, sides, ready.groups(), ready.windows(), accounting, resources);
     }
 
     private List<Both<Slice>> slicePairs() {
@@ -137,7 +137,7 @@ final class BufferJoin {
 
     private Grouped grouped(Both<Slice> chosen) {
         if (grouped == null || !chosen.equals(grouped.slices())) {
-            workspace.stopIfKilled();
+            resources.stopIfKilled();
             grouped = null; // Lets go of its batches before the next ones are loaded.
             KeyGroups groups = ofShare(KeyGroups.of(load(chosen), spec.keys(), spec.hash()), chosen);
             grouped = new Grouped(
@@ -156,6 +156,6 @@ final class BufferJoin {
     }
 
     private Both<Batch> load(Both<Slice> chosen) {
-        return Both.of(side -> spools.on(side).load(chosen.on(side)));
+        return Both.of(side -> buffers.on(side).load(chosen.on(side)));
     }
 }

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  *                                                 +--> ...
  * </pre>
  */
-record GracePartitioner(JoinSpec spec, TaskResources workspace) {
+record GracePartitioner(JoinSpec spec, TaskResources resources) {
     private static final int MAX_PARTS = 128;
     private static final long MAX_BUFFER_BYTES = 4 << 20;
 
@@ -37,47 +37,47 @@ record GracePartitioner(JoinSpec spec, TaskResources workspace) {
     private static final int CACHES_PER_PART = 64;
 
     /** Takes in a fetch, in parts that should each fit in memory with room to spare. */
-    List<Both<SpillableBuffer>> receive(Fetch fetch, Iterator<Frame> blocks) {
+    List<Both<SpillableBuffer>> receive(Fetch fetch, Iterator<Frame> frames) {
         Division division = byHash(TaskResources.workingBytes(fetch.rows(), fetch.bytes()), KeyOrder.of(fetch.round()));
-        Both<BatchBuilder> unpacked = spec.shapes().map(shapes -> new BatchBuilder(shapes, 0));
-        fetch.receive(blocks, block -> {
-            BatchBuilder rows = unpacked.on(block.header().side());
+        Both<BatchBuilder> deserialized = spec.columnTypes().map(columnTypes -> new BatchBuilder(columnTypes, 0));
+        fetch.receive(frames, frame -> {
+            BatchBuilder rows = deserialized.on(frame.header().side());
             rows.clear();
-            rows.unpack(block.packed(), block.header().rows());
-            division.add(block.header().side(), rows.build());
+            rows.deserialize(frame.payload(), frame.header().rows());
+            division.add(frame.header().side(), rows.build());
         });
         return division.finish();
     }
 
     /** Divides a part again, within its range of the order, and discards it. */
-    List<Both<SpillableBuffer>> split(Both<SpillableBuffer> spools, KeyOrder order) {
-        return byHash(spools.left().workingBytes() + spools.right().workingBytes(), order)
-                .of(spools);
+    List<Both<SpillableBuffer>> split(Both<SpillableBuffer> buffers, KeyOrder order) {
+        return byHash(buffers.left().workingBytes() + buffers.right().workingBytes(), order)
+                .of(buffers);
     }
 
     /** Discards the spools. */
-    Both<SpillableBuffer> without(Both<SpillableBuffer> spools, LongPredicate unwantedHash) {
+    Both<SpillableBuffer> without(Both<SpillableBuffer> buffers, LongPredicate unwantedHash) {
         return new Division(this, 1, hash -> unwantedHash.test(hash) ? PartitionBuffer.DROP : 0)
-                .of(spools)
+                .of(buffers)
                 .get(0);
     }
 
     /** The place of the first key, or the end if there are no rows. */
-    long firstPlace(Both<SpillableBuffer> spools, KeyOrder order) {
-        LongSummaryStatistics places = LongStream.of(KeyOrder.END).summaryStatistics();
+    long firstRank(Both<SpillableBuffer> buffers, KeyOrder order) {
+        LongSummaryStatistics ranks = LongStream.of(KeyOrder.END).summaryStatistics();
         for (Side side : Side.values()) {
-            spools.on(side).batches().forEachRemaining(batch -> {
+            buffers.on(side).batches().forEachRemaining(batch -> {
                 long[] hashes = new long[batch.rows()];
                 spec.hashKeys(side, batch, hashes);
-                Arrays.stream(hashes).map(order::place).forEach(places);
+                Arrays.stream(hashes).map(order::rank).forEach(ranks);
             });
         }
-        return places.getMin();
+        return ranks.getMin();
     }
 
     private Division byHash(long workingBytes, KeyOrder order) {
         long partBytes = Math.min(
-                workspace.workingBytes() / 2 + 1,
+                resources.workingBytes() / 2 + 1,
                 CACHES_PER_PART * spec.tuning().cacheBytes());
         int parts = (int) Math.min(MAX_PARTS, workingBytes / partBytes + 1);
         return new Division(this, parts, hash -> order.part(hash, parts));
@@ -87,38 +87,38 @@ record GracePartitioner(JoinSpec spec, TaskResources workspace) {
         private final JoinSpec spec;
         private final LongToIntFunction partOfHash;
         private final List<Both<SpillableBuffer>> parts;
-        private final Both<PartitionBuffer> buffers;
+        private final Both<PartitionBuffer> partitionBuffers;
 
-        Division(GracePartitioner splitter, int count, LongToIntFunction partOfHash) {
-            spec = splitter.spec();
+        Division(GracePartitioner partitioner, int count, LongToIntFunction partOfHash) {
+            spec = partitioner.spec();
             this.partOfHash = partOfHash;
-            TaskResources workspace = splitter.workspace();
-            parts = Stream.generate(() -> Both.of(side -> new SpillableBuffer(spec, side, workspace)))
+            TaskResources resources = partitioner.resources();
+            parts = Stream.generate(() -> Both.of(side -> new SpillableBuffer(spec, side, resources)))
                     .limit(count)
                     .toList();
-            long bufferBytes = Math.min(MAX_BUFFER_BYTES, workspace.workingBytes() / 2 / PartitionBuffer.COPIES);
-            buffers = spec.shapes()
-                    .map(shapes -> new PartitionBuffer(
-                            shapes, count, bufferBytes, spec.tuning().batchRows()));
+            long bufferBytes = Math.min(MAX_BUFFER_BYTES, resources.workingBytes() / 2 / PartitionBuffer.COPIES);
+            partitionBuffers = spec.columnTypes()
+                    .map(columnTypes -> new PartitionBuffer(
+                            columnTypes, count, bufferBytes, spec.tuning().batchRows()));
         }
 
-        List<Both<SpillableBuffer>> of(Both<SpillableBuffer> spools) {
+        List<Both<SpillableBuffer>> of(Both<SpillableBuffer> buffers) {
             for (Side side : Side.values()) {
-                spools.on(side).batches().forEachRemaining(batch -> add(side, batch));
-                spools.on(side).discard();
+                buffers.on(side).batches().forEachRemaining(batch -> add(side, batch));
+                buffers.on(side).discard();
             }
             return finish();
         }
 
         void add(Side side, Batch batch) {
             long[] hashes = new long[batch.rows()];
-            int[] slots = new int[batch.rows()];
+            int[] partitions = new int[batch.rows()];
             spec.hashKeys(side, batch, hashes);
             for (int row = 0; row < batch.rows(); row++) {
-                slots[row] = partOfHash.applyAsInt(hashes[row]);
+                partitions[row] = partOfHash.applyAsInt(hashes[row]);
             }
-            buffers.on(side).add(batch, slots);
-            if (buffers.on(side).isFull()) {
+            partitionBuffers.on(side).add(batch, partitions);
+            if (partitionBuffers.on(side).isFull()) {
                 drain(side);
             }
         }
@@ -130,10 +130,10 @@ record GracePartitioner(JoinSpec spec, TaskResources workspace) {
         }
 
         private void drain(Side side) {
-            buffers.on(side).drain((part, rows, bytes, packed) -> {
-                SpillableBuffer spool = parts.get(part).on(side);
-                spool.add(
-                        new Frame(new Frame.Header(side, part, 0, spool.rows(), new RowStats(rows, bytes, 0)), packed));
+            partitionBuffers.on(side).drain((part, rows, bytes, payload) -> {
+                SpillableBuffer buffer = parts.get(part).on(side);
+                buffer.add(new Frame(
+                        new Frame.Header(side, part, 0, buffer.rows(), new RowStats(rows, bytes, 0)), payload));
             });
         }
     }

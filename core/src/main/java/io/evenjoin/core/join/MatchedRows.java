@@ -12,48 +12,48 @@ import org.roaringbitmap.RoaringBitmap;
  * the same in every tile that fetches it.
  */
 final class MatchedRows {
-    private final SpillableBuffer spool;
+    private final SpillableBuffer buffer;
     private final BitSet rows;
 
-    MatchedRows(SpillableBuffer spool) {
-        this.spool = spool;
-        rows = new BitSet(Math.toIntExact(spool.rows()));
+    MatchedRows(SpillableBuffer buffer) {
+        this.buffer = buffer;
+        rows = new BitSet(Math.toIntExact(buffer.rows()));
     }
 
     BitSet rows() {
         return rows;
     }
 
-    Map<ShuffleBlock.Id, RoaringBitmap> byParcel() {
+    Map<ShuffleBlock.Id, RoaringBitmap> byBlock() {
         Map<ShuffleBlock.Id, RoaringBitmap> result = new HashMap<>();
         int start = 0;
-        for (Frame.Header block : spool.headers()) {
-            BitSet inBlock = rows.get(start, start + block.rows());
-            for (int from = inBlock.nextSetBit(0); from >= 0; ) {
-                int to = inBlock.nextClearBit(from);
-                result.computeIfAbsent(parcelOf(block), any -> new RoaringBitmap())
-                        .add(block.firstRow() + from, block.firstRow() + to);
-                from = inBlock.nextSetBit(to);
+        for (Frame.Header frame : buffer.headers()) {
+            BitSet inFrame = rows.get(start, start + frame.rows());
+            for (int from = inFrame.nextSetBit(0); from >= 0; ) {
+                int to = inFrame.nextClearBit(from);
+                result.computeIfAbsent(blockOf(frame), any -> new RoaringBitmap())
+                        .add(frame.firstRow() + from, frame.firstRow() + to);
+                from = inFrame.nextSetBit(to);
             }
-            start += block.rows();
+            start += frame.rows();
         }
         result.values().forEach(RoaringBitmap::runOptimize);
         return result;
     }
 
-    void addAll(Map<ShuffleBlock.Id, RoaringBitmap> byParcel) {
+    void addAll(Map<ShuffleBlock.Id, RoaringBitmap> byBlock) {
         int start = 0;
-        for (Frame.Header block : spool.headers()) {
-            RoaringBitmap matched = byParcel.get(parcelOf(block));
-            if (matched != null && block.firstRow() == 0) {
-                int parcelStart = start;
-                matched.forEach((int row) -> rows.set(parcelStart + row));
+        for (Frame.Header frame : buffer.headers()) {
+            RoaringBitmap matched = byBlock.get(blockOf(frame));
+            if (matched != null && frame.firstRow() == 0) {
+                int blockStart = start;
+                matched.forEach((int row) -> rows.set(blockStart + row));
             }
-            start += block.rows();
+            start += frame.rows();
         }
     }
 
-    private static ShuffleBlock.Id parcelOf(Frame.Header block) {
-        return new ShuffleBlock.Id(block.slot(), block.mapper());
+    private static ShuffleBlock.Id blockOf(Frame.Header frame) {
+        return new ShuffleBlock.Id(frame.partition(), frame.mapper());
     }
 }

@@ -79,8 +79,8 @@ final class OutputEstimator {
         Both<Tile.Chunk> chunks =
                 Both.of(side -> Tile.Chunk.of(batches.on(side), groups.members().on(side), group));
         Tile tile = new Tile(chunks.left(), chunks.right());
-        OutputBatch piece = spec.packs(tile.left().rows(), tile.right().rows()) ? new PackedTile(tile) : tile;
-        return new Volume((double) piece.rows(), piece.bytes());
+        OutputBatch product = spec.packs(tile.left().rows(), tile.right().rows()) ? new PackedTile(tile) : tile;
+        return new Volume((double) product.rows(), product.bytes());
     }
 
     /** @param gap the mean distance between two tries */

@@ -23,8 +23,8 @@ final class PairAccounting {
     private final JoinSpec spec;
     private long unaccounted;
 
-    PairAccounting(JoinSpec spec, Both<SpillableBuffer> spools) {
-        this(spec, spools.left().rows() * spools.right().rows());
+    PairAccounting(JoinSpec spec, Both<SpillableBuffer> buffers) {
+        this(spec, buffers.left().rows() * buffers.right().rows());
     }
 
     PairAccounting(JoinSpec spec, long allPairs) {
@@ -42,15 +42,15 @@ final class PairAccounting {
     }
 
     /** The same pieces, which throw at their end if a balance is left. A semi or anti join has no pairs to count. */
-    OutputBatches checking(OutputBatches pieces) {
+    OutputBatches checking(OutputBatches outputs) {
         return () -> {
-            OutputBatch piece = pieces.next();
-            if (piece != null) {
-                unaccounted -= piece.rows();
+            OutputBatch output = outputs.next();
+            if (output != null) {
+                unaccounted -= output.rows();
             } else if (spec.type().emitsPairs()) {
                 CountCheck.require(unaccounted, "pairs of equal keys were neither emitted nor rejected");
             }
-            return piece;
+            return output;
         };
     }
 }

@@ -22,8 +22,8 @@ final class PairEnumerator implements OutputBatches {
     private final PairFilter filter;
     private final Both<LoadedSlice> sides;
     private final KeyGroups groups;
-    private final PairAccounting balance;
-    private final TaskResources workspace;
+    private final PairAccounting accounting;
+    private final TaskResources resources;
     private final BandWindows windows;
     private final Side outerSide;
     private final Members outer;
@@ -46,14 +46,14 @@ final class PairEnumerator implements OutputBatches {
             Both<LoadedSlice> sides,
             KeyGroups groups,
             BandWindows windows,
-            PairAccounting balance,
-            TaskResources workspace) {
+            PairAccounting accounting,
+            TaskResources resources) {
         this.spec = spec;
         this.filter = filter;
         this.sides = sides;
         this.groups = groups;
-        this.balance = balance;
-        this.workspace = workspace;
+        this.accounting = accounting;
+        this.resources = resources;
         this.windows = windows;
         outerSide = BandWindows.outerSide(spec);
         outer = groups.members().on(outerSide);
@@ -125,7 +125,7 @@ final class PairEnumerator implements OutputBatches {
     }
 
     private boolean listWindow(int outerRow) {
-        workspace.stopIfKilled();
+        resources.stopIfKilled();
         windows.enter(group);
         int innerFrom = inner.starts()[group];
         int from = windows.from(outerRow);
@@ -140,11 +140,11 @@ final class PairEnumerator implements OutputBatches {
                 innerDone = spec.visitsPairs() ? innerDone + 1 : to;
             } else {
                 int next = Math.min(to, windows.nextAfterMiss(outerRow, innerDone));
-                balance.rejected(next - innerDone);
+                accounting.rejected(next - innerDone);
                 innerDone = next;
             }
         }
-        balance.rejected(inner.rows(group) - Math.max(0, to - from));
+        accounting.rejected(inner.rows(group) - Math.max(0, to - from));
         return true;
     }
 
@@ -158,7 +158,7 @@ final class PairEnumerator implements OutputBatches {
     }
 
     private RowPairs takeListed() {
-        workspace.stopIfKilled();
+        resources.stopIfKilled();
         RowPairs pairs = pairs(listed);
         listed = 0;
         listLimit = outerRows.length;
@@ -166,7 +166,7 @@ final class PairEnumerator implements OutputBatches {
             return pairs;
         }
         RowPairs passed = pairs(filter.retain(pairs));
-        balance.rejected(pairs.count() - passed.count());
+        accounting.rejected(pairs.count() - passed.count());
         for (Side side : Side.values()) {
             if (spec.type().tracksMatches(side)) {
                 sides.on(side).mark(passed.positions(side), 0, passed.count());

@@ -21,31 +21,31 @@ import java.util.stream.IntStream;
  *                                    +--> ...
  * </pre>
  */
-record RadixPartitioner(JoinSpec spec, TaskResources workspace, KeyOrder order) {
+record RadixPartitioner(JoinSpec spec, TaskResources resources, KeyOrder order) {
     private static final int MAX_PARTS = 256;
 
     /** The spools that it is given are discarded, unless they are small enough to be the only part. */
-    List<Both<SpillableBuffer>> cluster(Both<SpillableBuffer> spools) {
-        long bytes = spools.left().workingBytes() + spools.right().workingBytes();
+    List<Both<SpillableBuffer>> partition(Both<SpillableBuffer> buffers) {
+        long bytes = buffers.left().workingBytes() + buffers.right().workingBytes();
         int parts = (int) Math.min(MAX_PARTS, bytes / spec.tuning().cacheBytes() + 1);
         if (parts == 1) {
-            return List.of(spools);
+            return List.of(buffers);
         }
-        Both<BatchBuilder[]> builders = Both.of(side -> unpack(side, spools.on(side), parts));
+        Both<BatchBuilder[]> builders = Both.of(side -> deserialize(side, buffers.on(side), parts));
         return IntStream.range(0, parts)
                 .mapToObj(part ->
-                        Both.of(side -> SpillableBuffer.of(spec, side, builders.on(side)[part].build(), workspace)))
+                        Both.of(side -> SpillableBuffer.of(spec, side, builders.on(side)[part].build(), resources)))
                 .toList();
     }
 
-    private BatchBuilder[] unpack(Side side, SpillableBuffer spool, int parts) {
+    private BatchBuilder[] deserialize(Side side, SpillableBuffer buffer, int parts) {
         BatchBuilder[] builders = new BatchBuilder[parts];
-        int expectedRows = (int) (spool.rows() / parts);
+        int expectedRows = (int) (buffer.rows() / parts);
         int roomyRows = expectedRows + expectedRows / 8;
-        Arrays.setAll(builders, part -> new BatchBuilder(spec.shapes().on(side), roomyRows));
+        Arrays.setAll(builders, part -> new BatchBuilder(spec.columnTypes().on(side), roomyRows));
         long[] hashes = new long[0];
         int[] positions = new int[0];
-        for (Iterator<Batch> batches = spool.batches(); batches.hasNext(); ) {
+        for (Iterator<Batch> batches = buffer.batches(); batches.hasNext(); ) {
             Batch batch = batches.next();
             if (hashes.length < batch.rows()) {
                 hashes = new long[2 * batch.rows()];
@@ -57,7 +57,7 @@ record RadixPartitioner(JoinSpec spec, TaskResources workspace, KeyOrder order) 
                 builders[part].gather(batch, positions, part == 0 ? 0 : ends[part - 1], ends[part]);
             }
         }
-        spool.discard();
+        buffer.discard();
         return builders;
     }
 

@@ -17,11 +17,11 @@ import java.util.List;
 
 /** One side's blocks in a task, in memory as far as they fit and on disk beyond. Rows are numbered from zero. */
 public final class SpillableBuffer {
-    private final List<ColumnType> shapes;
+    private final List<ColumnType> columnTypes;
     private final Tuning tuning;
-    private final TaskResources workspace;
+    private final TaskResources resources;
     private final List<Entry> entries = new ArrayList<>();
-    private RowStats tally = RowStats.NONE;
+    private RowStats stats = RowStats.NONE;
     private Slice loadedSlice;
     private Batch loaded;
 
@@ -29,42 +29,42 @@ public final class SpillableBuffer {
 
     private sealed interface Content {}
 
-    private record Held(byte[] packed) implements Content {}
+    private record Held(byte[] payload) implements Content {}
 
     private record Spilled(long position) implements Content {}
 
-    private record Unpacked(Batch batch) implements Content {}
+    private record Deserialized(Batch batch) implements Content {}
 
     /** The blocks {@code [from, to)}. */
     record Slice(int from, int to, int firstRow, int rows) {}
 
-    SpillableBuffer(JoinSpec spec, Side side, TaskResources workspace) {
-        shapes = spec.shapes().on(side);
+    SpillableBuffer(JoinSpec spec, Side side, TaskResources resources) {
+        columnTypes = spec.columnTypes().on(side);
         tuning = spec.tuning();
-        this.workspace = workspace;
+        this.resources = resources;
     }
 
     /** Rows that are unpacked already. */
-    static SpillableBuffer of(JoinSpec spec, Side side, Batch batch, TaskResources workspace) {
-        SpillableBuffer spool = new SpillableBuffer(spec, side, workspace);
+    static SpillableBuffer of(JoinSpec spec, Side side, Batch batch, TaskResources resources) {
+        SpillableBuffer buffer = new SpillableBuffer(spec, side, resources);
         if (batch.rows() > 0) {
-            spool.tally = new RowStats(batch.rows(), batch.sizeBytes(0, batch.rows()), 0);
-            spool.entries.add(new Entry(new Frame.Header(side, 0, 0, 0, spool.tally), new Unpacked(batch)));
-            spool.loadedSlice = new Slice(0, 1, 0, batch.rows());
-            spool.loaded = batch;
+            buffer.stats = new RowStats(batch.rows(), batch.sizeBytes(0, batch.rows()), 0);
+            buffer.entries.add(new Entry(new Frame.Header(side, 0, 0, 0, buffer.stats), new Deserialized(batch)));
+            buffer.loadedSlice = new Slice(0, 1, 0, batch.rows());
+            buffer.loaded = batch;
         }
-        return spool;
+        return buffer;
     }
 
     /** Takes in a fetch, and puts it in its stable order. */
     public static Both<SpillableBuffer> receive(
-            JoinSpec spec, Fetch fetch, Iterator<Frame> blocks, TaskResources workspace) {
-        Both<SpillableBuffer> spools = Both.of(side -> new SpillableBuffer(spec, side, workspace));
-        fetch.receive(blocks, block -> spools.on(block.header().side()).add(block));
+            JoinSpec spec, Fetch fetch, Iterator<Frame> frames, TaskResources resources) {
+        Both<SpillableBuffer> buffers = Both.of(side -> new SpillableBuffer(spec, side, resources));
+        fetch.receive(frames, frame -> buffers.on(frame.header().side()).add(frame));
         for (Side side : Side.values()) {
-            spools.on(side).entries.sort(Comparator.comparing(Entry::header, Frame.Header.STABLE_ORDER));
+            buffers.on(side).entries.sort(Comparator.comparing(Entry::header, Frame.Header.STABLE_ORDER));
         }
-        return spools;
+        return buffers;
     }
 
     /**
@@ -72,7 +72,7 @@ public final class SpillableBuffer {
      * on the memory granted, or a mapper that reads them would not repeat its blocks.
      */
     public Iterator<Batch> batches() {
-        BatchBuilder builder = new BatchBuilder(shapes, (int) Math.min(rows(), 2L * tuning.batchRows()));
+        BatchBuilder builder = new BatchBuilder(columnTypes, (int) Math.min(rows(), 2L * tuning.batchRows()));
         Iterator<Entry> remaining = entries.iterator();
         return new Iterator<>() {
             @Override
@@ -84,33 +84,33 @@ public final class SpillableBuffer {
             public Batch next() {
                 builder.clear();
                 do {
-                    unpack(remaining.next(), builder);
+                    deserialize(remaining.next(), builder);
                 } while (remaining.hasNext() && builder.sizeBytes() < tuning.cacheBytes() / 2);
                 return builder.build();
             }
         };
     }
 
-    void add(Frame block) {
-        workspace.stopIfKilled();
-        byte[] packed = block.packed();
-        Content content = workspace.tryHold(packed.length)
-                ? new Held(packed)
-                : new Spilled(workspace.spillFile().append(packed));
-        entries.add(new Entry(block.header(), content));
-        tally = tally.plus(block.header().tally());
+    void add(Frame frame) {
+        resources.stopIfKilled();
+        byte[] payload = frame.payload();
+        Content content = resources.tryHold(payload.length)
+                ? new Held(payload)
+                : new Spilled(resources.spillFile().append(payload));
+        entries.add(new Entry(frame.header(), content));
+        stats = stats.plus(frame.header().stats());
     }
 
     long rows() {
-        return tally.rows();
+        return stats.rows();
     }
 
     double meanRowBytes() {
-        return (double) tally.bytes() / (double) tally.rows();
+        return (double) stats.bytes() / (double) stats.rows();
     }
 
     long workingBytes() {
-        return TaskResources.workingBytes(tally.rows(), tally.bytes());
+        return TaskResources.workingBytes(stats.rows(), stats.bytes());
     }
 
     List<Frame.Header> headers() {
@@ -125,12 +125,12 @@ public final class SpillableBuffer {
             int to = from;
             int rows = 0;
             for (long used = 0; to < entries.size(); to++) {
-                RowStats block = entries.get(to).header().tally();
-                used += TaskResources.workingBytes(block.rows(), block.bytes());
+                RowStats frame = entries.get(to).header().stats();
+                used += TaskResources.workingBytes(frame.rows(), frame.bytes());
                 if (used > maxWorkingBytes && to > from) {
                     break;
                 }
-                rows += (int) block.rows();
+                rows += (int) frame.rows();
             }
             slices.add(new Slice(from, to, firstRow, rows));
             firstRow = Math.addExact(firstRow, rows);
@@ -143,9 +143,9 @@ public final class SpillableBuffer {
     Batch load(Slice slice) {
         if (!slice.equals(loadedSlice)) {
             loaded = null;
-            BatchBuilder builder = new BatchBuilder(shapes, slice.rows());
+            BatchBuilder builder = new BatchBuilder(columnTypes, slice.rows());
             for (Entry entry : entries.subList(slice.from(), slice.to())) {
-                unpack(entry, builder);
+                deserialize(entry, builder);
             }
             loaded = builder.build();
             loadedSlice = slice;
@@ -157,7 +157,7 @@ public final class SpillableBuffer {
     void discard() {
         for (Entry entry : entries) {
             if (entry.content() instanceof Held held) {
-                workspace.release(held.packed().length);
+                resources.release(held.payload().length);
             }
         }
         entries.clear();
@@ -165,16 +165,16 @@ public final class SpillableBuffer {
         loadedSlice = null;
     }
 
-    private void unpack(Entry entry, BatchBuilder builder) {
-        workspace.stopIfKilled();
+    private void deserialize(Entry entry, BatchBuilder builder) {
+        resources.stopIfKilled();
         if (entry.content() instanceof Held held) {
-            builder.unpack(held.packed(), entry.header().rows());
+            builder.deserialize(held.payload(), entry.header().rows());
         } else if (entry.content() instanceof Spilled spilled) {
-            builder.unpack(
-                    workspace.spillFile().read(spilled.position()),
+            builder.deserialize(
+                    resources.spillFile().read(spilled.position()),
                     entry.header().rows());
         } else {
-            builder.append(((Unpacked) entry.content()).batch());
+            builder.append(((Deserialized) entry.content()).batch());
         }
     }
 }

@@ -3,11 +3,11 @@ package io.evenjoin.core.join;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.join.TileOutcome.Rest;
-import io.evenjoin.core.plan.TilePlan;
+import io.evenjoin.core.join.TileOutcome.Remainder;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TilePlan;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -25,49 +25,49 @@ public final class TileJoin {
     private final JoinSpec spec;
     private final PairFilter filter;
     private final TilePlan tile;
-    private final TaskResources workspace;
-    private final Emitter emitter;
+    private final TaskResources resources;
+    private final TileEmitter emitter;
 
-    public TileJoin(JoinSpec spec, PairFilter filter, TilePlan tile, TaskResources workspace) {
+    public TileJoin(JoinSpec spec, PairFilter filter, TilePlan tile, TaskResources resources) {
         this.spec = spec;
         this.filter = filter;
         this.tile = tile;
-        this.workspace = workspace;
-        emitter = new Emitter(spec, tile);
+        this.resources = resources;
+        emitter = new TileEmitter(spec, tile);
     }
 
-    public OutputBatches join(Iterator<Frame> blocks) {
+    public OutputBatches join(Iterator<Frame> frames) {
         return emitter.measuring(
                 tile instanceof TilePlan.Bucket bucket
-                        ? new BucketJoin(spec, filter, bucket, workspace, emitter).join(blocks)
-                        : join(SpillableBuffer.receive(spec, tile.fetch(), blocks, workspace)));
+                        ? new BucketJoin(spec, filter, bucket, resources, emitter).join(frames)
+                        : join(SpillableBuffer.receive(spec, tile.fetch(), frames, resources)));
     }
 
     /** Call once the pieces are exhausted. */
     public TileOutcome outcome() {
-        return emitter.outcome(workspace.spilledBytes());
+        return emitter.outcome(resources.spilledBytes());
     }
 
-    private OutputBatches join(Both<SpillableBuffer> spools) {
-        emitter.received(spools);
+    private OutputBatches join(Both<SpillableBuffer> buffers) {
+        emitter.received(buffers);
         if (tile instanceof TilePlan.Packed chunk) {
             return OutputBatches.ofEach(
-                    List.of(Side.values()), side -> emitter.store(chunk.product(), side, spools.on(side)));
+                    List.of(Side.values()), side -> emitter.store(chunk.product(), side, buffers.on(side)));
         }
-        return tile instanceof TilePlan.Chunks chunks ? join(chunks, spools) : pad((TilePlan.Padding) tile, spools);
+        return tile instanceof TilePlan.Chunks chunks ? join(chunks, buffers) : pad((TilePlan.Padding) tile, buffers);
     }
 
-    private OutputBatches join(TilePlan.Chunks chunks, Both<SpillableBuffer> spools) {
-        BufferJoin join = new BufferJoin(spec, filter, spools, chunks.share(), workspace);
+    private OutputBatches join(TilePlan.Chunks chunks, Both<SpillableBuffer> buffers) {
+        BufferJoin join = new BufferJoin(spec, filter, buffers, chunks.share(), resources);
         Optional<Volume> tooMuch = join.outputAbove(chunks.budget(), chunks.budget());
-        tooMuch.ifPresent(output -> emitter.leave(List.of(), new Rest(0, output)));
-        return tooMuch.isPresent() ? OutputBatches.NONE : emitter.emit(join, spools);
+        tooMuch.ifPresent(output -> emitter.leave(List.of(), new Remainder(0, output)));
+        return tooMuch.isPresent() ? OutputBatches.NONE : emitter.emit(join, buffers);
     }
 
-    private OutputBatches pad(TilePlan.Padding padding, Both<SpillableBuffer> spools) {
-        BufferJoin join = new BufferJoin(spec, filter, spools, workspace);
+    private OutputBatches pad(TilePlan.Padding padding, Both<SpillableBuffer> buffers) {
+        BufferJoin join = new BufferJoin(spec, filter, buffers, resources);
         join.matches(Side.LEFT).addAll(padding.matched());
         join.matches(Side.RIGHT).addAll(padding.matched());
-        return emitter.emit(join, spools);
+        return emitter.emit(join, buffers);
     }
 }

@@ -2,11 +2,11 @@ package io.evenjoin.core.join;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.ShuffleBlock;
+import io.evenjoin.core.task.TilePlan;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -18,47 +18,47 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param pairs the pairs emitted, apart from packed ones
  * @param matched for a side that this tile does not own, the rows that found a match here
- * @param passedOn the keys left for the next round
+ * @param deferred the keys left for the next round
  * @param bytesEmitted the sum of its pieces' {@link io.evenjoin.core.result.OutputBatch#bytes}
  */
 public record TileOutcome(
         long pairs,
         Both<Rows> rows,
         Map<ShuffleBlock.Id, RoaringBitmap> matched,
-        List<KeyCount> passedOn,
+        List<KeyCount> deferred,
         long spilledBytes,
         PackedRowCounts packed,
         double bytesEmitted,
-        Rest rest)
+        Remainder remainder)
         implements Serializable {
     public TileOutcome(
             long pairs,
             Both<Rows> rows,
             Map<ShuffleBlock.Id, RoaringBitmap> matched,
-            List<KeyCount> passedOn,
+            List<KeyCount> deferred,
             long spilledBytes) {
-        this(pairs, rows, matched, passedOn, spilledBytes, PackedRowCounts.NONE, 0, Rest.NONE);
+        this(pairs, rows, matched, deferred, spilledBytes, PackedRowCounts.NONE, 0, Remainder.NONE);
     }
 
     /**
      * One side's rows. Each is counted where it happens, so that the sums can be checked.
      *
-     * @param alone emitted beside padding
+     * @param unpaired emitted beside padding
      * @param settled owned here, and found to need no such row
      */
-    public record Rows(long received, long alone, long settled, long passedOn) implements Serializable {}
+    public record Rows(long received, long unpaired, long settled, long deferred) implements Serializable {}
 
     /**
      * What a tile left undone, because it would have gone over its budget. A hot key's tile leaves all or nothing.
      *
-     * @param fromPlace where in its {@link KeyOrder} a bucket stopped
+     * @param fromRank where in its {@link KeyOrder} a bucket stopped
      * @param output at least this much is left to emit
      */
-    public record Rest(long fromPlace, Volume output) implements Serializable {
-        public static final Rest NONE = new Rest(KeyOrder.END, Volume.NONE);
+    public record Remainder(long fromRank, Volume output) implements Serializable {
+        public static final Remainder NONE = new Remainder(KeyOrder.END, Volume.NONE);
 
         public boolean exists() {
-            return fromPlace < KeyOrder.END;
+            return fromRank < KeyOrder.END;
         }
     }
 
@@ -68,18 +68,19 @@ public record TileOutcome(
      */
     public Optional<TilePlan> replayOf(TilePlan tile) {
         if (tile instanceof TilePlan.Bucket) {
-            List<Long> hashes = passedOn.stream().map(KeyCount::hash).toList();
-            return Optional.of(new TilePlan.Bucket(tile.fetch(), TilePlan.Budget.UNLIMITED, hashes, rest.fromPlace()));
+            List<Long> hashes = deferred.stream().map(KeyCount::hash).toList();
+            return Optional.of(
+                    new TilePlan.Bucket(tile.fetch(), TilePlan.Budget.UNLIMITED, hashes, remainder.fromRank()));
         }
         TilePlan unlimited = tile instanceof TilePlan.Chunks chunks ? chunks.withBudget(Volume.UNLIMITED) : tile;
-        return rest.exists() ? Optional.empty() : Optional.of(unlimited);
+        return remainder.exists() ? Optional.empty() : Optional.of(unlimited);
     }
 
-    public boolean passesRowsOn() {
-        return rows.left().passedOn() + rows.right().passedOn() > 0;
+    public boolean defersRows() {
+        return rows.left().deferred() + rows.right().deferred() > 0;
     }
 
     public long rowsEmitted() {
-        return pairs + packed.stored() + rows.left().alone() + rows.right().alone();
+        return pairs + packed.stored() + rows.left().unpaired() + rows.right().unpaired();
     }
 }

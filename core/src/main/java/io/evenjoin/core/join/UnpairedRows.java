@@ -7,14 +7,14 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.spec.JoinType.Alone;
+import io.evenjoin.core.spec.JoinType.Unpaired;
 import java.util.Arrays;
 import java.util.BitSet;
 
 /** The rows of a slice that are emitted beside padding, once all their matches are known. */
 final class UnpairedRows implements OutputBatches {
     private final Side side;
-    private final SpillableBuffer spool;
+    private final SpillableBuffer buffer;
     private final SpillableBuffer.Slice slice;
     private final BitSet wanted;
     private final Batch noRows;
@@ -22,15 +22,15 @@ final class UnpairedRows implements OutputBatches {
     private final int[] padding;
     private int next;
 
-    UnpairedRows(JoinSpec spec, Side side, SpillableBuffer spool, SpillableBuffer.Slice slice, BitSet matched) {
+    UnpairedRows(JoinSpec spec, Side side, SpillableBuffer buffer, SpillableBuffer.Slice slice, BitSet matched) {
         this.side = side;
-        this.spool = spool;
+        this.buffer = buffer;
         this.slice = slice;
         wanted = matched.get(slice.firstRow(), slice.firstRow() + slice.rows());
-        if (spec.type().alone(side) == Alone.UNMATCHED) {
+        if (spec.type().unpaired(side) == Unpaired.UNMATCHED) {
             wanted.flip(0, slice.rows());
         }
-        noRows = new BatchBuilder(spec.shapes().on(side.other()), 0).build();
+        noRows = new BatchBuilder(spec.columnTypes().on(side.other()), 0).build();
         positions = new int[spec.tuning().batchRows()];
         padding = new int[positions.length];
         Arrays.fill(padding, RowPairs.PADDING);
@@ -47,7 +47,7 @@ final class UnpairedRows implements OutputBatches {
             return null;
         }
         return side == Side.LEFT
-                ? new RowPairs(spool.load(slice), positions, noRows, padding, count)
-                : new RowPairs(noRows, padding, spool.load(slice), positions, count);
+                ? new RowPairs(buffer.load(slice), positions, noRows, padding, count)
+                : new RowPairs(noRows, padding, buffer.load(slice), positions, count);
     }
 }

@@ -19,12 +19,12 @@ public final class GroupByHash {
     private Collisions collisions = new Collisions(table);
     private long[] hashes = new long[0];
 
-    public GroupByHash(List<ColumnType> shapes, KeyHash routingHash) {
+    public GroupByHash(List<ColumnType> columnTypes, KeyHash routingHash) {
         hash = routingHash.remixed();
-        key = new Key(IntStream.range(0, shapes.size())
+        key = new Key(IntStream.range(0, columnTypes.size())
                 .mapToObj(column -> new Key.Part(column, true))
                 .toList());
-        keys = new BatchBuilder(shapes, 0);
+        keys = new BatchBuilder(columnTypes, 0);
     }
 
     public int size() {
@@ -40,18 +40,18 @@ public final class GroupByHash {
         return new Batch(size(), keys.build().columns());
     }
 
-    public int[] numbers(Batch batch) {
+    public int[] groupIds(Batch batch) {
         if (size() + batch.rows() > hashes.length) {
             rebuild(2 * size() + batch.rows());
         }
         hash.hash(key, batch, hashes);
         int known = size();
-        int[] numbers = table.insert(hashes, batch.rows());
+        int[] groupIds = table.insert(hashes, batch.rows());
         keys.gather(batch, table.firstRows(), known, size());
         int withCells = size();
-        collisions.insert(new Candidates(batch.columns(), keys().columns(), numbers), numbers);
+        collisions.insert(new Candidates(batch.columns(), keys().columns(), groupIds), groupIds);
         keys.gather(batch, table.firstRows(), withCells, size());
-        return numbers;
+        return groupIds;
     }
 
     /** The known keys all differ, so they keep their numbers. */
@@ -61,9 +61,9 @@ public final class GroupByHash {
         table = new GroupTable(capacity);
         collisions = new Collisions(table);
         hash.hash(key, known, hashes);
-        for (int number = 0; number < known.rows(); number++) {
-            if (!table.insertNew(hashes[number], number)) {
-                collisions.put(known.columns(), number, number);
+        for (int groupId = 0; groupId < known.rows(); groupId++) {
+            if (!table.insertNew(hashes[groupId], groupId)) {
+                collisions.put(known.columns(), groupId, groupId);
             }
         }
     }

@@ -11,6 +11,7 @@ import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.task.TaskLimits;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.List;
@@ -25,28 +26,29 @@ public record Forecaster(Planner planner, Profile profile) {
         return new ExactKeyCounts.Request(planner.spec().hash(), frequentKeys(), oneIn());
     }
 
-    public Forecast forecast(ExactKeyCounts census, int workers) {
+    public Forecast forecast(ExactKeyCounts exactCounts, int workers) {
         JoinSpec spec = planner.spec();
         Routes routes = planner.firstRound(profile);
         long rows = profile.rows().left() + profile.rows().right();
-        double pairs =
-                census.chosen().values().stream().mapToDouble(planner::pairs).sum();
+        double pairs = exactCounts.chosen().values().stream()
+                .mapToDouble(planner::pairs)
+                .sum();
         TaskLimits limits = TaskLimits.of(spec.tuning(), routes.buckets(), rows, pairs);
-        List<HotKey> hotKeys = census.chosen().values().stream()
+        List<HotKey> hotKeys = exactCounts.chosen().values().stream()
                 .filter(key -> limits.isHot((double) (key.leftRows() + key.rightRows()), planner.pairs(key)))
-                .map(key -> describe(key, census.labels().get(key.hash()), limits))
+                .map(key -> describe(key, exactCounts.labels().get(key.hash()), limits))
                 .sorted(HotKey.HEAVIEST_FIRST)
                 .toList();
         BigInteger padded =
-                BigInteger.valueOf(padding(Side.LEFT, census.nullKeys().left())
-                        + padding(Side.RIGHT, census.nullKeys().right()));
-        BigInteger counted = padded.add(resultRows(census.chosen().values()));
-        BigInteger sampled = resultRows(census.others().values());
+                BigInteger.valueOf(padding(Side.LEFT, exactCounts.nullKeys().left())
+                        + padding(Side.RIGHT, exactCounts.nullKeys().right()));
+        BigInteger counted = padded.add(resultRows(exactCounts.chosen().values()));
+        BigInteger sampled = resultRows(exactCounts.others().values());
         return new Forecast(
                 profile.rows().left(),
                 profile.rows().right(),
-                census.nullKeys().left(),
-                census.nullKeys().right(),
+                exactCounts.nullKeys().left(),
+                exactCounts.nullKeys().right(),
                 hotKeys,
                 routes.buckets(),
                 workers,
@@ -75,7 +77,7 @@ public record Forecaster(Planner planner, Profile profile) {
 
     private HotKey describe(KeyCount key, String label, TaskLimits limits) {
         Grid grid = planner.grid(key, limits);
-        KeyPath path = Tiler.pathOf(key, grid);
+        KeyPath path = grid.path(key);
         return new HotKey(
                 label,
                 key.hash(),

@@ -1,6 +1,9 @@
 package io.evenjoin.core.plan;
 
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.task.TaskLimits;
 
 /**
  * How many chunks each side of a hot key is cut into.
@@ -17,6 +20,9 @@ import io.evenjoin.core.batch.Side;
  * </pre>
  */
 public record Grid(int leftChunks, int rightChunks) {
+    /** A key is hot in one table if its other side is a single chunk and has this many times fewer rows. */
+    private static final int FEW_PARTNERS_RATIO = 32;
+
     /** One side of a key. */
     public record Size(long rows, double bytes) {}
 
@@ -35,6 +41,13 @@ public record Grid(int leftChunks, int rightChunks) {
 
     public int chunks(Side side) {
         return side == Side.LEFT ? leftChunks : rightChunks;
+    }
+
+    /** Says whether a key with this grid is hot in both tables or in one. */
+    public KeyPath path(KeyCount key) {
+        Side lesser = key.leftRows() >= key.rightRows() ? Side.RIGHT : Side.LEFT;
+        boolean few = chunks(lesser) == 1 && key.rows(lesser) <= key.rows(lesser.other()) / FEW_PARTNERS_RATIO;
+        return few ? KeyPath.HOT_IN_ONE : KeyPath.HOT_IN_BOTH;
     }
 
     private static int chunks(double wanted, Size size) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.task.TaskLimits;
 import java.util.List;
 import java.util.Map;
 
@@ -25,7 +26,7 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
     private static final int MAX_DOUBTFUL_KEYS = 64;
 
     /** What the keys that are hot by their pairs alone may cost: half a second for each of a thousand workers. */
-    private static final int MAX_PRODUCT_PARCELS = 500_000;
+    private static final int MAX_PRODUCT_BLOCKS = 500_000;
 
     private enum Reason {
         ROWS,
@@ -66,7 +67,7 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
         int cores = planner.spec().tuning().cores();
         return switch (reason) {
             case ROWS -> Math.max(MIN_KEY_LIMIT, 2 * cores);
-            case PAIRS -> Math.min(MIN_KEY_LIMIT, MAX_PRODUCT_PARCELS / (2 * cores));
+            case PAIRS -> Math.min(MIN_KEY_LIMIT, MAX_PRODUCT_BLOCKS / (2 * cores));
             case DOUBT -> MAX_DOUBTFUL_KEYS;
             case NONE -> 0;
         };

@@ -7,8 +7,10 @@ import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.Routes.HotRoute;
-import io.evenjoin.core.shuffle.Routes.Lanes;
+import io.evenjoin.core.shuffle.Routes.SubPartitions;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.tiling.Tiler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -25,7 +27,7 @@ import java.util.stream.Stream;
  */
 public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     /** Parcels of a quarter of a chunk can be grouped into even chunks, whatever the exact counts turn out to be. */
-    private static final int PARCELS_PER_CHUNK = 4;
+    private static final int BLOCKS_PER_CHUNK = 4;
 
     /** A little of the half is left for later rounds. */
     private static final double MAX_COPIED = 0.45;
@@ -86,8 +88,8 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     }
 
     /** The most rows that a parcel of this side of the key should have. */
-    public long parcelRows(KeyCount key, Side side, TaskLimits limits) {
-        return Math.max(1, key.rows(side) / grid(key, limits).chunks(side) / PARCELS_PER_CHUNK);
+    public long blockRows(KeyCount key, Side side, TaskLimits limits) {
+        return Math.max(1, key.rows(side) / grid(key, limits).chunks(side) / BLOCKS_PER_CHUNK);
     }
 
     /**
@@ -114,7 +116,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
                         .sum();
     }
 
-    Grid grid(KeyCount key, TaskLimits limits) {
+    public Grid grid(KeyCount key, TaskLimits limits) {
         if (spec.packs(key.leftRows(), key.rightRows())) {
             Both<Integer> chunks = Both.of(side -> (int) ((key.rows(side) - 1) / limits.taskRows() + 1));
             return new Grid(chunks.left(), chunks.right());
@@ -135,27 +137,28 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
             long[] joinedBelow,
             TaskLimits limits) {
         List<HotRoute> hotRoutes = new ArrayList<>();
-        int slots = Routes.firstHotSlot(buckets);
+        int partitions = Routes.firstHotPartition(buckets);
         for (KeyCount key : keys) {
-            Lanes left = lanes(key, Side.LEFT, slots, cuts, limits);
-            Lanes right = lanes(key, Side.RIGHT, slots + left.count(), cuts, limits);
+            SubPartitions left = subPartitions(key, Side.LEFT, partitions, cuts, limits);
+            SubPartitions right = subPartitions(key, Side.RIGHT, partitions + left.count(), cuts, limits);
             hotRoutes.add(new HotRoute(key.hash(), new Both<>(left, right)));
-            slots += left.count() + right.count();
+            partitions += left.count() + right.count();
         }
-        return new Routes(round, buckets, hotRoutes, slots, joinedBelow);
+        return new Routes(round, buckets, hotRoutes, partitions, joinedBelow);
     }
 
-    private Lanes lanes(KeyCount key, Side side, int firstSlot, Map<Long, Both<long[]>> cuts, TaskLimits limits) {
+    private SubPartitions subPartitions(
+            KeyCount key, Side side, int firstPartition, Map<Long, Both<long[]>> cuts, TaskLimits limits) {
         if (cuts.containsKey(key.hash())) {
-            return new Routes.ByRange(firstSlot, cuts.get(key.hash()).on(side));
+            return new Routes.ByRange(firstPartition, cuts.get(key.hash()).on(side));
         }
         if (grid(key, limits).chunks(side) == 1) {
-            return new Routes.ByPosition(firstSlot, 1, Long.MAX_VALUE);
+            return new Routes.ByPosition(firstPartition, 1, Long.MAX_VALUE);
         }
-        long runRows = parcelRows(key, side, limits);
+        long runRows = blockRows(key, side, limits);
         long runs = (key.rows(side) + runRows - 1) / runRows;
         return new Routes.ByPosition(
-                firstSlot, (int) Math.min(runs, spec.tuning().maxFanOut()), runRows);
+                firstPartition, (int) Math.min(runs, spec.tuning().maxFanOut()), runRows);
     }
 
     /**

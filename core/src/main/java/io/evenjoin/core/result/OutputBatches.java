@@ -21,13 +21,13 @@ public interface OutputBatches {
 
             @Override
             public OutputBatch next() {
-                OutputBatch piece = current.next();
-                while (piece == null && remaining.hasNext()) {
+                OutputBatch output = current.next();
+                while (output == null && remaining.hasNext()) {
                     current = NONE; // Lets go of its batches before the next ones are loaded.
                     current = open.apply(remaining.next());
-                    piece = current.next();
+                    output = current.next();
                 }
-                return piece;
+                return output;
             }
         };
     }

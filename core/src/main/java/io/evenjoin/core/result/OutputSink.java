@@ -6,7 +6,7 @@ package io.evenjoin.core.result;
  * @param <R> the receipt for those rows, such as the files written; only the winning attempt's is used
  */
 public interface OutputSink<R> extends AutoCloseable {
-    void accept(OutputBatch piece);
+    void accept(OutputBatch output);
 
     /** Called once, after the last piece, unless the attempt has failed. */
     R finish();

@@ -5,9 +5,6 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Planner;
-import io.evenjoin.core.plan.TaskCost;
-import io.evenjoin.core.plan.TaskLimits;
-import io.evenjoin.core.plan.Tiling;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
@@ -15,6 +12,9 @@ import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.tiling.Tiling;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,56 +34,57 @@ import java.util.Map;
  */
 final class DeferredWork {
     private final Planner planner;
-    private final JobSize workload;
+    private final JobSize jobSize;
     private final ShuffleCounts counts;
-    private final RowAccounting ledger;
+    private final RowAccounting accounting;
     private final Map<Long, KeyCount> keys = new LinkedHashMap<>();
     private final Map<Long, Both<long[]>> cuts = new HashMap<>();
     private final long[] joinedBelow;
     private final List<Source> sources = new ArrayList<>();
 
-    DeferredWork(Planner planner, JobSize workload, ShuffleCounts counts, RowAccounting ledger) {
+    DeferredWork(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting) {
         this.planner = planner;
-        this.workload = workload;
+        this.jobSize = jobSize;
         this.counts = counts;
-        this.ledger = ledger;
+        this.accounting = accounting;
         joinedBelow = new long[counts.routes().buckets()];
         Arrays.fill(joinedBelow, KeyOrder.END);
     }
 
-    void addHotKey(KeyCount key, Both<List<ShuffleBlock>> parcels, Tiling decision, TaskLimits limits) {
+    void addHotKey(KeyCount key, Both<List<ShuffleBlock>> blocks, Tiling decision, TaskLimits limits) {
         keys.put(key.hash(), key);
         if (decision instanceof Tiling.CutByRange byRange) {
             cuts.put(key.hash(), byRange.cuts());
         }
         for (Side side : Side.values()) {
-            int lanesByRange =
+            int subPartitionsByRange =
                     cuts.containsKey(key.hash()) ? cuts.get(key.hash()).on(side).length + 1 : 0;
-            sources.addAll(new Repartition(planner, limits, counts).sources(key, side, parcels.on(side), lanesByRange));
-            ledger.passedOn(side, key.rows(side));
+            sources.addAll(new RepartitionPlanner(planner, limits, counts)
+                    .sources(key, side, blocks.on(side), subPartitionsByRange));
+            accounting.deferred(side, key.rows(side));
         }
     }
 
     /** A bucket that no task fetches. Its pieces are routed again where they lie. */
     void addBucket(Fetch bucket, TaskLimits limits) {
-        int slot = bucket.spans().get(0).slot();
-        joinedBelow[slot] = 0;
-        counts.buckets().dominantKeys(slot).forEach(key -> keys.put(key.hash(), key));
-        for (Fetch piece : counts.buckets().pieces(slot, limits.taskInput())) {
-            addSource(piece, counts.holder(piece.spans().get(0).fromMapper()));
+        int partition = bucket.spans().get(0).partition();
+        joinedBelow[partition] = 0;
+        counts.buckets().dominantKeys(partition).forEach(key -> keys.put(key.hash(), key));
+        for (Fetch part : counts.buckets().parts(partition, limits.taskInput())) {
+            addSource(part, counts.location(part.spans().get(0).fromMapper()));
         }
         for (Side side : Side.values()) {
-            ledger.passedOn(side, bucket.expected().on(side).rows());
+            accounting.deferred(side, bucket.expected().on(side).rows());
         }
     }
 
     /** What a bucket's task left. Its worker has kept a copy of the bucket, if it could. */
     void addRestOf(Fetch bucket, TileOutcome outcome, String worker) {
-        for (KeyCount part : outcome.passedOn()) {
+        for (KeyCount part : outcome.deferred()) {
             KeyCount key = keys.merge(part.hash(), part, KeyCount::plus);
-            workload.learn(key.hash(), planner.spec().pairs(key.leftRows(), key.rightRows()));
+            jobSize.learn(key.hash(), planner.spec().pairs(key.leftRows(), key.rightRows()));
         }
-        joinedBelow[bucket.spans().get(0).slot()] = outcome.rest().fromPlace();
+        joinedBelow[bucket.spans().get(0).partition()] = outcome.remainder().fromRank();
         addSource(bucket, worker);
     }
 
@@ -97,10 +98,10 @@ final class DeferredWork {
                 List.copyOf(keys.values()),
                 cuts,
                 joinedBelow,
-                workload.limits(Volume.NONE));
+                jobSize.limits(Volume.NONE));
     }
 
-    private void addSource(Fetch fetch, String holder) {
-        sources.add(new Source(fetch, new TaskCost(fetch, List.of(holder))));
+    private void addSource(Fetch fetch, String location) {
+        sources.add(new Source(fetch, new TaskCost(fetch, List.of(location))));
     }
 }

@@ -3,10 +3,10 @@ package io.evenjoin.core.round;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.TaskLimits;
 import io.evenjoin.core.shuffle.ShuffleCounts;
-import io.evenjoin.core.shuffle.ShuffleCounts.Reading;
+import io.evenjoin.core.shuffle.ShuffleCounts.MapperInput;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TaskLimits;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -46,7 +46,7 @@ final class JobSize {
         long rows = input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT);
         Volume read = new Volume(
                 (double) rows,
-                input.readings().stream().mapToDouble(Reading::bytes).sum());
+                input.mapperInputs().stream().mapToDouble(MapperInput::bytes).sum());
         return TaskLimits.of(spec.tuning(), input.routes().buckets(), rows, pairs())
                 .measured(spec.tuning(), read, read.times(2).plus(emitted).plus(expected));
     }

@@ -24,20 +24,20 @@ public final class Rounds {
 
     private Rounds() {}
 
-    public static void run(Planner fromEstimates, Profile profile, Stages stages, RowAccounting ledger) {
+    public static void run(Planner fromEstimates, Profile profile, Stages stages, RowAccounting accounting) {
         ShuffleCounts counts = stages.routeInput(fromEstimates.firstRound(profile));
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
-        JobSize workload = new JobSize(planner.spec(), counts);
+        JobSize jobSize = new JobSize(planner.spec(), counts);
         while (counts.routes().round() <= MAX_ROUNDS) {
-            ledger.open(counts);
-            Round round = new Round(planner, workload, counts, ledger);
-            stages.expect(workload.pairs());
-            DeferredWork leftovers = round.run(stages);
-            ledger.close();
-            if (leftovers.sources().isEmpty()) {
+            accounting.open(counts);
+            Round round = new Round(planner, jobSize, counts, accounting);
+            stages.expect(jobSize.pairs());
+            DeferredWork deferredWork = round.run(stages);
+            accounting.close();
+            if (deferredWork.sources().isEmpty()) {
                 return;
             }
-            counts = stages.routeAgain(leftovers.routes(), leftovers.sources());
+            counts = stages.routeAgain(deferredWork.routes(), deferredWork.sources());
         }
         throw new IllegalStateException("Rows were still being passed on after " + MAX_ROUNDS + " rounds");
     }

@@ -5,13 +5,13 @@ import static io.evenjoin.core.error.CountCheck.require;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TilePlan;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -38,12 +38,12 @@ public final class RowAccounting {
     private final Map<KeyPath, Long> pairs = new EnumMap<>(KeyPath.class);
     private final List<ShuffleCounts> rounds = new ArrayList<>();
     private final long[] rowsOwed = new long[2];
-    private final long[] rowsPassedOn = new long[2];
+    private final long[] rowsDeferred = new long[2];
     private BigInteger areaOwed = BigInteger.ZERO;
     private long bucketRowsOwed;
     private long chunkRowsOwed;
     private PackedRowCounts packed = PackedRowCounts.NONE;
-    private long aloneRows;
+    private long unpairedRows;
     private long spilledBytes;
     private long sentBytes;
 
@@ -56,10 +56,10 @@ public final class RowAccounting {
             long routed = counts.rowsRead(side) - counts.rowsDropped(side);
             boolean dropsRepeats = side == Side.RIGHT && spec.asksOnlyExistence();
             if (!rounds.isEmpty() && !dropsRepeats) {
-                require(rowsPassedOn[side.ordinal()] - routed, side + " rows passed on were not routed again");
+                require(rowsDeferred[side.ordinal()] - routed, side + " rows passed on were not routed again");
             }
             rowsOwed[side.ordinal()] = routed;
-            rowsPassedOn[side.ordinal()] = 0;
+            rowsDeferred[side.ordinal()] = 0;
         }
         rounds.add(counts);
         loads.addRouting(counts);
@@ -84,19 +84,19 @@ public final class RowAccounting {
         rowsOwed[side.ordinal()] -= rows;
     }
 
-    void passedOn(Side side, long rows) {
+    void deferred(Side side, long rows) {
         rowsOwed[side.ordinal()] -= rows;
-        rowsPassedOn[side.ordinal()] += rows;
+        rowsDeferred[side.ordinal()] += rows;
     }
 
     void joined(String worker, TilePlan tile, TileOutcome outcome) {
         Both<TileOutcome.Rows> rows = outcome.rows();
         for (Side side : Side.values()) {
-            settled(side, rows.on(side).alone() + rows.on(side).settled());
-            passedOn(side, rows.on(side).passedOn());
-            aloneRows += rows.on(side).alone();
+            settled(side, rows.on(side).unpaired() + rows.on(side).settled());
+            deferred(side, rows.on(side).deferred());
+            unpairedRows += rows.on(side).unpaired();
         }
-        if (tile instanceof TilePlan.Chunks chunks && !outcome.rest().exists()) {
+        if (tile instanceof TilePlan.Chunks chunks && !outcome.remainder().exists()) {
             areaOwed = areaOwed.subtract(BigInteger.valueOf(chunks.share().area(rows.map(TileOutcome.Rows::received))));
         } else if (tile instanceof TilePlan.Bucket) {
             bucketRowsOwed -= rows.left().received() + rows.right().received();
@@ -133,7 +133,7 @@ public final class RowAccounting {
                 pairs.getOrDefault(KeyPath.HOT_IN_BOTH, 0L),
                 pairs.getOrDefault(KeyPath.HOT_IN_ONE, 0L),
                 pairs.getOrDefault(KeyPath.COLD, 0L),
-                aloneRows,
+                unpairedRows,
                 packed);
     }
 

@@ -2,10 +2,11 @@ package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.TilePlan;
-import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.placement.Worker;
+import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.task.TilePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,18 +58,18 @@ public final class WorkerLoads {
     }
 
     /** Every worker that the job has had, idle ones included. */
-    public List<WorkerLoad> report(WorkerHistory attendance) {
+    public List<WorkerLoad> report(WorkerHistory history) {
         Map<Worker, Load> loads = new LinkedHashMap<>();
-        attendance.workers().forEach(worker -> loads.put(worker, Load.NONE));
-        all().forEach((executor, load) -> loads.merge(attendance.workerOf(executor), load, Load::plus));
+        history.workers().forEach(worker -> loads.put(worker, Load.NONE));
+        all().forEach((executor, load) -> loads.merge(history.workerOf(executor), load, Load::plus));
         List<WorkerLoad> report = new ArrayList<>();
-        loads.forEach((worker, load) -> report.add(load.of(worker, attendance.wasUpThroughout(worker))));
+        loads.forEach((worker, load) -> report.add(load.of(worker, history.wasUpThroughout(worker))));
         return report;
     }
 
     private synchronized Map<String, Load> all() {
         Map<String, Load> loads = new HashMap<>(ofTiles);
-        routings.forEach(counts -> counts.readings()
+        routings.forEach(counts -> counts.mapperInputs()
                 .forEach(read -> loads.merge(read.worker(), new Load(read.rows(), 0, read.bytes(), 0), Load::plus)));
         return loads;
     }

@@ -18,7 +18,7 @@ import java.util.Map;
  */
 public final class BucketCounts {
     /** Of 24 bytes each. */
-    private static final int MAX_TALLIES = 2 << 20;
+    private static final int MAX_RANGE_STATS = 2 << 20;
 
     /** A key is made hot if it has at least this part of a heavy bucket's bytes. */
     private static final double DOMINANT_PART = 1.0 / 16;
@@ -35,19 +35,19 @@ public final class BucketCounts {
     BucketCounts(Routes routes, int mappers) {
         this.routes = routes;
         this.mappers = mappers;
-        rangeMappers = (int) ((long) mappers * routes.buckets() / MAX_TALLIES + 1);
+        rangeMappers = (int) ((long) mappers * routes.buckets() / MAX_RANGE_STATS + 1);
         totals = Both.of(
                 side -> Collections.nCopies(routes.buckets(), RowStats.NONE).toArray(RowStats[]::new));
         byRange = Both.of(side -> new long[mappers / rangeMappers + 1][]);
     }
 
-    void add(Side side, int mapper, int bucket, RowStats tally) {
-        totals.on(side)[bucket] = totals.on(side)[bucket].plus(tally);
+    void add(Side side, int mapper, int bucket, RowStats stats) {
+        totals.on(side)[bucket] = totals.on(side)[bucket].plus(stats);
         int range = mapper / rangeMappers;
         if (byRange.on(side)[range] == null) {
-            byRange.on(side)[range] = new long[routes.buckets() * Sent.TALLY_WORDS];
+            byRange.on(side)[range] = new long[routes.buckets() * Sent.STATS_WORDS];
         }
-        tally.addTo(byRange.on(side)[range], bucket);
+        stats.addTo(byRange.on(side)[range], bucket);
     }
 
     void addDominantKey(long hash, long bytes) {
@@ -57,22 +57,22 @@ public final class BucketCounts {
     }
 
     public Fetch whole(int bucket) {
-        return fetch(bucket, 0, mappers, totals.map(tallies -> tallies[bucket]));
+        return fetch(bucket, 0, mappers, totals.map(stats -> stats[bucket]));
     }
 
     /** The bucket in pieces of at most this size, or of one range. Each begins with a range that has rows in it. */
-    public List<Fetch> pieces(int bucket, Volume most) {
-        List<Fetch> pieces = new ArrayList<>();
+    public List<Fetch> parts(int bucket, Volume most) {
+        List<Fetch> parts = new ArrayList<>();
         for (int from = 0; from < mappers; from += rangeMappers) {
             Fetch range = range(bucket, from);
             if (range.rows() > 0) {
-                int last = pieces.size() - 1;
+                int last = parts.size() - 1;
                 boolean fits = last >= 0
-                        && !pieces.get(last).volume().plus(range.volume()).exceeds(most);
-                pieces.add(fits ? joined(pieces.remove(last), range) : range);
+                        && !parts.get(last).volume().plus(range.volume()).exceeds(most);
+                parts.add(fits ? joined(parts.remove(last), range) : range);
             }
         }
-        return pieces;
+        return parts;
     }
 
     /** The keys that are known to have a good part of the bucket, each with the rows that it may have. */
@@ -88,16 +88,16 @@ public final class BucketCounts {
     }
 
     private Fetch range(int bucket, int fromMapper) {
-        Both<RowStats> tallies = byRange.map(ranges -> ranges[fromMapper / rangeMappers])
+        Both<RowStats> stats = byRange.map(ranges -> ranges[fromMapper / rangeMappers])
                 .map(words -> words == null ? RowStats.NONE : RowStats.in(words, bucket));
-        return fetch(bucket, fromMapper, Math.min(mappers, fromMapper + rangeMappers), tallies);
+        return fetch(bucket, fromMapper, Math.min(mappers, fromMapper + rangeMappers), stats);
     }
 
     private Fetch joined(Fetch first, Fetch second) {
         Span from = first.spans().get(0);
-        Both<RowStats> tallies =
+        Both<RowStats> stats =
                 Both.of(side -> first.expected().on(side).plus(second.expected().on(side)));
-        return fetch(from.slot(), from.fromMapper(), second.spans().get(0).toMapper(), tallies);
+        return fetch(from.partition(), from.fromMapper(), second.spans().get(0).toMapper(), stats);
     }
 
     private Fetch fetch(int bucket, int fromMapper, int toMapper, Both<RowStats> expected) {

@@ -21,10 +21,10 @@ final class DominantKeys {
         leads = new long[buckets];
     }
 
-    void add(Batch batch, long[] hashes, int[] slots) {
+    void add(Batch batch, long[] hashes, int[] partitions) {
         for (int row = 0; row < batch.rows() && leads.length > 0; row++) {
-            if (slots[row] != PartitionBuffer.DROP && slots[row] < leads.length) {
-                vote(slots[row], hashes[row], batch.sizeBytes(row, row + 1));
+            if (partitions[row] != PartitionBuffer.DROP && partitions[row] < leads.length) {
+                vote(partitions[row], hashes[row], batch.sizeBytes(row, row + 1));
             }
         }
     }

@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Some parcels of one round's shuffle, and what they must add up to on each side. */
-public record Fetch(int round, List<Span> spans, int parcels, Both<RowStats> expected) implements Serializable {
+public record Fetch(int round, List<Span> spans, int blocks, Both<RowStats> expected) implements Serializable {
     /** The parcels that mappers {@code [fromMapper, toMapper)} put in a slot. */
-    public record Span(int slot, int fromMapper, int toMapper) implements Serializable {}
+    public record Span(int partition, int fromMapper, int toMapper) implements Serializable {}
 
     public long rows() {
         return expected.left().rows() + expected.right().rows();
@@ -30,18 +30,18 @@ public record Fetch(int round, List<Span> spans, int parcels, Both<RowStats> exp
     }
 
     /** Hands over every block, and then throws unless they add up to what the mappers first reported. */
-    public void receive(Iterator<Frame> blocks, Consumer<Frame> taker) {
+    public void receive(Iterator<Frame> frames, Consumer<Frame> taker) {
         Map<Side, RowStats> received = new EnumMap<>(Map.of(Side.LEFT, RowStats.NONE, Side.RIGHT, RowStats.NONE));
-        blocks.forEachRemaining(block -> {
-            received.merge(block.header().side(), block.header().tally(), RowStats::plus);
-            taker.accept(block);
+        frames.forEachRemaining(frame -> {
+            received.merge(frame.header().side(), frame.header().stats(), RowStats::plus);
+            taker.accept(frame);
         });
-        received.forEach((side, tally) -> {
-            if (!tally.equals(expected.on(side))) {
+        received.forEach((side, stats) -> {
+            if (!stats.equals(expected.on(side))) {
                 throw new EvenJoinException(
                         ErrorCode.NOT_REPEATABLE,
                         "A task that ran again computed other rows of the %s table than before: expected %s, got %s."
-                                .formatted(side, expected.on(side), tally),
+                                .formatted(side, expected.on(side), stats),
                         "Run the join again. If that side is random, say so, as with asNondeterministic(), or save it to a table first.");
             }
         });

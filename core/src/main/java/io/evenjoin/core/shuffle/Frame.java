@@ -9,27 +9,27 @@ import java.util.Comparator;
 import java.util.zip.CRC32C;
 
 /** The unit of the shuffle: some packed rows that one mapper put in one slot. */
-public record Frame(Header header, byte[] packed) {
+public record Frame(Header header, byte[] payload) {
     private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES + 3 * Long.BYTES;
 
     /** @param firstRow how many rows this mapper had already put in this slot */
-    public record Header(Side side, int slot, int mapper, long firstRow, RowStats tally) {
+    public record Header(Side side, int partition, int mapper, long firstRow, RowStats stats) {
         /** The same whatever order blocks arrive in, so it gives each row a position that a rerun agrees on. */
-        public static final Comparator<Header> STABLE_ORDER = Comparator.comparingInt(Header::slot)
+        public static final Comparator<Header> STABLE_ORDER = Comparator.comparingInt(Header::partition)
                 .thenComparingInt(Header::mapper)
                 .thenComparingLong(Header::firstRow);
 
         public int rows() {
-            return (int) tally.rows();
+            return (int) stats.rows();
         }
     }
 
     /** A block without rows, which follows a parcel's last one. If it arrives, so has the whole parcel. */
-    public static Frame endOfParcel(int slot, int mapper) {
-        return new Frame(new Header(Side.LEFT, slot, mapper, 0, RowStats.NONE), new byte[0]);
+    public static Frame endOfBlock(int partition, int mapper) {
+        return new Frame(new Header(Side.LEFT, partition, mapper, 0, RowStats.NONE), new byte[0]);
     }
 
-    public boolean endsParcel() {
+    public boolean endsBlock() {
         return header.rows() == 0;
     }
 
@@ -39,15 +39,15 @@ public record Frame(Header header, byte[] packed) {
                 output,
                 ByteBuffer.allocate(HEADER_BYTES)
                         .put((byte) header.side.ordinal())
-                        .putInt(header.slot)
+                        .putInt(header.partition)
                         .putInt(header.mapper)
                         .putLong(header.firstRow)
                         .putInt(header.rows())
-                        .putLong(header.tally.bytes())
-                        .putLong(header.tally.fingerprint())
-                        .putInt(packed.length)
+                        .putLong(header.stats.bytes())
+                        .putLong(header.stats.checksum())
+                        .putInt(payload.length)
                         .array());
-        writeChecked(output, packed);
+        writeChecked(output, payload);
     }
 
     /** @throws java.io.EOFException if there is no further block, or only a part of one */

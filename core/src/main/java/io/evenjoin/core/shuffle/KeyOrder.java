@@ -23,13 +23,13 @@ public record KeyOrder(int round, long scale) {
         return new KeyOrder(round, 1);
     }
 
-    public long place(long hash) {
+    public long rank(long hash) {
         return Key.mix(hash - round) >>> Integer.SIZE;
     }
 
     /** Which of so many equal parts of its range a key is in. The product overflows, and leaves the place within the range. */
     public int part(long hash, int parts) {
-        return Key.reduce((place(hash) << Integer.SIZE) * scale, parts);
+        return Key.reduce((rank(hash) << Integer.SIZE) * scale, parts);
     }
 
     /** The order inside each of so many parts. */

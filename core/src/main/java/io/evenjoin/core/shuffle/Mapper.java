@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * memory that happens to be free, so a rerun over the same rows makes the same blocks with the same fingerprints.
  */
 public final class Mapper implements Iterator<Frame> {
-    private static final long BYTES_PER_SLOT = 12 << 10;
+    private static final long BYTES_PER_PARTITION = 12 << 10;
     private static final long MIN_BUFFER_BYTES = 4 << 20;
 
     private final Input input;
@@ -50,25 +50,25 @@ public final class Mapper implements Iterator<Frame> {
         this.mapper = mapper;
         router = new Router(spec, routes, input.side(), input.labels());
         buffer = new PartitionBuffer(
-                spec.shapes().on(input.side()),
-                routes.slots(),
+                spec.columnTypes().on(input.side()),
+                routes.partitions(),
                 memoryBytes(spec, routes) / PartitionBuffer.COPIES,
                 spec.tuning().batchRows());
-        sent = new RowStats[routes.slots()];
+        sent = new RowStats[routes.partitions()];
         Arrays.fill(sent, RowStats.NONE);
     }
 
     /** Enough for blocks of a few hundred rows; more would only leave the cache. */
     public static long memoryBytes(JoinSpec spec, Routes routes) {
-        long wanted = PartitionBuffer.COPIES * Math.max(MIN_BUFFER_BYTES, routes.buckets() * BYTES_PER_SLOT);
+        long wanted = PartitionBuffer.COPIES * Math.max(MIN_BUFFER_BYTES, routes.buckets() * BYTES_PER_PARTITION);
         return Math.min(wanted, spec.tuning().taskMemoryBytes() / 3);
     }
 
     /** Reports on a task's mappers, at most one for each side, once they are exhausted. */
     public static MapReport report(int mapper, List<Mapper> mappers) {
-        Map<Long, HotKeyValue> sightings = new HashMap<>();
-        mappers.forEach(
-                each -> each.router.sightings().forEach((hash, seen) -> sightings.merge(hash, seen, HotKeyValue::and)));
+        Map<Long, HotKeyValue> hotKeyValues = new HashMap<>();
+        mappers.forEach(each ->
+                each.router.hotKeyValues().forEach((hash, seen) -> hotKeyValues.merge(hash, seen, HotKeyValue::and)));
         Both<Sent> sent = Both.of(side -> mappers.stream()
                 .filter(each -> each.input.side() == side)
                 .map(Mapper::sent)
@@ -78,7 +78,7 @@ public final class Mapper implements Iterator<Frame> {
         mappers.forEach(each ->
                 each.router.dominantKeys().forEach((hash, bytes) -> dominantKeys.merge(hash, bytes, Long::sum)));
         return new MapReport(
-                mapper, mappers.stream().mapToLong(each -> each.bytesRead).sum(), sent, sightings, dominantKeys);
+                mapper, mappers.stream().mapToLong(each -> each.bytesRead).sum(), sent, hotKeyValues, dominantKeys);
     }
 
     @Override
@@ -101,37 +101,37 @@ public final class Mapper implements Iterator<Frame> {
     }
 
     private void add(Batch batch) {
-        int[] slots = router.route(batch);
+        int[] partitions = router.route(batch);
         for (int row = 0; row < batch.rows(); row++) {
-            if (slots[row] == PartitionBuffer.DROP) {
+            if (partitions[row] == PartitionBuffer.DROP) {
                 rowsDropped++;
             }
         }
-        buffer.add(batch, slots);
+        buffer.add(batch, partitions);
         rowsRead += batch.rows();
         bytesRead += batch.sizeBytes(0, batch.rows());
     }
 
     /** The fingerprint covers every byte and its position, so that a rerun with any other value is noticed. */
-    private void send(int slot, int rows, long bytes, byte[] packed) {
-        long firstRow = sent[slot].rows();
-        long fingerprint = input.exact() ? Key.mix(firstRow << Integer.SIZE ^ Frame.checksum(packed)) : 0;
-        RowStats tally = new RowStats(rows, bytes, fingerprint);
-        sent[slot] = sent[slot].plus(tally);
-        ready.add(new Frame(new Frame.Header(input.side(), slot, mapper, firstRow, tally), packed));
+    private void send(int partition, int rows, long bytes, byte[] payload) {
+        long firstRow = sent[partition].rows();
+        long checksum = input.exact() ? Key.mix(firstRow << Integer.SIZE ^ Frame.checksum(payload)) : 0;
+        RowStats stats = new RowStats(rows, bytes, checksum);
+        sent[partition] = sent[partition].plus(stats);
+        ready.add(new Frame(new Frame.Header(input.side(), partition, mapper, firstRow, stats), payload));
     }
 
     private Sent sent() {
-        int[] slots = IntStream.range(0, sent.length)
-                .filter(slot -> sent[slot].rows() > 0)
+        int[] partitions = IntStream.range(0, sent.length)
+                .filter(partition -> sent[partition].rows() > 0)
                 .toArray();
-        long[] tallies = new long[slots.length * Sent.TALLY_WORDS];
+        long[] stats = new long[partitions.length * Sent.STATS_WORDS];
         int at = 0;
-        for (int slot : slots) {
-            tallies[at++] = sent[slot].rows();
-            tallies[at++] = sent[slot].bytes();
-            tallies[at++] = sent[slot].fingerprint();
+        for (int partition : partitions) {
+            stats[at++] = sent[partition].rows();
+            stats[at++] = sent[partition].bytes();
+            stats[at++] = sent[partition].checksum();
         }
-        return new Sent(rowsRead, rowsDropped, slots, tallies, router.spreads());
+        return new Sent(rowsRead, rowsDropped, partitions, stats, router.bandStats());
     }
 }

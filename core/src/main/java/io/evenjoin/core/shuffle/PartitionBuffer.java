@@ -20,32 +20,32 @@ public final class PartitionBuffer {
 
     private final BatchBuilder rows;
     private final BatchBuilder sorted;
-    private final BatchSerializer packer = new BatchSerializer();
-    private final int slotCount;
+    private final BatchSerializer serializer = new BatchSerializer();
+    private final int partitionCount;
     private final long capacityBytes;
-    private final int blockRows;
-    private int[] slots = new int[0];
+    private final int frameRows;
+    private int[] partitions = new int[0];
 
-    /** Takes {@code packed} rows for a slot. */
+    /** Takes {@code payload} rows for a slot. */
     @FunctionalInterface
     public interface Output {
-        void accept(int slot, int rows, long bytes, byte[] packed);
+        void accept(int partition, int rows, long bytes, byte[] payload);
     }
 
-    public PartitionBuffer(List<ColumnType> shapes, int slotCount, long capacityBytes, int blockRows) {
-        rows = new BatchBuilder(shapes, 0);
-        sorted = new BatchBuilder(shapes, 0);
-        this.slotCount = slotCount;
+    public PartitionBuffer(List<ColumnType> columnTypes, int partitionCount, long capacityBytes, int frameRows) {
+        rows = new BatchBuilder(columnTypes, 0);
+        sorted = new BatchBuilder(columnTypes, 0);
+        this.partitionCount = partitionCount;
         this.capacityBytes = capacityBytes;
-        this.blockRows = blockRows;
+        this.frameRows = frameRows;
     }
 
-    public void add(Batch batch, int[] slotOfRow) {
+    public void add(Batch batch, int[] partitionOfRow) {
         int start = rows.rows();
-        if (slots.length < start + batch.rows()) {
-            slots = Arrays.copyOf(slots, 2 * (start + batch.rows()));
+        if (partitions.length < start + batch.rows()) {
+            partitions = Arrays.copyOf(partitions, 2 * (start + batch.rows()));
         }
-        System.arraycopy(slotOfRow, 0, slots, start, batch.rows());
+        System.arraycopy(partitionOfRow, 0, partitions, start, batch.rows());
         rows.append(batch);
     }
 
@@ -58,38 +58,38 @@ public final class PartitionBuffer {
         if (rows.rows() == 0) {
             return;
         }
-        int[] ends = turnSlotsIntoPositions();
-        sorted.scatter(rows.build(), slots);
+        int[] ends = turnPartitionsIntoPositions();
+        sorted.scatter(rows.build(), partitions);
         rows.clear();
         Batch batch = sorted.build();
-        for (int slot = 0; slot < slotCount; slot++) {
-            for (int from = ends[slot]; from < ends[slot + 1]; ) {
-                int to = endOfBlock(batch, from, ends[slot + 1]);
-                output.accept(slot, to - from, batch.sizeBytes(from, to), packer.pack(batch, from, to));
+        for (int partition = 0; partition < partitionCount; partition++) {
+            for (int from = ends[partition]; from < ends[partition + 1]; ) {
+                int to = endOfFrame(batch, from, ends[partition + 1]);
+                output.accept(partition, to - from, batch.sizeBytes(from, to), serializer.serialize(batch, from, to));
                 from = to;
             }
         }
     }
 
     /** A counting sort, with the dropped rows first. Slot {@code s} ends at {@code result[s + 1]}. */
-    private int[] turnSlotsIntoPositions() {
+    private int[] turnPartitionsIntoPositions() {
         int count = rows.rows();
-        int[] next = new int[slotCount + 2];
+        int[] next = new int[partitionCount + 2];
         for (int row = 0; row < count; row++) {
-            next[slots[row] + 2]++;
+            next[partitions[row] + 2]++;
         }
         for (int i = 1; i < next.length; i++) {
             next[i] += next[i - 1];
         }
         for (int row = 0; row < count; row++) {
-            slots[row] = next[slots[row] + 1]++;
+            partitions[row] = next[partitions[row] + 1]++;
         }
         return next;
     }
 
     /** A receiver loads whole blocks, so fat rows go few to a block. */
-    private int endOfBlock(Batch batch, int from, int limit) {
-        int count = Math.min(limit - from, blockRows);
+    private int endOfFrame(Batch batch, int from, int limit) {
+        int count = Math.min(limit - from, frameRows);
         while (count > 1 && batch.sizeBytes(from, from + count) > capacityBytes / 4) {
             count /= 2;
         }

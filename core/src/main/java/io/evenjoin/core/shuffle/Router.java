@@ -22,12 +22,12 @@ final class Router {
     private final KeyLabels labeller;
     private final KeyIndex hotKeys;
     private final long[] hotRowsSeen;
-    private final HotKeyValue[] sightings;
-    private final Map<Integer, BandStats.Builder> spreads = new HashMap<>();
+    private final HotKeyValue[] hotKeyValues;
+    private final Map<Integer, BandStats.Builder> bandStats = new HashMap<>();
     private final DominantKeys dominantKeys;
     private long[][] bandValues;
     private long[] hashes = new long[0];
-    private int[] slots = new int[0];
+    private int[] partitions = new int[0];
 
     Router(JoinSpec spec, Routes routes, Side side, KeyLabels labeller) {
         this.spec = spec;
@@ -37,26 +37,26 @@ final class Router {
         hotKeys = new KeyIndex(
                 routes.hotRoutes().stream().mapToLong(Routes.HotRoute::hash).toArray());
         hotRowsSeen = new long[routes.hotRoutes().size()];
-        sightings = new HotKeyValue[routes.hotRoutes().size()];
+        hotKeyValues = new HotKeyValue[routes.hotRoutes().size()];
         dominantKeys = new DominantKeys(routes.round() == 1 ? 0 : routes.buckets());
     }
 
     int[] route(Batch batch) {
-        if (slots.length < batch.rows()) {
+        if (partitions.length < batch.rows()) {
             hashes = new long[batch.rows()];
-            slots = new int[batch.rows()];
+            partitions = new int[batch.rows()];
         }
         Key key = spec.keys().on(side);
         spec.hashKeys(side, batch, hashes);
         bandValues = spec.band().bounds().stream()
                 .map(bound -> bound.values(side, batch))
                 .toArray(long[][]::new);
-        assignSlots(batch, key.unmatchable(batch));
+        assignPartitions(batch, key.unmatchable(batch));
         if (side == Side.RIGHT && spec.asksOnlyExistence()) {
             dropRepeatsOfHotKeys(batch);
         }
-        dominantKeys.add(batch, hashes, slots);
-        return slots;
+        dominantKeys.add(batch, hashes, partitions);
+        return partitions;
     }
 
     /** None in the first round, where nearly every job ends and the vote would slow every row. */
@@ -65,55 +65,58 @@ final class Router {
     }
 
     /** By hash. */
-    Map<Long, HotKeyValue> sightings() {
-        return IntStream.range(0, sightings.length)
-                .filter(hot -> sightings[hot] != null)
+    Map<Long, HotKeyValue> hotKeyValues() {
+        return IntStream.range(0, hotKeyValues.length)
+                .filter(hot -> hotKeyValues[hot] != null)
                 .boxed()
-                .collect(Collectors.toMap(hot -> routes.hotRoutes().get(hot).hash(), hot -> sightings[hot]));
+                .collect(Collectors.toMap(hot -> routes.hotRoutes().get(hot).hash(), hot -> hotKeyValues[hot]));
     }
 
     /** By slot. */
-    Map<Integer, BandStats> spreads() {
+    Map<Integer, BandStats> bandStats() {
         Map<Integer, BandStats> built = new HashMap<>();
-        spreads.forEach((slot, spread) -> built.put(slot, spread.build()));
+        bandStats.forEach((partition, stats) -> built.put(partition, stats.build()));
         return built;
     }
 
-    private void assignSlots(Batch batch, boolean[] unmatchable) {
-        int nullKeySlot = spec.type().keepsUnmatched(side) ? routes.nullKeySlot(side) : PartitionBuffer.DROP;
+    private void assignPartitions(Batch batch, boolean[] unmatchable) {
+        int nullKeyPartition = spec.type().keepsUnmatched(side) ? routes.nullKeyPartition(side) : PartitionBuffer.DROP;
         for (int row = 0; row < batch.rows(); row++) {
             int hot = hotKeys.indexOf(hashes[row]);
             if (unmatchable != null && unmatchable[row]) {
-                slots[row] = nullKeySlot;
+                partitions[row] = nullKeyPartition;
             } else if (hot != KeyIndex.ABSENT) {
-                slots[row] = nextLane(hot, batch, row);
+                partitions[row] = nextSubPartition(hot, batch, row);
             } else {
-                slots[row] = routes.coldSlot(hashes[row]);
+                partitions[row] = routes.coldPartition(hashes[row]);
             }
         }
     }
 
-    private int nextLane(int hot, Batch batch, int row) {
+    private int nextSubPartition(int hot, Batch batch, int row) {
         see(hot, batch, row);
-        Routes.Lanes lanes = routes.hotRoutes().get(hot).lanes().on(side);
+        Routes.SubPartitions subPartitions =
+                routes.hotRoutes().get(hot).subPartitions().on(side);
         if (bandValues.length == 0) {
-            return lanes.firstSlot() + lanes.laneOf(hotRowsSeen[hot]++, 0);
+            return subPartitions.firstPartition() + subPartitions.subPartitionOf(hotRowsSeen[hot]++, 0);
         }
-        int slot = lanes.firstSlot() + lanes.laneOf(hotRowsSeen[hot]++, bandValues[0][row]);
-        spreads.computeIfAbsent(slot, any -> new BandStats.Builder(bandValues.length))
+        int partition =
+                subPartitions.firstPartition() + subPartitions.subPartitionOf(hotRowsSeen[hot]++, bandValues[0][row]);
+        bandStats
+                .computeIfAbsent(partition, any -> new BandStats.Builder(bandValues.length))
                 .add(bandValues, row);
-        return slot;
+        return partition;
     }
 
     /** Only packing needs the keys compared. */
     private void see(int hot, Batch batch, int row) {
-        if (sightings[hot] == null) {
+        if (hotKeyValues[hot] == null) {
             String label = labeller.of(batch, row);
-            sightings[hot] = spec.packing().storesChunks()
+            hotKeyValues[hot] = spec.packing().storesChunks()
                     ? HotKeyValue.of(label, spec.keys().on(side), batch, row)
                     : HotKeyValue.ofLabel(label);
-        } else if (sightings[hot].isOneKey()) {
-            sightings[hot] = sightings[hot].and(spec.keys().on(side), batch, row);
+        } else if (hotKeyValues[hot].isOneKey()) {
+            hotKeyValues[hot] = hotKeyValues[hot].and(spec.keys().on(side), batch, row);
         }
     }
 
@@ -122,18 +125,18 @@ final class Router {
         int[] hotRows = new int[batch.rows()];
         int count = 0;
         for (int row = 0; row < batch.rows(); row++) {
-            if (slots[row] >= Routes.firstHotSlot(routes.buckets())) {
+            if (partitions[row] >= Routes.firstHotPartition(routes.buckets())) {
                 hotRows[count++] = row;
             }
         }
-        BatchBuilder hot = new BatchBuilder(spec.shapes().on(side), count);
+        BatchBuilder hot = new BatchBuilder(spec.columnTypes().on(side), count);
         hot.gather(batch, hotRows, 0, count);
         KeyGroups groups = KeyGroups.of(
                 Both.of(each -> hot.build()), Both.of(each -> spec.keys().on(side)), spec.hash());
         KeyGroups.Members members = groups.members().left();
         for (int group = 0; group < groups.count(); group++) {
             for (int i = members.starts()[group] + 1; i < members.starts()[group + 1]; i++) {
-                slots[hotRows[members.positions()[i]]] = PartitionBuffer.DROP;
+                partitions[hotRows[members.positions()[i]]] = PartitionBuffer.DROP;
             }
         }
     }

@@ -16,15 +16,15 @@ import java.util.List;
  * </pre>
  *
  * @param buckets zero after the first round, unless a bucket has handed on more than some keys
- * @param joinedBelow for each bucket of the round before, the {@link KeyOrder place} up to which it has joined its keys
+ * @param joinedBelow for each bucket of the round before, the {@link KeyOrder rank} up to which it has joined its keys
  */
-public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int slots, long[] joinedBelow)
+public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int partitions, long[] joinedBelow)
         implements Serializable {
-    public record HotRoute(long hash, Both<Lanes> lanes) implements Serializable {}
+    public record HotRoute(long hash, Both<SubPartitions> subPartitions) implements Serializable {}
 
     /** The slots of one side of a hot key. */
-    public sealed interface Lanes extends Serializable {
-        int firstSlot();
+    public sealed interface SubPartitions extends Serializable {
+        int firstPartition();
 
         int count();
 
@@ -32,45 +32,45 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int slots
          * @param ordinal how many rows of this key the mapper has seen before this one
          * @param value the row's place along the band, if there is one
          */
-        int laneOf(long ordinal, long value);
+        int subPartitionOf(long ordinal, long value);
     }
 
     /**
      * A mapper fills the first lane with {@code runRows} rows, then the next, and so on around. So rows spread by their
      * position, identical or not, and a mapper with few of them sends one block.
      */
-    public record ByPosition(int firstSlot, int count, long runRows) implements Lanes {
+    public record ByPosition(int firstPartition, int count, long runRows) implements SubPartitions {
         @Override
-        public int laneOf(long ordinal, long value) {
+        public int subPartitionOf(long ordinal, long value) {
             return (int) (ordinal / runRows % count);
         }
     }
 
     /** Each lane ends at a cut. The rows of a value that is cut more than once spread over the lanes in between. */
-    public record ByRange(int firstSlot, long[] cuts) implements Lanes {
+    public record ByRange(int firstPartition, long[] cuts) implements SubPartitions {
         @Override
         public int count() {
             return cuts.length + 1;
         }
 
         @Override
-        public int laneOf(long ordinal, long value) {
+        public int subPartitionOf(long ordinal, long value) {
             int below = SortedLongs.below(cuts, cuts.length, value);
-            int ownLanes = SortedLongs.atMost(cuts, cuts.length, value) - below - 1;
-            return ownLanes < 1 ? below : below + 1 + Key.reduce(Key.mix(ordinal), ownLanes);
+            int ownSubPartitions = SortedLongs.atMost(cuts, cuts.length, value) - below - 1;
+            return ownSubPartitions < 1 ? below : below + 1 + Key.reduce(Key.mix(ordinal), ownSubPartitions);
         }
     }
 
     /** The first slot after the buckets and the null keys. */
-    public static int firstHotSlot(int buckets) {
+    public static int firstHotPartition(int buckets) {
         return buckets + 2;
     }
 
     /** The bucket of a key that is not hot, or {@link PartitionBuffer#DROP} if the round before has joined it. */
-    public int coldSlot(long hash) {
+    public int coldPartition(long hash) {
         boolean waits = round == 1
                 || (buckets > 0
-                        && KeyOrder.of(round - 1).place(hash)
+                        && KeyOrder.of(round - 1).rank(hash)
                                 >= joinedBelow[bucketOf(hash, round - 1, joinedBelow.length)]);
         return waits ? bucketOf(hash, round, buckets) : PartitionBuffer.DROP;
     }
@@ -82,10 +82,10 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int slots
 
     public boolean cutsByRange(long hash) {
         return hotRoutes.stream()
-                .anyMatch(route -> route.hash() == hash && route.lanes().left() instanceof ByRange);
+                .anyMatch(route -> route.hash() == hash && route.subPartitions().left() instanceof ByRange);
     }
 
-    public int nullKeySlot(Side side) {
+    public int nullKeyPartition(Side side) {
         return buckets + side.ordinal();
     }
 }

@@ -10,12 +10,12 @@ import java.io.Serializable;
  *
  * @param bytes the rows' size as a batch
  */
-public record RowStats(long rows, long bytes, long fingerprint) implements Serializable {
+public record RowStats(long rows, long bytes, long checksum) implements Serializable {
     public static final RowStats NONE = new RowStats(0, 0, 0);
 
     /** The one at this index of an array that has three words for each. */
     static RowStats in(long[] words, int index) {
-        int at = index * MapReport.Sent.TALLY_WORDS;
+        int at = index * MapReport.Sent.STATS_WORDS;
         return new RowStats(words[at], words[at + 1], words[at + 2]);
     }
 
@@ -26,10 +26,10 @@ public record RowStats(long rows, long bytes, long fingerprint) implements Seria
     }
 
     void addTo(long[] words, int index) {
-        int at = index * MapReport.Sent.TALLY_WORDS;
+        int at = index * MapReport.Sent.STATS_WORDS;
         words[at] += rows;
         words[at + 1] += bytes;
-        words[at + 2] += fingerprint;
+        words[at + 2] += checksum;
     }
 
     public Volume volume() {
@@ -37,6 +37,6 @@ public record RowStats(long rows, long bytes, long fingerprint) implements Seria
     }
 
     public RowStats plus(RowStats other) {
-        return new RowStats(rows + other.rows, bytes + other.bytes, fingerprint + other.fingerprint);
+        return new RowStats(rows + other.rows, bytes + other.bytes, checksum + other.checksum);
     }
 }

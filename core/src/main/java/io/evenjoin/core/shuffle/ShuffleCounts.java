@@ -21,27 +21,27 @@ import java.util.stream.IntStream;
 public final class ShuffleCounts {
     private final Routes routes;
     private final BucketCounts buckets;
-    private final Map<Integer, NavigableMap<Integer, ShuffleBlock>> parcelsBySlot = new HashMap<>();
-    private final Map<Long, HotKeyValue> sightings = new HashMap<>();
-    private final Reading[] readings;
+    private final Map<Integer, NavigableMap<Integer, ShuffleBlock>> blocksByPartition = new HashMap<>();
+    private final Map<Long, HotKeyValue> hotKeyValues = new HashMap<>();
+    private final MapperInput[] mapperInputs;
     private final long[] rowsRead = new long[2];
     private final long[] rowsDropped = new long[2];
     private final long[] bytesRouted = new long[2];
 
     /** What a mapper read, and the worker that last ran it, which holds its parcels. */
-    public record Reading(String worker, long rows, long bytes) {}
+    public record MapperInput(String worker, long rows, long bytes) {}
 
     public ShuffleCounts(Routes routes, int mappers) {
         this.routes = routes;
         buckets = new BucketCounts(routes, mappers);
-        readings = new Reading[mappers];
+        mapperInputs = new MapperInput[mappers];
     }
 
     public synchronized void add(String worker, MapReport report) {
-        boolean first = readings[report.mapper()] == null;
-        readings[report.mapper()] = new Reading(worker, report.rowsRead(), report.bytesRead());
+        boolean first = mapperInputs[report.mapper()] == null;
+        mapperInputs[report.mapper()] = new MapperInput(worker, report.rowsRead(), report.bytesRead());
         if (first) {
-            report.sightings().forEach((hash, seen) -> sightings.merge(hash, seen, HotKeyValue::and));
+            report.hotKeyValues().forEach((hash, seen) -> hotKeyValues.merge(hash, seen, HotKeyValue::and));
             report.dominantKeys().forEach(buckets::addDominantKey);
             for (Side side : Side.values()) {
                 add(side, report.mapper(), report.sent().on(side));
@@ -52,20 +52,20 @@ public final class ShuffleCounts {
     private void add(Side side, int mapper, MapReport.Sent sent) {
         rowsRead[side.ordinal()] += sent.rowsRead();
         rowsDropped[side.ordinal()] += sent.rowsDropped();
-        for (int i = 0; i < sent.slots().length; i++) {
-            int slot = sent.slots()[i];
-            bytesRouted[side.ordinal()] += sent.tally(i).bytes();
-            if (slot < routes.buckets()) {
-                buckets.add(side, mapper, slot, sent.tally(i));
+        for (int i = 0; i < sent.partitions().length; i++) {
+            int partition = sent.partitions()[i];
+            bytesRouted[side.ordinal()] += sent.stats(i).bytes();
+            if (partition < routes.buckets()) {
+                buckets.add(side, mapper, partition, sent.stats(i));
             } else {
-                parcelsBySlot
-                        .computeIfAbsent(slot, any -> new TreeMap<>())
+                blocksByPartition
+                        .computeIfAbsent(partition, any -> new TreeMap<>())
                         .put(
                                 mapper,
                                 new ShuffleBlock(
-                                        new ShuffleBlock.Id(slot, mapper),
-                                        sent.tally(i),
-                                        sent.spreads().getOrDefault(slot, BandStats.NONE)));
+                                        new ShuffleBlock.Id(partition, mapper),
+                                        sent.stats(i),
+                                        sent.bandStats().getOrDefault(partition, BandStats.NONE)));
             }
         }
     }
@@ -74,20 +74,20 @@ public final class ShuffleCounts {
         return routes;
     }
 
-    public synchronized List<Reading> readings() {
-        return List.of(readings);
+    public synchronized List<MapperInput> mapperInputs() {
+        return List.of(mapperInputs);
     }
 
     public boolean isOnOneWorker() {
-        return readings().stream().map(Reading::worker).distinct().count() == 1;
+        return mapperInputs().stream().map(MapperInput::worker).distinct().count() == 1;
     }
 
-    public String holder(ShuffleBlock parcel) {
-        return holder(parcel.id().mapper());
+    public String location(ShuffleBlock block) {
+        return location(block.id().mapper());
     }
 
-    public synchronized String holder(int mapper) {
-        return readings[mapper].worker();
+    public synchronized String location(int mapper) {
+        return mapperInputs[mapper].worker();
     }
 
     public long rowsRead(Side side) {
@@ -107,34 +107,34 @@ public final class ShuffleCounts {
     }
 
     public String label(long hash) {
-        return sightings.containsKey(hash) ? sightings.get(hash).label() : "";
+        return hotKeyValues.containsKey(hash) ? hotKeyValues.get(hash).label() : "";
     }
 
     /** Whether all the rows on a hot route, of both sides, are known to have the same key. */
     public boolean isOneKey(long hash) {
-        return sightings.containsKey(hash) && sightings.get(hash).isOneKey();
+        return hotKeyValues.containsKey(hash) && hotKeyValues.get(hash).isOneKey();
     }
 
     public BucketCounts buckets() {
         return buckets;
     }
 
-    public List<ShuffleBlock> parcels(int slot) {
-        return parcels(new Span(slot, 0, readings.length));
+    public List<ShuffleBlock> blocks(int partition) {
+        return blocks(new Span(partition, 0, mapperInputs.length));
     }
 
     /** None for a bucket, whose parcels are only summed up. */
-    public List<ShuffleBlock> parcels(Span span) {
-        return List.copyOf(parcelsBySlot
-                .getOrDefault(span.slot(), Collections.emptyNavigableMap())
+    public List<ShuffleBlock> blocks(Span span) {
+        return List.copyOf(blocksByPartition
+                .getOrDefault(span.partition(), Collections.emptyNavigableMap())
                 .subMap(span.fromMapper(), span.toMapper())
                 .values());
     }
 
     /** The parcels that were given to {@link #fetch}, which puts the left side's first. */
-    public Both<List<ShuffleBlock>> parcels(Fetch fetch) {
+    public Both<List<ShuffleBlock>> blocks(Fetch fetch) {
         List<ShuffleBlock> all =
-                fetch.spans().stream().flatMap(span -> parcels(span).stream()).toList();
+                fetch.spans().stream().flatMap(span -> blocks(span).stream()).toList();
         int left = 0;
         for (long rows = 0; rows < fetch.expected().left().rows(); left++) {
             rows += all.get(left).rows();
@@ -146,55 +146,52 @@ public final class ShuffleCounts {
     public long bytesSent(Fetch fetch, String worker) {
         return fetch.bytes()
                 - fetch.spans().stream()
-                        .flatMap(span -> parcels(span).stream())
-                        .filter(parcel -> holder(parcel).equals(worker))
-                        .mapToLong(parcel -> parcel.tally().bytes())
+                        .flatMap(span -> blocks(span).stream())
+                        .filter(block -> location(block).equals(worker))
+                        .mapToLong(block -> block.stats().bytes())
                         .sum();
     }
 
-    public List<ShuffleBlock> parcels(Routes.Lanes lanes) {
-        return IntStream.range(lanes.firstSlot(), lanes.firstSlot() + lanes.count())
+    public List<ShuffleBlock> blocks(Routes.SubPartitions subPartitions) {
+        return IntStream.range(subPartitions.firstPartition(), subPartitions.firstPartition() + subPartitions.count())
                 .boxed()
-                .flatMap(slot -> parcels(slot).stream())
+                .flatMap(partition -> blocks(partition).stream())
                 .toList();
     }
 
     /** Fetches exactly these parcels, in as few spans as can be. */
-    public Fetch fetch(Both<List<ShuffleBlock>> parcels) {
-        List<Span> spans = new ArrayList<>(spans(parcels.left()));
-        spans.addAll(spans(parcels.right()));
+    public Fetch fetch(Both<List<ShuffleBlock>> blocks) {
+        List<Span> spans = new ArrayList<>(spans(blocks.left()));
+        spans.addAll(spans(blocks.right()));
         return new Fetch(
-                routes.round(),
-                spans,
-                parcels.left().size() + parcels.right().size(),
-                parcels.map(ShuffleCounts::total));
+                routes.round(), spans, blocks.left().size() + blocks.right().size(), blocks.map(ShuffleCounts::total));
     }
 
-    public Fetch fetch(Side side, List<ShuffleBlock> parcels) {
-        return fetch(Both.of(each -> each == side ? parcels : List.of()));
+    public Fetch fetch(Side side, List<ShuffleBlock> blocks) {
+        return fetch(Both.of(each -> each == side ? blocks : List.of()));
     }
 
-    public static RowStats total(List<ShuffleBlock> parcels) {
+    public static RowStats total(List<ShuffleBlock> blocks) {
         RowStats total = RowStats.NONE;
-        for (ShuffleBlock parcel : parcels) {
-            total = total.plus(parcel.tally());
+        for (ShuffleBlock block : blocks) {
+            total = total.plus(block.stats());
         }
         return total;
     }
 
-    private List<Span> spans(List<ShuffleBlock> parcels) {
+    private List<Span> spans(List<ShuffleBlock> blocks) {
         List<Span> spans = new ArrayList<>();
-        parcels.stream()
+        blocks.stream()
                 .map(ShuffleBlock::id)
-                .sorted(Comparator.comparingInt(ShuffleBlock.Id::slot).thenComparingInt(ShuffleBlock.Id::mapper))
+                .sorted(Comparator.comparingInt(ShuffleBlock.Id::partition).thenComparingInt(ShuffleBlock.Id::mapper))
                 .forEachOrdered(id -> {
                     int last = spans.size() - 1;
                     boolean adjacent = last >= 0
-                            && spans.get(last).slot() == id.slot()
-                            && parcelsBySlot.get(id.slot()).lowerKey(id.mapper()) + 1
+                            && spans.get(last).partition() == id.partition()
+                            && blocksByPartition.get(id.partition()).lowerKey(id.mapper()) + 1
                                     == spans.get(last).toMapper();
                     int from = adjacent ? spans.remove(last).fromMapper() : id.mapper();
-                    spans.add(new Span(id.slot(), from, id.mapper() + 1));
+                    spans.add(new Span(id.partition(), from, id.mapper() + 1));
                 });
         return spans;
     }

@@ -33,7 +33,7 @@ public record ResultLimit(long maxRows, long maxBytes) {
      * Whether a prediction might show that the result is over it. None tells how many rows packing stores, and the profile
      * does not tell what a condition lets through.
      */
-    public boolean isThreatenedBy(Planner planner, Profile profile, int blockRows) {
+    public boolean isThreatenedBy(Planner planner, Profile profile, int maxSideRows) {
         JoinSpec spec = planner.spec();
         if (spec.packing().exists()) {
             return false;
@@ -43,7 +43,7 @@ public record ResultLimit(long maxRows, long maxBytes) {
         double bytes = 0;
         for (KeyCount key : keys) {
             rows += MARGIN * spec.pairs(key.leftRows(), key.rightRows());
-            bytes += MARGIN * ResultSizeEstimator.roughBytes(key, planner.rowBytes(), blockRows);
+            bytes += MARGIN * ResultSizeEstimator.roughBytes(key, planner.rowBytes(), maxSideRows);
         }
         for (Side side : Side.values()) {
             rows += spec.type().tracksMatches(side) ? profile.rows().on(side).doubleValue() : 0;

@@ -4,13 +4,13 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.KeyIndex;
 import io.evenjoin.core.plan.Planner;
-import io.evenjoin.core.plan.TaskLimits;
 import io.evenjoin.core.profile.ExactKeyCounts;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.Forecast;
-import io.evenjoin.core.size.Cluster.Trial;
-import io.evenjoin.core.size.HeavyKey.Measured;
+import io.evenjoin.core.size.FrequentKey.Measured;
+import io.evenjoin.core.size.SampleStages.Trial;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TaskLimits;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -37,54 +37,61 @@ public final class ResultSizeEstimator {
 
     private final Planner planner;
     private final JoinSpec spec;
-    private final Trials trials;
-    private final Cluster cluster;
+    private final TrialJoin trialJoin;
+    private final SampleStages stages;
     private final Forecast forecast;
     private final List<KeyCount> heavy;
-    private final Samples samples;
+    private final SampleCollector samples;
 
     public ResultSizeEstimator(
-            Planner planner, TileSizeEstimator scale, Cluster cluster, Forecast forecast, ExactKeyCounts census) {
+            Planner planner,
+            TileSizeEstimator estimator,
+            SampleStages stages,
+            Forecast forecast,
+            ExactKeyCounts exactCounts) {
         this.planner = planner;
-        this.cluster = cluster;
+        this.stages = stages;
         this.forecast = forecast;
         spec = planner.spec();
-        trials = new Trials(spec, scale);
-        heavy = census.chosen().values().stream().filter(HeavyKey::isHeavy).toList();
-        samples = new Samples(
-                spec, new KeyIndex(heavy.stream().mapToLong(KeyCount::hash).toArray()), cluster);
+        trialJoin = new TrialJoin(spec, estimator);
+        heavy = exactCounts.chosen().values().stream()
+                .filter(FrequentKey::isHeavy)
+                .toList();
+        samples = new SampleCollector(
+                spec, new KeyIndex(heavy.stream().mapToLong(KeyCount::hash).toArray()), stages);
     }
 
     /** A generous guess at a product's bytes, which tells whether weighing is worth its time. */
-    public static double roughBytes(KeyCount key, Both<Double> rowBytes, int blockRows) {
-        long shorterSide = Math.min(blockRows, Math.min(key.leftRows(), key.rightRows()));
-        return HeavyKey.isProduct(key)
-                ? HeavyKey.pairs(key) * (rowBytes.left() + rowBytes.right()) / (double) shorterSide
+    public static double roughBytes(KeyCount key, Both<Double> rowBytes, int maxSideRows) {
+        long shorterSide = Math.min(maxSideRows, Math.min(key.leftRows(), key.rightRows()));
+        return FrequentKey.isProduct(key)
+                ? FrequentKey.pairs(key) * (rowBytes.left() + rowBytes.right()) / (double) shorterSide
                 : 0;
     }
 
-    public SizeForecast weigh(int scanTasks) {
-        List<HeavyKey> keys = HeavyKey.pick(heavy);
-        Both<Draw> light = ofRest(Draw.Rows.OF_LIGHT_KEYS);
-        Both<Draw> unmatchable = ofRest(Draw.Rows.UNMATCHABLE);
-        Stream<Both<Draw>> draws =
+    public SizeForecast estimate(int scanTasks) {
+        List<FrequentKey> keys = FrequentKey.pick(heavy);
+        Both<SampleRequest> light = ofRest(SampleRequest.Rows.OF_LIGHT_KEYS);
+        Both<SampleRequest> unmatchable = ofRest(SampleRequest.Rows.UNMATCHABLE);
+        Stream<Both<SampleRequest>> requests =
                 Stream.concat(Stream.of(light, unmatchable), keys.stream().map(this::ofKey));
-        samples.take("sample", draws, Math.max(Samples.SIDE_BYTES / 64, SCAN_BYTES / Math.max(1, scanTasks)));
-        Size rest = cluster.run("sample", List.of(lightTrial(light), unmatchableTrial(unmatchable))).stream()
-                .reduce(Size.NONE, Size::plus);
+        samples.take(
+                "sample", requests, Math.max(SampleCollector.SIDE_BYTES / 64, SCAN_BYTES / Math.max(1, scanTasks)));
+        StoredSize rest = stages.run("sample", List.of(lightTrial(light), unmatchableTrial(unmatchable))).stream()
+                .reduce(StoredSize.NONE, StoredSize::plus);
         List<Measured> measured =
-                cluster.run("sample", keys.stream().map(this::keyTrial).toList());
-        Estimate estimate = new Estimate(spec, forecast, heavy, rest);
-        Map<Measured, List<Block>> blocks = blocksOf(measured);
-        Iterator<Block.Rates> rates =
-                weighAll(blocks.values().stream().flatMap(List::stream).toList());
-        blocks.forEach((key, own) ->
+                stages.run("sample", keys.stream().map(this::keyTrial).toList());
+        SizeForecastBuilder estimate = new SizeForecastBuilder(spec, forecast, heavy, rest);
+        Map<Measured, List<TileSample>> tileSamples = tileSamplesOf(measured);
+        Iterator<TileSample.Rates> rates =
+                estimateAll(tileSamples.values().stream().flatMap(List::stream).toList());
+        tileSamples.forEach((key, own) ->
                 estimate.add(key, Stream.generate(rates::next).limit(own.size()).toList()));
         return estimate.prediction();
     }
 
     /** Each key gets blocks in proportion to its pairs, and at least one if it has any. */
-    private Map<Measured, List<Block>> blocksOf(List<Measured> keys) {
+    private Map<Measured, List<TileSample>> tileSamplesOf(List<Measured> keys) {
         double pairs = keys.stream()
                 .mapToDouble(key -> key.storedPairs(spec) / key.key().chance())
                 .sum();
@@ -95,35 +102,35 @@ public final class ResultSizeEstimator {
                         .sum();
         TaskLimits limits =
                 TaskLimits.of(spec.tuning(), forecast.buckets(), forecast.leftRows() + forecast.rightRows(), visited);
-        Map<Measured, List<Block>> blocks = new LinkedHashMap<>();
+        Map<Measured, List<TileSample>> tileSamples = new LinkedHashMap<>();
         for (Measured key : keys) {
-            Block.Shape shape = new Block.Shape(
+            TileSample.Factory factory = new TileSample.Factory(
                     planner,
                     limits,
-                    trials.scale().blockRows(),
+                    trialJoin.estimator().maxSideRows(),
                     key.key().count(),
                     key.selectivity().pairs());
-            blocks.put(
+            tileSamples.put(
                     key,
                     key.selectivity().examples().stream()
                             .limit((long) Math.ceil(Selectivity.EXAMPLES * key.storedPairs(spec) / Math.max(1, pairs)))
-                            .map(example -> shape.around(example, samples.of(ofKey(key.key()))))
+                            .map(example -> factory.around(example, samples.of(ofKey(key.key()))))
                             .toList());
         }
-        return blocks;
+        return tileSamples;
     }
 
-    private Iterator<Block.Rates> weighAll(List<Block> blocks) {
-        if (blocks.isEmpty()) {
+    private Iterator<TileSample.Rates> estimateAll(List<TileSample> tileSamples) {
+        if (tileSamples.isEmpty()) {
             return Collections.emptyIterator();
         }
-        samples.take("weigh", blocks.stream().map(Block::draws), SCAN_BYTES / 4);
-        return cluster.run("weigh", blocks.stream().map(this::blockTrial).toList())
+        samples.take("weigh", tileSamples.stream().map(TileSample::requests), SCAN_BYTES / 4);
+        return stages.run("weigh", tileSamples.stream().map(this::tileTrial).toList())
                 .iterator();
     }
 
     /** Light keys must be the same on both sides, so both have one rate. */
-    private Both<Draw> ofRest(Draw.Rows rows) {
+    private Both<SampleRequest> ofRest(SampleRequest.Rows rows) {
         Both<Double> rates = Both.of(side -> fitting(side, LIGHT_ROWS)
                 / Math.max(
                         1,
@@ -131,12 +138,12 @@ public final class ResultSizeEstimator {
                                 - heavy.stream()
                                         .mapToLong(key -> key.rows(side))
                                         .sum()));
-        return Both.of(side -> Draw.anywhere(rows, 0, side, Math.min(rates.left(), rates.right())));
+        return Both.of(side -> SampleRequest.anywhere(rows, 0, side, Math.min(rates.left(), rates.right())));
     }
 
-    private Both<Draw> ofKey(HeavyKey key) {
-        return Both.of(side -> Draw.anywhere(
-                Draw.Rows.OF_KEY,
+    private Both<SampleRequest> ofKey(FrequentKey key) {
+        return Both.of(side -> SampleRequest.anywhere(
+                SampleRequest.Rows.OF_KEY,
                 key.count().hash(),
                 side,
                 fitting(side, HEAVY_ROWS)
@@ -145,39 +152,40 @@ public final class ResultSizeEstimator {
     }
 
     private double fitting(Side side, int rows) {
-        return Math.min(rows, Samples.SIDE_BYTES / planner.rowBytes().on(side));
+        return Math.min(rows, SampleCollector.SIDE_BYTES / planner.rowBytes().on(side));
     }
 
     // A trial is shipped to a worker, so it must hold nothing but its own rows.
 
-    private Trial<Size> lightTrial(Both<Draw> draws) {
-        Trials shipped = trials;
-        Both<RowSample> taken = samples.of(draws);
+    private Trial<StoredSize> lightTrial(Both<SampleRequest> requests) {
+        TrialJoin shipped = trialJoin;
+        Both<RowSample> taken = samples.of(requests);
         double rate = Math.min(taken.left().rate(), taken.right().rate());
         Both<RowSample> sample = taken.map(side -> side.atRate(rate));
         return filter -> shipped.whole(filter, sample.map(RowSample::batch)).times(1 / rate);
     }
 
-    private Trial<Size> unmatchableTrial(Both<Draw> draws) {
-        Trials shipped = trials;
-        Both<RowSample> sample = samples.of(draws);
+    private Trial<StoredSize> unmatchableTrial(Both<SampleRequest> requests) {
+        TrialJoin shipped = trialJoin;
+        Both<RowSample> sample = samples.of(requests);
         return filter -> Stream.of(Side.values())
                 .filter(shipped.spec().type()::keepsUnmatched)
-                .map(side -> new Size(
-                                1, shipped.bytesAlone(side, sample.on(side).batch()))
+                .map(side -> new StoredSize(
+                                1,
+                                shipped.unpairedRowBytes(side, sample.on(side).batch()))
                         .times(sample.on(side).allRows()))
-                .reduce(Size.NONE, Size::plus);
+                .reduce(StoredSize.NONE, StoredSize::plus);
     }
 
-    private Trial<Measured> keyTrial(HeavyKey key) {
-        Trials shipped = trials;
+    private Trial<Measured> keyTrial(FrequentKey key) {
+        TrialJoin shipped = trialJoin;
         Both<RowSample> sample = samples.of(ofKey(key));
         return filter -> key.measure(shipped, filter, sample);
     }
 
-    private Trial<Block.Rates> blockTrial(Block block) {
-        Trials shipped = trials;
-        Both<RowSample> rows = samples.of(block.draws());
-        return filter -> block.weigh(shipped, filter, rows);
+    private Trial<TileSample.Rates> tileTrial(TileSample tileSample) {
+        TrialJoin shipped = trialJoin;
+        Both<RowSample> rows = samples.of(tileSample.requests());
+        return filter -> tileSample.estimate(shipped, filter, rows);
     }
 }

@@ -16,9 +16,10 @@ import java.util.stream.IntStream;
  *
  * @param ids each row's position in its table; or its key's hash, where a key's rows are taken all or none
  */
-public record RowSample(List<ColumnType> shapes, double rate, long[] ids, byte[] packed) implements Serializable {
-    static RowSample of(List<ColumnType> shapes, double rate, long[] ids, Batch rows) {
-        return new RowSample(shapes, rate, ids, new BatchSerializer().pack(rows, 0, ids.length));
+public record RowSample(List<ColumnType> columnTypes, double rate, long[] ids, byte[] serialized)
+        implements Serializable {
+    static RowSample of(List<ColumnType> columnTypes, double rate, long[] ids, Batch rows) {
+        return new RowSample(columnTypes, rate, ids, new BatchSerializer().serialize(rows, 0, ids.length));
     }
 
     static boolean takes(double rate, long id) {
@@ -26,9 +27,9 @@ public record RowSample(List<ColumnType> shapes, double rate, long[] ids, byte[]
     }
 
     /** The rows of all parts in order, at this rate or at the lowest of theirs. */
-    static RowSample merge(List<ColumnType> shapes, double most, List<RowSample> parts) {
+    static RowSample merge(List<ColumnType> columnTypes, double most, List<RowSample> parts) {
         double rate = parts.stream().mapToDouble(RowSample::rate).reduce(most, Math::min);
-        BatchBuilder rows = new BatchBuilder(shapes, 0);
+        BatchBuilder rows = new BatchBuilder(columnTypes, 0);
         for (RowSample part : parts) {
             int[] kept = IntStream.range(0, part.rows())
                     .filter(row -> takes(rate, part.ids[row]))
@@ -39,7 +40,7 @@ public record RowSample(List<ColumnType> shapes, double rate, long[] ids, byte[]
                 .flatMapToLong(part -> Arrays.stream(part.ids))
                 .filter(id -> takes(rate, id))
                 .toArray();
-        return of(shapes, rate, ids, rows.build());
+        return of(columnTypes, rate, ids, rows.build());
     }
 
     int rows() {
@@ -52,7 +53,7 @@ public record RowSample(List<ColumnType> shapes, double rate, long[] ids, byte[]
     }
 
     long bytes() {
-        return packed.length + (long) Long.BYTES * ids.length;
+        return serialized.length + (long) Long.BYTES * ids.length;
     }
 
     Batch batch() {
@@ -60,13 +61,13 @@ public record RowSample(List<ColumnType> shapes, double rate, long[] ids, byte[]
     }
 
     Batch first(int most) {
-        BatchBuilder rows = new BatchBuilder(shapes, rows());
-        rows.unpack(packed, rows());
+        BatchBuilder rows = new BatchBuilder(columnTypes, rows());
+        rows.deserialize(serialized, rows());
         return new Batch(Math.min(most, rows()), rows.build().columns());
     }
 
     RowSample atRate(double most) {
-        return most >= rate ? this : merge(shapes, most, List.of(this));
+        return most >= rate ? this : merge(columnTypes, most, List.of(this));
     }
 
     /** With about so many rows at most. */

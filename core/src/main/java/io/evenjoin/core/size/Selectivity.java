@@ -43,12 +43,12 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
         }
         for (int rows = FIRST_ROWS; ; rows *= 2) {
             int most = rows;
-            Tally tally = new Tally(sample.map(side -> side.within(most)));
-            tally.count(spec, filter);
+            PairCounter counter = new PairCounter(sample.map(side -> side.within(most)));
+            counter.count(spec, filter);
             boolean exhausted =
                     rows >= Math.max(sample.left().rows(), sample.right().rows());
-            if (exhausted || tally.passed >= ENOUGH_PAIRS || tally.tested >= ENOUGH_TESTS) {
-                return tally.selectivity();
+            if (exhausted || counter.passed >= ENOUGH_PAIRS || counter.tested >= ENOUGH_TESTS) {
+                return counter.selectivity();
             }
         }
     }
@@ -65,7 +65,7 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
         return new Selectivity(pairs, pairs, Both.of(side -> pairs == 0 ? 0.0 : key.rows(side)), examples);
     }
 
-    private static final class Tally {
+    private static final class PairCounter {
         private final Both<RowSample> sample;
         private final Both<int[]> partners;
         private final List<Both<Long>> examples = new ArrayList<>();
@@ -73,7 +73,7 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
         private long tested;
         private long passed;
 
-        Tally(Both<RowSample> sample) {
+        PairCounter(Both<RowSample> sample) {
             this.sample = sample;
             partners = sample.map(side -> new int[side.rows()]);
         }
@@ -84,10 +84,10 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
                 tested += candidates.count();
                 return filter.retain(candidates);
             };
-            OutputBatches pieces = BatchJoin.pairs(
+            OutputBatches outputs = BatchJoin.pairs(
                     spec.as(JoinType.INNER), counting, sample.map(RowSample::batch), Both.of(side -> new BitSet()));
-            for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
-                add((RowPairs) piece);
+            for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
+                add((RowPairs) output);
             }
         }
 

@@ -6,12 +6,12 @@ import java.io.Serializable;
 /** Weighs rows by writing them. What a result's row costs is up to its values and their order, and no formula knows. */
 public interface TileSizeEstimator extends Serializable {
     /** The rows on each side of the largest block that is ever written. No larger tile is cheaper by the row. */
-    int blockRows();
+    int maxSideRows();
 
     /**
      * Writes the pieces until they end or a whole row group is full.
      *
      * @param taskRows how many rows their task would write in all, since larger tasks have larger row groups
      */
-    Size weigh(OutputBatches pieces, double taskRows);
+    StoredSize estimate(OutputBatches outputs, double taskRows);
 }

@@ -17,7 +17,7 @@ import java.util.List;
  */
 public record JoinSpec(
         JoinType type,
-        Both<List<ColumnType>> shapes,
+        Both<List<ColumnType>> columnTypes,
         Both<Key> keys,
         Band band,
         boolean filtered,
@@ -31,7 +31,7 @@ public record JoinSpec(
     }
 
     public JoinSpec as(JoinType other) {
-        return new JoinSpec(other, shapes, keys, band, filtered, tuning, packing, hash);
+        return new JoinSpec(other, columnTypes, keys, band, filtered, tuning, packing, hash);
     }
 
     /** Whether rows with equal keys may still fail to match. */

@@ -4,24 +4,24 @@ import io.evenjoin.core.batch.Side;
 
 /** A join type is two questions: does it emit the matching pairs, and which rows does it emit alone? */
 public enum JoinType {
-    INNER(Alone.NONE, Alone.NONE),
-    LEFT(Alone.UNMATCHED, Alone.NONE),
-    RIGHT(Alone.NONE, Alone.UNMATCHED),
-    FULL(Alone.UNMATCHED, Alone.UNMATCHED),
-    SEMI(Alone.MATCHED, Alone.NONE),
-    ANTI(Alone.UNMATCHED, Alone.NONE);
+    INNER(Unpaired.NONE, Unpaired.NONE),
+    LEFT(Unpaired.UNMATCHED, Unpaired.NONE),
+    RIGHT(Unpaired.NONE, Unpaired.UNMATCHED),
+    FULL(Unpaired.UNMATCHED, Unpaired.UNMATCHED),
+    SEMI(Unpaired.MATCHED, Unpaired.NONE),
+    ANTI(Unpaired.UNMATCHED, Unpaired.NONE);
 
     /** Which of a side's rows are emitted once, beside padding. */
-    public enum Alone {
+    public enum Unpaired {
         NONE,
         MATCHED,
         UNMATCHED
     }
 
-    private final Alone left;
-    private final Alone right;
+    private final Unpaired left;
+    private final Unpaired right;
 
-    JoinType(Alone left, Alone right) {
+    JoinType(Unpaired left, Unpaired right) {
         this.left = left;
         this.right = right;
     }
@@ -30,16 +30,16 @@ public enum JoinType {
         return this != SEMI && this != ANTI;
     }
 
-    public Alone alone(Side side) {
+    public Unpaired unpaired(Side side) {
         return side.of(left, right);
     }
 
     /** Whether the result depends on which of this side's rows found a match. */
     public boolean tracksMatches(Side side) {
-        return alone(side) != Alone.NONE;
+        return unpaired(side) != Unpaired.NONE;
     }
 
     public boolean keepsUnmatched(Side side) {
-        return alone(side) == Alone.UNMATCHED;
+        return unpaired(side) == Unpaired.UNMATCHED;
     }
 }

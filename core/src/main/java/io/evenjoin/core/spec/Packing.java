@@ -5,11 +5,11 @@ import java.io.Serializable;
 /**
  * Which products leave the join as their two sides' rows, and not as their pairs.
  *
- * @param folded whether they are summed up rather than stored
+ * @param aggregated whether they are summed up rather than stored
  */
-public record Packing(long minPairs, boolean folded) implements Serializable {
+public record Packing(long minPairs, boolean aggregated) implements Serializable {
     public static final Packing NONE = new Packing(-1);
-    public static final Packing FOLDED = new Packing(0, true);
+    public static final Packing AGGREGATED = new Packing(0, true);
 
     /** Pairs are easier to read than chunks, so packing must at least halve the rows. */
     private static final int MIN_GAIN = 2;
@@ -20,7 +20,7 @@ public record Packing(long minPairs, boolean folded) implements Serializable {
 
     /** Whether a product's chunks need never meet. */
     public boolean storesChunks() {
-        return exists() && !folded;
+        return exists() && !aggregated;
     }
 
     public boolean exists() {

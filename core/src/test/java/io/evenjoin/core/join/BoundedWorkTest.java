@@ -66,14 +66,14 @@ class BoundedWorkTest {
     @EnumSource(names = {"INNER", "SEMI", "ANTI"})
     void aConditionThatRejectsEveryPairStopsAtTheNextList(JoinType type) {
         JoinSpec spec = Kernel.spec(type, Band.NONE, true);
-        TaskResources workspace = workspace(AMPLE);
+        TaskResources resources = resources(AMPLE);
         PairFilter killing = candidates -> {
             assertThat(killed).as("called after the kill").isFalse();
             killed = true;
             return 0;
         };
         BufferJoin join =
-                new BufferJoin(spec, killing, Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace), workspace);
+                new BufferJoin(spec, killing, Kernel.buffers(spec, Both.of(side -> ONE_KEY), resources), resources);
         assertThatThrownBy(join.pairs()::next).isInstanceOf(CancellationException.class);
     }
 
@@ -81,30 +81,30 @@ class BoundedWorkTest {
     @ValueSource(longs = {100_000, AMPLE})
     void splittingAndSlicingStop(long memoryBytes) {
         JoinSpec spec = Kernel.spec(JoinType.SEMI, Band.NONE, false);
-        try (TaskResources workspace = workspace(memoryBytes)) {
-            Both<SpillableBuffer> spools = Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace);
+        try (TaskResources resources = resources(memoryBytes)) {
+            Both<SpillableBuffer> buffers = Kernel.buffers(spec, Both.of(side -> ONE_KEY), resources);
             killed = true;
-            assertStops(spools, all -> new GracePartitioner(spec, workspace).split(all, KeyOrder.of(1)));
-            assertStops(spools, all -> new RadixPartitioner(spec, workspace, KeyOrder.of(1)).cluster(all));
+            assertStops(buffers, all -> new GracePartitioner(spec, resources).split(all, KeyOrder.of(1)));
+            assertStops(buffers, all -> new RadixPartitioner(spec, resources, KeyOrder.of(1)).partition(all));
             assertStops(
-                    spools,
-                    all -> new BufferJoin(spec, null, all, workspace).pairs().next());
-            assertStops(spools, all -> Kernel.spools(spec, Both.of(side -> ONE_KEY), workspace));
+                    buffers,
+                    all -> new BufferJoin(spec, null, all, resources).pairs().next());
+            assertStops(buffers, all -> Kernel.buffers(spec, Both.of(side -> ONE_KEY), resources));
         }
     }
 
-    private static void assertStops(Both<SpillableBuffer> spools, Consumer<Both<SpillableBuffer>> work) {
-        assertThatThrownBy(() -> work.accept(spools)).isInstanceOf(CancellationException.class);
+    private static void assertStops(Both<SpillableBuffer> buffers, Consumer<Both<SpillableBuffer>> work) {
+        assertThatThrownBy(() -> work.accept(buffers)).isInstanceOf(CancellationException.class);
     }
 
     private long overlaps(Band band, Both<Batch> rows) {
         JoinSpec spec = Kernel.spec(JoinType.INNER, band, false);
-        TaskResources workspace = workspace(AMPLE);
+        TaskResources resources = resources(AMPLE);
         return Kernel.count(
-                new BufferJoin(spec, RowPairs::count, Kernel.spools(spec, rows, workspace), workspace).pairs());
+                new BufferJoin(spec, RowPairs::count, Kernel.buffers(spec, rows, resources), resources).pairs());
     }
 
-    private TaskResources workspace(long memoryBytes) {
+    private TaskResources resources(long memoryBytes) {
         return new TaskResources(memoryBytes, () -> spills.resolve("spill").toFile(), () -> {
             if (killed) {
                 throw new CancellationException();

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 final class Kernel {
     static final Band OVERLAP = overlap(false);
 
-    private static final int BLOCK_ROWS = 1000;
+    private static final int FRAME_ROWS = 1000;
 
     private Kernel() {}
 
@@ -59,24 +59,24 @@ final class Kernel {
                         .toList());
     }
 
-    static Both<SpillableBuffer> spools(JoinSpec spec, Both<Batch> rows, TaskResources workspace) {
+    static Both<SpillableBuffer> buffers(JoinSpec spec, Both<Batch> rows, TaskResources resources) {
         return Both.of(side -> {
-            SpillableBuffer spool = new SpillableBuffer(spec, side, workspace);
+            SpillableBuffer buffer = new SpillableBuffer(spec, side, resources);
             Batch batch = rows.on(side);
-            for (int from = 0; from < batch.rows(); from += BLOCK_ROWS) {
-                int to = Math.min(batch.rows(), from + BLOCK_ROWS);
-                RowStats tally = new RowStats(to - from, batch.sizeBytes(from, to), 0);
-                spool.add(new Frame(
-                        new Frame.Header(side, 0, 0, from, tally), new BatchSerializer().pack(batch, from, to)));
+            for (int from = 0; from < batch.rows(); from += FRAME_ROWS) {
+                int to = Math.min(batch.rows(), from + FRAME_ROWS);
+                RowStats stats = new RowStats(to - from, batch.sizeBytes(from, to), 0);
+                buffer.add(new Frame(
+                        new Frame.Header(side, 0, 0, from, stats), new BatchSerializer().serialize(batch, from, to)));
             }
-            return spool;
+            return buffer;
         });
     }
 
-    static long count(OutputBatches pieces) {
+    static long count(OutputBatches outputs) {
         long rows = 0;
-        for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
-            rows += piece.rows();
+        for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
+            rows += output.rows();
         }
         return rows;
     }

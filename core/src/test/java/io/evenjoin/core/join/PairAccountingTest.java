@@ -31,35 +31,35 @@ class PairAccountingTest {
         join(spec, sound::addAll);
         assertThat(sound).hasSizeGreaterThan(3);
         for (int each = 0; each < sound.size(); each++) {
-            int piece = each;
-            assertThatThrownBy(() -> join(spec, pieces -> pieces.remove(piece)))
+            int output = each;
+            assertThatThrownBy(() -> join(spec, outputs -> outputs.remove(output)))
                     .hasMessageContaining(
-                            "[COUNTS_DISAGREE] " + sound.get(piece).rows() + " pairs");
-            assertThatThrownBy(() -> join(spec, pieces -> pieces.add(pieces.get(piece))))
+                            "[COUNTS_DISAGREE] " + sound.get(output).rows() + " pairs");
+            assertThatThrownBy(() -> join(spec, outputs -> outputs.add(outputs.get(output))))
                     .hasMessageContaining(
-                            "[COUNTS_DISAGREE] -" + sound.get(piece).rows() + " pairs");
+                            "[COUNTS_DISAGREE] -" + sound.get(output).rows() + " pairs");
         }
     }
 
     private static void join(JoinSpec spec, Consumer<List<OutputBatch>> fault) {
-        TaskResources workspace = new TaskResources(1 << 20, null, () -> {});
+        TaskResources resources = new TaskResources(1 << 20, null, () -> {});
         Both<Batch> batches = Both.of(side -> ROWS);
-        PairAccounting balance = new PairAccounting(spec, Kernel.spools(spec, batches, workspace));
+        PairAccounting accounting = new PairAccounting(spec, Kernel.buffers(spec, batches, resources));
         KeyGroups groups = KeyGroups.of(batches, spec.keys(), spec.hash());
-        balance.grouped(batches, groups);
+        accounting.grouped(batches, groups);
         OutputBatches kernel = new PairEnumerator(
                 spec,
                 candidates -> spec.filtered() ? candidates.count() / 2 : candidates.count(),
                 batches.map(batch -> new LoadedSlice(batch, new BitSet(), 0)),
                 groups,
                 null,
-                balance,
-                workspace);
-        List<OutputBatch> pieces = new ArrayList<>();
-        for (OutputBatch piece = kernel.next(); piece != null; piece = kernel.next()) {
-            pieces.add(piece);
+                accounting,
+                resources);
+        List<OutputBatch> outputs = new ArrayList<>();
+        for (OutputBatch output = kernel.next(); output != null; output = kernel.next()) {
+            outputs.add(output);
         }
-        fault.accept(pieces);
-        Kernel.count(balance.checking(() -> pieces.isEmpty() ? null : pieces.remove(0)));
+        fault.accept(outputs);
+        Kernel.count(accounting.checking(() -> outputs.isEmpty() ? null : outputs.remove(0)));
     }
 }

@@ -10,15 +10,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class GroupByHashTest {
-    private static final List<ColumnType> SHAPES = List.of(ColumnType.LONG, ColumnType.LONG);
+    private static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.LONG, ColumnType.LONG);
 
     @Test
     void keepsItsNumbersAsItGrows() {
         for (KeyHash hash : List.of(KeyHash.of(1), Keys.COLLIDING)) {
-            GroupByHash numbering = new GroupByHash(SHAPES, hash);
+            GroupByHash groupByHash = new GroupByHash(COLUMN_TYPES, hash);
             for (int rows = 1; rows < 5000; rows *= 3) {
                 long[] values = LongStream.range(0, rows).toArray();
-                assertThat(numbering.numbers(Keys.longs(values, new long[rows])))
+                assertThat(groupByHash.groupIds(Keys.longs(values, new long[rows])))
                         .isEqualTo(IntStream.range(0, rows).toArray());
             }
         }
@@ -27,11 +27,11 @@ class GroupByHashTest {
     /** Keys whose hash is taken get their numbers after the others of their batch. */
     @Test
     void tellsApartRowsThatShareAHash() {
-        GroupByHash numbering = new GroupByHash(SHAPES, Keys.COLLIDING);
-        assertThat(numbering.numbers(Keys.longs(new long[] {0, 2, 1, 0}, new long[4])))
+        GroupByHash groupByHash = new GroupByHash(COLUMN_TYPES, Keys.COLLIDING);
+        assertThat(groupByHash.groupIds(Keys.longs(new long[] {0, 2, 1, 0}, new long[4])))
                 .containsExactly(0, 1, 2, 0);
-        assertThat(numbering.numbers(Keys.longs(new long[] {1, 7, 9, 2, 7}, new long[] {0, 0, 9, 0, 0})))
+        assertThat(groupByHash.groupIds(Keys.longs(new long[] {1, 7, 9, 2, 7}, new long[] {0, 0, 9, 0, 0})))
                 .containsExactly(2, 4, 3, 1, 4);
-        assertThat(((LongColumn) numbering.keys().column(0)).values()).startsWith(0, 2, 1, 9, 7);
+        assertThat(((LongColumn) groupByHash.keys().column(0)).values()).startsWith(0, 2, 1, 9, 7);
     }
 }

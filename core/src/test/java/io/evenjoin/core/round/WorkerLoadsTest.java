@@ -2,7 +2,8 @@ package io.evenjoin.core.round;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.placement.Worker;
+import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.WorkerLoad;
 import java.util.Arrays;
@@ -11,12 +12,12 @@ import org.junit.jupiter.api.Test;
 
 class WorkerLoadsTest {
     private final WorkerLoads loads = new WorkerLoads();
-    private final WorkerHistory attendance = new WorkerHistory(executors("0@a", "1@b", "2@c"));
+    private final WorkerHistory history = new WorkerHistory(executors("0@a", "1@b", "2@c"));
 
     @Test
     void aReplacedExecutorAddsToItsPredecessorsLoad() {
-        attendance.note(executors("0@a", "1@b"));
-        attendance.note(executors("0@a", "1@b", "3@c"));
+        history.note(executors("0@a", "1@b"));
+        history.note(executors("0@a", "1@b", "3@c"));
         read("0@a", 100);
         read("1@b", 100);
         read("2@c", 150);
@@ -28,14 +29,14 @@ class WorkerLoadsTest {
 
     @Test
     void aSecondExecutorOnOneHostIsAnotherWorker() {
-        attendance.note(executors("0@a", "1@b", "2@c", "3@c"));
+        history.note(executors("0@a", "1@b", "2@c", "3@c"));
 
         assertThat(report().workers()).extracting(WorkerLoad::upThroughout).containsExactly(true, true, true, false);
     }
 
     @Test
     void aLoneSurvivorIsNotItsOwnAverage() {
-        attendance.note(executors("0@a", "3@b", "4@c"));
+        history.note(executors("0@a", "3@b", "4@c"));
         read("0@a", 900);
 
         assertThat(report().loadRatio()).isEqualTo(3.0);
@@ -43,7 +44,7 @@ class WorkerLoadsTest {
 
     @Test
     void anIdThatIsHandedOutAgainCountsWhereItRuns() {
-        attendance.note(executors("0@a", "2@b"));
+        history.note(executors("0@a", "2@b"));
         read("2@c", 100);
         read("2@b", 200);
 
@@ -52,15 +53,15 @@ class WorkerLoadsTest {
 
     @Test
     void aReplacementMayArriveBeforeItsPredecessorIsMissed() {
-        attendance.note(executors("0@a", "1@b", "2@c", "3@c"));
-        attendance.note(executors("0@a", "1@b", "3@c"));
+        history.note(executors("0@a", "1@b", "2@c", "3@c"));
+        history.note(executors("0@a", "1@b", "3@c"));
         read("3@c", 100);
 
         assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 0L, 100L);
     }
 
     @Test
-    void aJobThatIsUnevenInBytesAloneSaysSo() {
+    void aJobThatIsUnevenInBytesUnpairedSaysSo() {
         loads.add("0@a", new WorkerLoads.Load(100_000, 0, 5_000_000, 3_000_000));
         loads.add("1@b", new WorkerLoads.Load(100_000, 0, 1_000_000, 0));
         loads.add("2@c", new WorkerLoads.Load(100_000, 0, 1_000_000, 0));
@@ -83,7 +84,7 @@ class WorkerLoadsTest {
     }
 
     private JoinReport report() {
-        return new JoinReport(null, loads.report(attendance), List.of(), List.of(), 1, 0, 0, 1, 1);
+        return new JoinReport(null, loads.report(history), List.of(), List.of(), 1, 0, 0, 1, 1);
     }
 
     private static List<Worker> executors(String... names) {

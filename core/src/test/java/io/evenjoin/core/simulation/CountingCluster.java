@@ -10,9 +10,6 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.plan.Planner;
-import io.evenjoin.core.plan.Task;
-import io.evenjoin.core.plan.TaskCost;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.round.Rounds;
@@ -24,6 +21,9 @@ import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.Task;
+import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.core.task.TilePlan;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,13 +41,13 @@ import org.roaringbitmap.RoaringBitmap;
 final class CountingCluster implements Stages {
     private static final long MAX_MAPPER_ROWS = 16_000_000;
 
-    final RowAccounting ledger;
+    final RowAccounting accounting;
     final Traffic traffic = new Traffic();
     private final JoinSpec spec;
     private final Population tables;
     private final Both<Integer> mappers;
     private final Scheduler scheduler;
-    private final Map<Integer, List<KeyCount>> passedOnByBucket = new HashMap<>();
+    private final Map<Integer, List<KeyCount>> deferredByBucket = new HashMap<>();
     private Map<Integer, List<KeyCount>> keysByBucket;
     private ShuffleCounts counts;
     private long refetchedBytes;
@@ -56,20 +56,20 @@ final class CountingCluster implements Stages {
         this.spec = spec;
         this.tables = tables;
         int workers = spec.tuning().cores();
-        ledger = new RowAccounting(spec);
+        accounting = new RowAccounting(spec);
         mappers = tables.rows().map(rows -> (int) (1 + rows / workers / MAX_MAPPER_ROWS) * workers);
-        scheduler =
-                new Scheduler(new Random(1).doubles(workers, 0.5, 1).toArray(), 1, /* urgent= */ false, ledger.loads());
+        scheduler = new Scheduler(
+                new Random(1).doubles(workers, 0.5, 1).toArray(), 1, /* urgent= */ false, accounting.loads());
     }
 
     CountingCluster run() {
         Planner planner = new Planner(spec, Both.of(side -> (double) CountingMapper.ROW_BYTES));
-        Rounds.run(planner, tables.profile(mappers), this, ledger);
+        Rounds.run(planner, tables.profile(mappers), this, accounting);
         return this;
     }
 
     double sentRatio() {
-        return ledger.sentRatio(refetchedBytes);
+        return accounting.sentRatio(refetchedBytes);
     }
 
     double loadRatio() {
@@ -84,13 +84,13 @@ final class CountingCluster implements Stages {
                 .toList();
         keysByBucket = cold.values().stream().collect(groupingBy(key -> Key.reduce(key.hash(), routes.buckets())));
         Both<long[]> bucketRows = Both.of(side -> bucketRows(side, routes.buckets()));
-        List<TaskCost> demands = new ArrayList<>();
+        List<TaskCost> costs = new ArrayList<>();
         for (Side side : Side.values()) {
-            demands.addAll(Collections.nCopies(
+            costs.addAll(Collections.nCopies(
                     mappers.on(side), new TaskCost(tables.rows().on(side) / mappers.on(side), 0, List.of())));
         }
-        counts = new ShuffleCounts(routes, demands.size());
-        scheduler.run(demands, (index, worker) -> {
+        counts = new ShuffleCounts(routes, costs.size());
+        scheduler.run(costs, (index, worker) -> {
             Side side = index < mappers.left() ? LEFT : RIGHT;
             CountingMapper mapper = new CountingMapper(index, spec.band().exists());
             long read = 0;
@@ -114,7 +114,7 @@ final class CountingCluster implements Stages {
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
         Map<Long, Routes.HotRoute> byHash = routes.hotRoutes().stream().collect(toMap(Routes.HotRoute::hash, it -> it));
         ShuffleCounts next = new ShuffleCounts(routes, sources.size());
-        scheduler.run(sources.stream().map(Source::demand).toList(), (index, worker) -> {
+        scheduler.run(sources.stream().map(Source::cost).toList(), (index, worker) -> {
             Fetch fetch = sources.get(index).fetch();
             CountingMapper mapper = new CountingMapper(index, spec.band().exists());
             for (KeyCount key : keysIn(fetch)) {
@@ -122,8 +122,8 @@ final class CountingCluster implements Stages {
                     mapper.deal(byHash.get(key.hash()), side, key.rows(side));
                 }
             }
-            if (!sources.get(index).demand().holders().contains(worker)) {
-                traffic.add(worker, fetch.spans().size(), holders(fetch));
+            if (!sources.get(index).cost().locations().contains(worker)) {
+                traffic.add(worker, fetch.spans().size(), locations(fetch));
                 refetchedBytes += fetch.bytes();
             }
             next.add(worker, mapper.report(fetch.expected().map(RowStats::rows)));
@@ -136,19 +136,19 @@ final class CountingCluster implements Stages {
     @Override
     public List<Finished> join(String stage, List<Task> tasks) {
         Finished[] finished = new Finished[tasks.size()];
-        scheduler.run(tasks.stream().map(Task::demand).toList(), (index, worker) -> {
+        scheduler.run(tasks.stream().map(Task::cost).toList(), (index, worker) -> {
             Task task = tasks.get(index);
             List<Fetch> fetches = task.tiles().stream().map(TilePlan::fetch).toList();
             traffic.add(
                     worker,
                     fetches.stream().mapToInt(fetch -> fetch.spans().size()).sum(),
-                    fetches.stream().flatMap(fetch -> holders(fetch).stream()).toList());
+                    fetches.stream().flatMap(fetch -> locations(fetch).stream()).toList());
             finished[index] = new Finished(
                     worker,
                     task.tiles().stream()
                             .map(tile -> tile instanceof TilePlan.Bucket bucket ? outcome(bucket) : outcome(tile))
                             .toList());
-            return task.demand().load();
+            return task.cost().load();
         });
         return List.of(finished);
     }
@@ -163,12 +163,12 @@ final class CountingCluster implements Stages {
 
     /** A cold row has one partner. */
     private TileOutcome outcome(TilePlan.Bucket bucket) {
-        int slot = bucket.fetch().spans().get(0).slot();
-        List<KeyCount> keys = keysByBucket.getOrDefault(slot, List.of());
+        int partition = bucket.fetch().spans().get(0).partition();
+        List<KeyCount> keys = keysByBucket.getOrDefault(partition, List.of());
         List<KeyCount> heavy = keys.stream()
                 .filter(key -> pairs(key) > bucket.budget().keyOutput().rows())
                 .toList();
-        passedOnByBucket.put(slot, heavy);
+        deferredByBucket.put(partition, heavy);
         Both<Long> received = bucket.fetch().expected().map(RowStats::rows);
         double keptPairs = keys.stream()
                 .filter(key -> !heavy.contains(key))
@@ -188,14 +188,14 @@ final class CountingCluster implements Stages {
         Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
         if (!tile.owns(LEFT) || !tile.owns(RIGHT)) {
             Map<Long, RoaringBitmap> byRows = new HashMap<>();
-            parcels(tile.fetch())
-                    .forEach(parcel -> matched.put(
-                            parcel.id(),
-                            byRows.computeIfAbsent(parcel.rows(), rows -> RoaringBitmap.bitmapOfRange(0, rows))));
+            blocks(tile.fetch())
+                    .forEach(block -> matched.put(
+                            block.id(),
+                            byRows.computeIfAbsent(block.rows(), rows -> RoaringBitmap.bitmapOfRange(0, rows))));
         }
         return new TileOutcome(
                 spec.band().exists()
-                        ? CountingMapper.pairsInWindow(parcels(tile.fetch()))
+                        ? CountingMapper.pairsInWindow(blocks(tile.fetch()))
                         : received.left() * received.right(),
                 Both.of(side -> new TileOutcome.Rows(received.on(side), 0, tile.owns(side) ? received.on(side) : 0, 0)),
                 matched,
@@ -204,33 +204,35 @@ final class CountingCluster implements Stages {
                 new PackedRowCounts(
                         tile instanceof TilePlan.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO),
                 0,
-                TileOutcome.Rest.NONE);
+                TileOutcome.Remainder.NONE);
     }
 
     private List<KeyCount> keysIn(Fetch fetch) {
-        int slot = fetch.spans().get(0).slot();
-        if (slot < counts.routes().buckets()) {
-            return passedOnByBucket.get(slot);
+        int partition = fetch.spans().get(0).partition();
+        if (partition < counts.routes().buckets()) {
+            return deferredByBucket.get(partition);
         }
         Both<Long> rows = fetch.expected().map(RowStats::rows);
         return counts.routes().hotRoutes().stream()
-                .dropWhile(route -> route.lanes().right().firstSlot()
-                                + route.lanes().right().count()
-                        <= slot)
+                .dropWhile(route -> route.subPartitions().right().firstPartition()
+                                + route.subPartitions().right().count()
+                        <= partition)
                 .limit(1)
                 .map(route -> new KeyCount(route.hash(), rows.left(), rows.right()))
                 .toList();
     }
 
-    private List<String> holders(Fetch fetch) {
-        return fetch.spans().get(0).slot() < counts.routes().buckets()
-                ? counts.readings().stream().map(ShuffleCounts.Reading::worker).toList()
-                : parcels(fetch).stream().map(counts::holder).toList();
+    private List<String> locations(Fetch fetch) {
+        return fetch.spans().get(0).partition() < counts.routes().buckets()
+                ? counts.mapperInputs().stream()
+                        .map(ShuffleCounts.MapperInput::worker)
+                        .toList()
+                : blocks(fetch).stream().map(counts::location).toList();
     }
 
-    private List<ShuffleBlock> parcels(Fetch fetch) {
+    private List<ShuffleBlock> blocks(Fetch fetch) {
         return fetch.spans().stream()
-                .flatMap(span -> counts.parcels(span).stream())
+                .flatMap(span -> counts.blocks(span).stream())
                 .toList();
     }
 

@@ -26,9 +26,9 @@ final class CountingMapper {
     private final int mapper;
     private final boolean banded;
     private final Random random;
-    private final Both<Map<Integer, Long>> rowsBySlot = Both.of(side -> new TreeMap<>());
-    private final Both<Map<Integer, BandStats>> spreads = Both.of(side -> new HashMap<>());
-    private final Map<Long, HotKeyValue> sightings = new HashMap<>();
+    private final Both<Map<Integer, Long>> rowsByPartition = Both.of(side -> new TreeMap<>());
+    private final Both<Map<Integer, BandStats>> bandStats = Both.of(side -> new HashMap<>());
+    private final Map<Long, HotKeyValue> hotKeyValues = new HashMap<>();
 
     CountingMapper(int mapper, boolean banded) {
         this.mapper = mapper;
@@ -36,26 +36,33 @@ final class CountingMapper {
         random = new Random(mapper);
     }
 
-    void put(Side side, int slot, long rows) {
+    void put(Side side, int partition, long rows) {
         if (rows > 0) {
-            rowsBySlot.on(side).merge(slot, rows, Long::sum);
+            rowsByPartition.on(side).merge(partition, rows, Long::sum);
         }
     }
 
     void deal(Routes.HotRoute route, Side side, long rows) {
         if (rows > 0) {
-            sightings.put(route.hash(), ONE_KEY);
+            hotKeyValues.put(route.hash(), ONE_KEY);
         }
-        if (route.lanes().on(side) instanceof Routes.ByRange lanes) {
-            for (int lane = 0; lane < lanes.count(); lane++) {
-                long from = lane == 0 ? 0 : lanes.cuts()[lane - 1];
-                long to = lane == lanes.cuts().length ? DAY : lanes.cuts()[lane];
-                put(side, lanes.firstSlot() + lane, rows * to / DAY - rows * from / DAY, from, to);
+        if (route.subPartitions().on(side) instanceof Routes.ByRange subPartitions) {
+            for (int subPartition = 0; subPartition < subPartitions.count(); subPartition++) {
+                long from = subPartition == 0 ? 0 : subPartitions.cuts()[subPartition - 1];
+                long to = subPartition == subPartitions.cuts().length
+                        ? DAY
+                        : subPartitions.cuts()[subPartition];
+                put(side, subPartitions.firstPartition() + subPartition, rows * to / DAY - rows * from / DAY, from, to);
             }
-        } else if (route.lanes().on(side) instanceof Routes.ByPosition lanes) {
+        } else if (route.subPartitions().on(side) instanceof Routes.ByPosition subPartitions) {
             long left = rows;
-            for (int run = 0; left > 0; run++, left -= Math.min(left, lanes.runRows())) {
-                put(side, lanes.firstSlot() + run % lanes.count(), Math.min(left, lanes.runRows()), 0, DAY);
+            for (int run = 0; left > 0; run++, left -= Math.min(left, subPartitions.runRows())) {
+                put(
+                        side,
+                        subPartitions.firstPartition() + run % subPartitions.count(),
+                        Math.min(left, subPartitions.runRows()),
+                        0,
+                        DAY);
             }
         }
     }
@@ -63,24 +70,25 @@ final class CountingMapper {
     /** Whatever was read and not put in a slot counts as dropped. */
     MapReport report(Both<Long> rowsRead) {
         Both<MapReport.Sent> sent = Both.of(side -> sent(side, rowsRead.on(side)));
-        return new MapReport(mapper, (rowsRead.left() + rowsRead.right()) * ROW_BYTES, sent, sightings, Map.of());
+        return new MapReport(mapper, (rowsRead.left() + rowsRead.right()) * ROW_BYTES, sent, hotKeyValues, Map.of());
     }
 
     /** Each side's rows lie evenly between their extremes, and pair where those overlap. Only right rows have a width. */
-    static long pairsInWindow(List<ShuffleBlock> parcels) {
+    static long pairsInWindow(List<ShuffleBlock> blocks) {
         double density = WINDOW;
         long start = 0;
         long end = DAY;
         for (long width : new long[] {0, WINDOW}) {
-            List<ShuffleBlock> ofSide = parcels.stream()
-                    .filter(each -> each.spread().least()[1] - each.spread().least()[0] == width)
+            List<ShuffleBlock> ofSide = blocks.stream()
+                    .filter(each ->
+                            each.bandStats().least()[1] - each.bandStats().least()[0] == width)
                     .toList();
             long least = ofSide.stream()
-                    .mapToLong(each -> each.spread().least()[0])
+                    .mapToLong(each -> each.bandStats().least()[0])
                     .min()
                     .orElse(0);
             long greatest = ofSide.stream()
-                    .mapToLong(each -> each.spread().greatest()[0])
+                    .mapToLong(each -> each.bandStats().greatest()[0])
                     .max()
                     .orElse(0);
             density *= (double) ShuffleCounts.total(ofSide).rows() / (double) (greatest - least + 1);
@@ -90,8 +98,8 @@ final class CountingMapper {
         return (long) (density * (double) Math.max(0, end - start));
     }
 
-    private void put(Side side, int slot, long rows, long from, long to) {
-        put(side, slot, rows);
+    private void put(Side side, int partition, long rows, long from, long to) {
+        put(side, partition, rows);
         if (banded && rows > 0) {
             long gap = (to - from) / (rows + 1);
             long least = from + random.nextLong(2 * gap + 1) / 2;
@@ -102,9 +110,10 @@ final class CountingMapper {
             long[][] sample = {
                 starts, Arrays.stream(starts).map(start -> start + width).toArray()
             };
-            spreads.on(side)
+            bandStats
+                    .on(side)
                     .put(
-                            slot,
+                            partition,
                             new BandStats(
                                     new long[] {least, least + width},
                                     new long[] {greatest, greatest + width},
@@ -113,17 +122,18 @@ final class CountingMapper {
     }
 
     private MapReport.Sent sent(Side side, long rowsRead) {
-        int[] slots =
-                rowsBySlot.on(side).keySet().stream().mapToInt(slot -> slot).toArray();
-        long[] tallies = new long[3 * slots.length];
+        int[] partitions = rowsByPartition.on(side).keySet().stream()
+                .mapToInt(partition -> partition)
+                .toArray();
+        long[] stats = new long[3 * partitions.length];
         long dropped = rowsRead;
         int at = 0;
-        for (long rows : rowsBySlot.on(side).values()) {
-            tallies[at] = rows;
-            tallies[at + 1] = rows * ROW_BYTES;
+        for (long rows : rowsByPartition.on(side).values()) {
+            stats[at] = rows;
+            stats[at + 1] = rows * ROW_BYTES;
             at += 3;
             dropped -= rows;
         }
-        return new MapReport.Sent(rowsRead, dropped, slots, tallies, spreads.on(side));
+        return new MapReport.Sent(rowsRead, dropped, partitions, stats, bandStats.on(side));
     }
 }

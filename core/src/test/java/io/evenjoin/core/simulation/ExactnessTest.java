@@ -80,7 +80,7 @@ class ExactnessTest {
         Job job = job(type, speeds.length * pick(random, 1, 1, 4), random);
         LongStream.Builder rows = LongStream.builder();
         MemoryCluster cluster =
-                new MemoryCluster(job, speeds, random, spills, piece -> expand(piece, rows)).withReplays();
+                new MemoryCluster(job, speeds, random, spills, output -> expand(output, rows)).withReplays();
 
         cluster.run(pick(random, job.profile(), job.profile(), Profile.EMPTY, lieAbout(job.profile(), random)));
 
@@ -97,11 +97,11 @@ class ExactnessTest {
         Job job = job(type, speeds.length, random).packed(pick(random, 0, 30, 1000));
         LongStream.Builder rows = LongStream.builder();
         Map<Long, Both<List<Integer>>> products = new HashMap<>();
-        Set<Class<?>> pieces = new HashSet<>();
-        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, piece -> {
-            pieces.add(piece.getClass());
-            expand(piece instanceof PackedTile packed ? packed.tile() : piece, rows);
-            if (piece instanceof PackedChunk chunk) {
+        Set<Class<?>> outputs = new HashSet<>();
+        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, output -> {
+            outputs.add(output.getClass());
+            expand(output instanceof PackedTile packed ? packed.tile() : output, rows);
+            if (output instanceof PackedChunk chunk) {
                 IntStream.range(0, chunk.batch().rows())
                         .mapToObj(row -> Row.idAt(chunk.batch(), row))
                         .forEach(products.computeIfAbsent(chunk.product(), any -> Both.of(side -> new ArrayList<>()))
@@ -119,7 +119,7 @@ class ExactnessTest {
                 .as("first wrong row of %s", job)
                 .isEqualTo(-1);
         assertThat(cluster.rowsCounted()).isEqualTo(result.length);
-        return pieces;
+        return outputs;
     }
 
     private static Job job(JoinType type, int cores, Random random) {
@@ -158,25 +158,25 @@ class ExactnessTest {
                 truth.rows().map(distort::applyAsLong), truth.unseenRows().map(distort::applyAsLong), keys);
     }
 
-    private static void expand(OutputBatch piece, LongConsumer rows) {
-        if (piece instanceof RowPairs pairs) {
+    private static void expand(OutputBatch output, LongConsumer rows) {
+        if (output instanceof RowPairs pairs) {
             for (int i = 0; i < pairs.count(); i++) {
-                rows.accept(resultRow(piece, pairs.leftRows()[i], pairs.rightRows()[i]));
+                rows.accept(resultRow(output, pairs.leftRows()[i], pairs.rightRows()[i]));
             }
-        } else if (piece instanceof Tile tile) {
+        } else if (output instanceof Tile tile) {
             for (int left = tile.left().from(); left < tile.left().to(); left++) {
                 for (int right = tile.right().from(); right < tile.right().to(); right++) {
                     rows.accept(resultRow(
-                            piece, tile.left().positions()[left], tile.right().positions()[right]));
+                            output, tile.left().positions()[left], tile.right().positions()[right]));
                 }
             }
         }
     }
 
-    private static long resultRow(OutputBatch piece, int left, int right) {
+    private static long resultRow(OutputBatch output, int left, int right) {
         return Job.resultRow(
-                left == RowPairs.PADDING ? Job.PADDING : Row.idAt(piece.batch(Side.LEFT), left),
-                right == RowPairs.PADDING ? Job.PADDING : Row.idAt(piece.batch(Side.RIGHT), right));
+                left == RowPairs.PADDING ? Job.PADDING : Row.idAt(output.batch(Side.LEFT), left),
+                right == RowPairs.PADDING ? Job.PADDING : Row.idAt(output.batch(Side.RIGHT), right));
     }
 
     private static Set<Mark> pathsItLacks(JoinType type) {

@@ -22,7 +22,7 @@ class FullScaleTest {
     private static final double MAX_SENT = 1.5;
 
     /** At a millisecond each. The buckets alone cost a worker up to 4,000. */
-    private static final int MAX_PARCELS = 15_000;
+    private static final int MAX_BLOCKS = 15_000;
 
     /** The whole product of the 3% key is too large for any grid to keep both bounds. */
     @ParameterizedTest
@@ -36,7 +36,7 @@ class FullScaleTest {
 
     @ParameterizedTest
     @CsvSource({"lopsided, 4e7, NONE", "mid-keys, 2e9, NONE", "three-percent, 2e9, LEFT_IN_WINDOW"})
-    void sendsFewBytesInFewParcels(String workload, double rightRows, Condition condition) {
+    void sendsFewBytesInFewBlocks(String workload, double rightRows, Condition condition) {
         Population tables = Population.of(workload, new Both<>(TWO_BILLION.left(), (long) rightRows));
 
         assertCheapAndEven(run(workload, job(condition, 400), tables));
@@ -57,7 +57,7 @@ class FullScaleTest {
 
         CountingCluster cluster = run("150000 equal keys", job(Condition.NONE, 400), tables);
 
-        assertThat(cluster.ledger.rounds()).isOne();
+        assertThat(cluster.accounting.rounds()).isOne();
         assertThat(cluster.loadRatio()).isLessThanOrEqualTo(1.5);
     }
 
@@ -68,7 +68,7 @@ class FullScaleTest {
 
         CountingCluster cluster = run("packed", job(Condition.NONE, 400).packed(1 << 20), tables);
 
-        assertThat(cluster.ledger.counts().packed())
+        assertThat(cluster.accounting.counts().packed())
                 .isEqualTo(new PackedRowCounts(
                         leftRows + rightRows, BigInteger.valueOf(leftRows).multiply(BigInteger.valueOf(rightRows))));
         assertThat(cluster.sentRatio()).isLessThanOrEqualTo(1);
@@ -77,7 +77,7 @@ class FullScaleTest {
 
     private static void assertCheapAndEven(CountingCluster cluster) {
         assertThat(cluster.sentRatio()).isLessThanOrEqualTo(MAX_SENT);
-        assertThat(cluster.traffic.busiest()).isLessThanOrEqualTo(MAX_PARCELS);
+        assertThat(cluster.traffic.busiest()).isLessThanOrEqualTo(MAX_BLOCKS);
         assertThat(cluster.loadRatio()).isLessThanOrEqualTo(1.25);
     }
 
@@ -93,7 +93,7 @@ class FullScaleTest {
                 job.tuning().cores(),
                 cluster.sentRatio(),
                 cluster.loadRatio(),
-                cluster.ledger.rounds(),
+                cluster.accounting.rounds(),
                 cluster.traffic);
         return cluster;
     }

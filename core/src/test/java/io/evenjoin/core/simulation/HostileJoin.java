@@ -81,7 +81,7 @@ record HostileJoin(
         double[] speeds = new double[workers];
         Arrays.fill(speeds, 1);
         speeds[0] = firstSpeed;
-        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, piece -> {});
+        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, output -> {});
         Profile profile = job.profile();
         cluster.run(blind ? new Profile(profile.rows(), profile.unseenRows(), List.of()) : profile);
         return new Outcome(cluster.loadRatio(), cluster.byteLoadRatio(), cluster.rounds());

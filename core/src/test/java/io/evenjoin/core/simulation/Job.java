@@ -35,7 +35,7 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
     JoinSpec spec() {
         return new JoinSpec(
                 type,
-                Both.of(side -> Row.SHAPES),
+                Both.of(side -> Row.COLUMN_TYPES),
                 Both.of(side -> Row.key(nullsEqual)),
                 condition.band(),
                 condition.isFiltered(),

@@ -62,7 +62,7 @@ class LoadBoundTest {
                 random));
         Job job = variant.apply(
                 new Job(pick(random, JoinType.values()), condition, random.nextInt(4) == 0, tuning, tables));
-        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, piece -> {});
+        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, output -> {});
 
         cluster.run(job.profile());
 

@@ -6,7 +6,7 @@ enum Mark {
     BROADCAST,
     NARROW_GRID,
     COLD,
-    PASSED_ON_BY_BUCKET,
+    DEFERRED_BY_BUCKET,
     CUT_AGAIN,
     CUT_BY_RANGE,
     GATHERED,

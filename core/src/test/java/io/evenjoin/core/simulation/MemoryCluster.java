@@ -8,9 +8,6 @@ import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Planner;
-import io.evenjoin.core.plan.Task;
-import io.evenjoin.core.plan.TaskCost;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
@@ -27,6 +24,9 @@ import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.Task;
+import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.core.task.TilePlan;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,7 +51,7 @@ final class MemoryCluster implements Stages {
     private final Random random;
     private final Path spills;
     private final Consumer<OutputBatch> result;
-    private final RowAccounting ledger;
+    private final RowAccounting accounting;
     private final Scheduler scheduler;
     /** By round, then by slot. */
     private final List<Map<Integer, List<Frame>>> shuffles = new ArrayList<>();
@@ -66,8 +66,8 @@ final class MemoryCluster implements Stages {
         this.spills = spills;
         this.result = result;
         spec = job.spec();
-        ledger = new RowAccounting(spec);
-        scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, /* urgent= */ true, ledger.loads());
+        accounting = new RowAccounting(spec);
+        scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, /* urgent= */ true, accounting.loads());
     }
 
     MemoryCluster withReplays() {
@@ -76,18 +76,18 @@ final class MemoryCluster implements Stages {
     }
 
     void run(Profile profile) {
-        Rounds.run(new Planner(spec, Both.of(side -> 60.0)), profile, this, ledger);
-        for (HotKey key : ledger.hotKeys()) {
+        Rounds.run(new Planner(spec, Both.of(side -> 60.0)), profile, this, accounting);
+        for (HotKey key : accounting.hotKeys()) {
             boolean cut = key.leftChunks() * key.rightChunks() > 1;
             mark(Mark.HOT_IN_BOTH, key.leftChunks() > 1 && key.rightChunks() > 1);
             mark(key.broadcast() ? Mark.BROADCAST : Mark.NARROW_GRID, cut && key.path() == KeyPath.HOT_IN_ONE);
         }
         mark(
                 Mark.COLD,
-                ledger.counts().cold() > 0
-                        || (!job.type().emitsPairs() && ledger.hotKeys().isEmpty()));
-        mark(Mark.THREE_ROUNDS, ledger.rounds() >= 3);
-        mark(Mark.SPILL, ledger.spilledBytes() > 0);
+                accounting.counts().cold() > 0
+                        || (!job.type().emitsPairs() && accounting.hotKeys().isEmpty()));
+        mark(Mark.THREE_ROUNDS, accounting.rounds() >= 3);
+        mark(Mark.SPILL, accounting.spilledBytes() > 0);
     }
 
     Set<Mark> marks() {
@@ -95,7 +95,7 @@ final class MemoryCluster implements Stages {
     }
 
     long rowsCounted() {
-        return ledger.counts().result().longValueExact();
+        return accounting.counts().result().longValueExact();
     }
 
     double loadRatio() {
@@ -107,40 +107,40 @@ final class MemoryCluster implements Stages {
     }
 
     int rounds() {
-        return ledger.rounds();
+        return accounting.rounds();
     }
 
     @Override
     public ShuffleCounts routeInput(Routes routes) {
-        List<TaskCost> demands = new ArrayList<>();
+        List<TaskCost> costs = new ArrayList<>();
         List<Supplier<List<Mapper.Input>>> inputs = new ArrayList<>();
         for (Side side : Side.values()) {
             for (List<Row> file : job.tables().on(side).files()) {
-                demands.add(new TaskCost(file.size(), 0, Table.bytes(file), List.of()));
+                costs.add(new TaskCost(file.size(), 0, Table.bytes(file), List.of()));
                 inputs.add(() ->
                         List.of(input(side, Table.batches(file, job.tuning().batchRows()))));
             }
         }
-        return route(routes, demands, (mapper, workspace) -> inputs.get(mapper).get());
+        return route(routes, costs, (mapper, resources) -> inputs.get(mapper).get());
     }
 
     @Override
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
         mark(
                 Mark.CUT_BY_RANGE,
-                routes.hotRoutes().stream().anyMatch(key -> key.lanes().left() instanceof Routes.ByRange));
+                routes.hotRoutes().stream().anyMatch(key -> key.subPartitions().left() instanceof Routes.ByRange));
         mark(Mark.HEAVY_BUCKET, Arrays.stream(routes.joinedBelow()).anyMatch(place -> place == 0));
         for (Source source : sources) {
             Both<Long> rows = source.fetch().expected().map(RowStats::rows);
             boolean isChunk = rows.left() == 0 || rows.right() == 0;
-            mark(source.demand().holders().isEmpty() ? Mark.GATHERED : Mark.CUT_AGAIN, isChunk);
+            mark(source.cost().locations().isEmpty() ? Mark.GATHERED : Mark.CUT_AGAIN, isChunk);
         }
-        return route(routes, sources.stream().map(Source::demand).toList(), (mapper, workspace) -> {
+        return route(routes, sources.stream().map(Source::cost).toList(), (mapper, resources) -> {
             Fetch fetch = sources.get(mapper).fetch();
-            Both<SpillableBuffer> spools = SpillableBuffer.receive(spec, fetch, read(fetch), workspace);
+            Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, read(fetch), resources);
             return List.of(
-                    input(Side.LEFT, spools.left().batches()),
-                    input(Side.RIGHT, spools.right().batches()));
+                    input(Side.LEFT, buffers.left().batches()),
+                    input(Side.RIGHT, buffers.right().batches()));
         });
     }
 
@@ -148,12 +148,12 @@ final class MemoryCluster implements Stages {
     public List<Finished> join(String stage, List<Task> tasks) {
         mark(Mark.PADDING_ACROSS_TILES, stage.startsWith("pad"));
         Finished[] finished = new Finished[tasks.size()];
-        scheduler.run(tasks.stream().map(Task::demand).toList(), (task, worker) -> {
+        scheduler.run(tasks.stream().map(Task::cost).toList(), (task, worker) -> {
             List<TileOutcome> outcomes =
                     tasks.get(task).tiles().stream().map(this::joinAndReplay).toList();
             finished[task] = new Finished(worker, outcomes);
             long emitted = outcomes.stream().mapToLong(TileOutcome::rowsEmitted).sum();
-            return (double) tasks.get(task).demand().rows() + PAIR_TIME * (double) emitted;
+            return (double) tasks.get(task).cost().rows() + PAIR_TIME * (double) emitted;
         });
         return List.of(finished);
     }
@@ -163,27 +163,27 @@ final class MemoryCluster implements Stages {
         if (!replays || random.nextBoolean()) {
             return join(tile, result);
         }
-        TileOutcome outcome = join(tile, piece -> {});
+        TileOutcome outcome = join(tile, output -> {});
         outcome.replayOf(tile).ifPresent(frozen -> join(frozen, result));
         return outcome;
     }
 
     private TileOutcome join(TilePlan tile, Consumer<OutputBatch> sink) {
-        try (TaskResources workspace = workspace()) {
-            TileJoin join = new TileJoin(spec, job.condition()::retain, tile, workspace);
-            OutputBatches pieces = join.join(read(tile.fetch()));
-            for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
-                mark(Mark.UNEXPANDED_TILE, piece instanceof Tile);
-                sink.accept(piece);
+        try (TaskResources resources = resources()) {
+            TileJoin join = new TileJoin(spec, job.condition()::retain, tile, resources);
+            OutputBatches outputs = join.join(read(tile.fetch()));
+            for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
+                mark(Mark.UNEXPANDED_TILE, output instanceof Tile);
+                sink.accept(output);
             }
             mark(
                     Mark.SPLIT,
                     tile instanceof TilePlan.Bucket
                             && tile.fetch().bytes() > job.tuning().taskMemoryBytes());
-            mark(Mark.PASSED_ON_BY_BUCKET, !join.outcome().passedOn().isEmpty());
+            mark(Mark.DEFERRED_BY_BUCKET, !join.outcome().deferred().isEmpty());
             mark(
                     tile instanceof TilePlan.Bucket ? Mark.BUCKET_STOPPED : Mark.TILE_DECLINED,
-                    join.outcome().rest().exists());
+                    join.outcome().remainder().exists());
             mark(
                     Mark.SHARES,
                     tile instanceof TilePlan.Chunks chunks && chunks.share().count() > 1);
@@ -193,43 +193,43 @@ final class MemoryCluster implements Stages {
 
     /** The plan rests on the first run's report, and the tiles get the blocks of the last run. */
     private ShuffleCounts route(
-            Routes routes, List<TaskCost> demands, BiFunction<Integer, TaskResources, List<Mapper.Input>> inputs) {
-        ShuffleCounts counts = new ShuffleCounts(routes, demands.size());
+            Routes routes, List<TaskCost> costs, BiFunction<Integer, TaskResources, List<Mapper.Input>> inputs) {
+        ShuffleCounts counts = new ShuffleCounts(routes, costs.size());
         Map<Integer, List<Frame>> shuffle = new HashMap<>();
-        scheduler.run(demands, (task, worker) -> {
-            List<Frame> blocks = new ArrayList<>();
+        scheduler.run(costs, (task, worker) -> {
+            List<Frame> frames = new ArrayList<>();
             do {
-                blocks.clear();
-                try (TaskResources workspace = workspace()) {
-                    List<Mapper> mappers = inputs.apply(task, workspace).stream()
+                frames.clear();
+                try (TaskResources resources = resources()) {
+                    List<Mapper> mappers = inputs.apply(task, resources).stream()
                             .map(input -> new Mapper(spec, routes, task, input))
                             .toList();
-                    mappers.forEach(mapper -> mapper.forEachRemaining(blocks::add));
+                    mappers.forEach(mapper -> mapper.forEachRemaining(frames::add));
                     counts.add(worker, Mapper.report(task, mappers));
                 }
             } while (random.nextInt(8) == 0);
-            blocks.forEach(block -> shuffle.computeIfAbsent(block.header().slot(), any -> new ArrayList<>())
-                    .add(block));
-            return (double) demands.get(task).rows();
+            frames.forEach(frame -> shuffle.computeIfAbsent(frame.header().partition(), any -> new ArrayList<>())
+                    .add(frame));
+            return (double) costs.get(task).rows();
         });
         shuffles.add(shuffle);
         return counts;
     }
 
     private Iterator<Frame> read(Fetch fetch) {
-        List<Frame> blocks = new ArrayList<>();
+        List<Frame> frames = new ArrayList<>();
         for (Fetch.Span span : fetch.spans()) {
-            shuffles.get(fetch.round() - 1).getOrDefault(span.slot(), List.of()).stream()
-                    .filter(block -> block.header().mapper() >= span.fromMapper())
-                    .filter(block -> block.header().mapper() < span.toMapper())
-                    .forEach(blocks::add);
+            shuffles.get(fetch.round() - 1).getOrDefault(span.partition(), List.of()).stream()
+                    .filter(frame -> frame.header().mapper() >= span.fromMapper())
+                    .filter(frame -> frame.header().mapper() < span.toMapper())
+                    .forEach(frames::add);
         }
-        Collections.shuffle(blocks, random);
-        return blocks.iterator();
+        Collections.shuffle(frames, random);
+        return frames.iterator();
     }
 
     /** A memory manager grants what it happens to have. */
-    private TaskResources workspace() {
+    private TaskResources resources() {
         long bytes = job.tuning().taskMemoryBytes();
         return new TaskResources(
                 random.nextLong(bytes / 3, bytes),

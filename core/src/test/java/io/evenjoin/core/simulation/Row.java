@@ -24,7 +24,7 @@ import java.util.List;
  * @param width how many bytes of filler it has
  */
 record Row(Long key, long twin, int id, long time, long end, long place, int width) {
-    static final List<ColumnType> SHAPES = List.of(
+    static final List<ColumnType> COLUMN_TYPES = List.of(
             ColumnType.LONG,
             ColumnType.LONG,
             ColumnType.BYTES,
@@ -62,14 +62,14 @@ record Row(Long key, long twin, int id, long time, long end, long place, int wid
     static long[] hashesOf(long[] keys) {
         long[] hashes = new long[keys.length];
         List<Column> columns =
-                new ArrayList<>(Batch.ofNulls(SHAPES, keys.length).columns());
+                new ArrayList<>(Batch.ofNulls(COLUMN_TYPES, keys.length).columns());
         columns.set(0, new LongColumn(keys, null));
         HASH.hash(key(false), new Batch(keys.length, columns), hashes);
         return hashes;
     }
 
     static Batch batch(List<Row> rows) {
-        BatchBuilder builder = new BatchBuilder(SHAPES, rows.size());
+        BatchBuilder builder = new BatchBuilder(COLUMN_TYPES, rows.size());
         rows.forEach(row -> row.appendTo(builder));
         return builder.build();
     }

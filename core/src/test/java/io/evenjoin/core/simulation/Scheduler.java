@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.plan.LoadCap;
-import io.evenjoin.core.plan.TaskCost;
-import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.placement.LoadCap;
+import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.round.WorkerLoads;
+import io.evenjoin.core.task.TaskCost;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashSet;
@@ -48,10 +48,10 @@ final class Scheduler {
                 .toList();
     }
 
-    void run(List<TaskCost> demands, Body body) {
-        LoadCap loadCap = new LoadCap(demands, workers, coresEach, loads.volumes());
+    void run(List<TaskCost> costs, Body body) {
+        LoadCap loadCap = new LoadCap(costs, workers, coresEach, loads.volumes());
         Set<Worker> available = Set.copyOf(workers);
-        Set<Integer> waiting = IntStream.range(0, demands.size()).boxed().collect(toCollection(LinkedHashSet::new));
+        Set<Integer> waiting = IntStream.range(0, costs.size()).boxed().collect(toCollection(LinkedHashSet::new));
         Map<Worker, List<Integer>> preferring = waiting.stream().collect(groupingBy(loadCap::preferred));
         PriorityQueue<Core> cores = new PriorityQueue<>(Comparator.comparingDouble(Core::freeAt));
         // Spark offers a stage's first tasks to the workers that they prefer, before any other.

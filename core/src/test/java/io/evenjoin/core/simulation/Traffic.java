@@ -13,11 +13,11 @@ final class Traffic {
     private int mostInTask;
     private int mostSpans;
 
-    /** @param holders one for each parcel of the task */
-    void add(String worker, int spans, List<String> holders) {
+    /** @param locations one for each parcel of the task */
+    void add(String worker, int spans, List<String> locations) {
         List<String> others =
-                holders.stream().filter(each -> !each.equals(worker)).toList();
-        others.forEach(holder -> served.merge(holder, 1, Integer::sum));
+                locations.stream().filter(each -> !each.equals(worker)).toList();
+        others.forEach(location -> served.merge(location, 1, Integer::sum));
         fetched.merge(worker, others.size(), Integer::sum);
         tasks++;
         mostInTask = Math.max(mostInTask, others.size());

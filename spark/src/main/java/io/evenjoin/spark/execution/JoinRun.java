@@ -7,7 +7,6 @@ import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.plan.Forecaster;
 import io.evenjoin.core.plan.Planner;
-import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.profile.ExactKeyCounts;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
@@ -19,15 +18,16 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.RowAccounting;
-import io.evenjoin.core.size.Cluster;
-import io.evenjoin.core.size.Draw;
 import io.evenjoin.core.size.ResultSizeEstimator;
 import io.evenjoin.core.size.RowSample;
-import io.evenjoin.core.size.Sampler;
+import io.evenjoin.core.size.RowSampler;
+import io.evenjoin.core.size.SampleRequest;
+import io.evenjoin.core.size.SampleStages;
 import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Packing;
+import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.execution.TaskWork.Rows;
 import io.evenjoin.spark.rows.Operands;
@@ -121,8 +121,8 @@ public final class JoinRun implements AutoCloseable {
         ExactKeyCounts census = ExactKeyCounts.merge(byTask);
         Forecast forecast = new Forecaster(planner(profile), profile)
                 .forecast(census, workers.now().size());
-        return new ResultSizeEstimator(planner(profile), scale, new SampleStages(), forecast, census)
-                .weigh(byTask.size());
+        return new ResultSizeEstimator(planner(profile), scale, new SparkSampleStages(), forecast, census)
+                .estimate(byTask.size());
     }
 
     /** The watcher is told after each routing how many pairs the heavy keys' tiles will visit in all. It may predict, and throw. */
@@ -251,9 +251,9 @@ public final class JoinRun implements AutoCloseable {
         return report;
     }
 
-    private final class SampleStages implements Cluster {
+    private final class SparkSampleStages implements SampleStages {
         @Override
-        public List<Map<Draw, RowSample>> scan(String stage, Sampler sampler) {
+        public List<Map<SampleRequest, RowSample>> scan(String stage, RowSampler sampler) {
             return passOver(
                     stage,
                     operands.layouts(),

@@ -6,8 +6,8 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.task.TilePlan;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.JavaSerialized;
@@ -57,7 +57,7 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
 
         Groups(Batch batch) {
             rows = batch.rows();
-            packed = new BatchSerializer().pack(batch, 0, rows);
+            packed = new BatchSerializer().serialize(batch, 0, rows);
         }
     }
 
@@ -124,7 +124,7 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
     private static Batch groupsIn(Object value, List<Attribute> output) {
         BatchBuilder builder = new BatchBuilder(ValueEncoding.shapes(output), 0);
         if (value instanceof Groups groups) {
-            builder.unpack(groups.packed, groups.rows);
+            builder.deserialize(groups.packed, groups.rows);
         }
         return builder.build();
     }

@@ -1,10 +1,10 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.task.TilePlan;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
 import java.util.ArrayList;

@@ -1,15 +1,15 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.Task;
-import io.evenjoin.core.plan.TaskCost;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.Task;
+import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.core.task.TilePlan;
 import io.evenjoin.spark.execution.TaskOutput.Attempt;
 import io.evenjoin.spark.execution.TaskWork.Rows;
 import io.evenjoin.spark.rows.Operands;
@@ -81,7 +81,7 @@ final class SparkStages<R extends Serializable> implements Stages {
                         fetches,
                         (fetch, context) ->
                                 List.of(work.reread(fetch.next(), context)).iterator()),
-                sources.stream().map(Source::demand).toList());
+                sources.stream().map(Source::cost).toList());
         copies.removeAll();
         return counts;
     }
@@ -99,7 +99,7 @@ final class SparkStages<R extends Serializable> implements Stages {
                                 spark, shuffles, tasks.stream().map(Task::tiles).toList()),
                         work());
         List<Attempt<R>> winners =
-                runner.collect(stage, attempts, tasks.stream().map(Task::demand).toList());
+                runner.collect(stage, attempts, tasks.stream().map(Task::cost).toList());
         for (int task = 0; task < tasks.size(); task++) {
             receipts.add(winners.get(task).receipt());
             shuffledBytes += winners.get(task).fetchedBytes();
@@ -150,7 +150,7 @@ final class SparkStages<R extends Serializable> implements Stages {
         MappedRdd<List<Rows>, Product2<Integer, Frame>> mappers =
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
         shuffles.add(runner.shuffle(
-                "route " + routes.round(), mappers, demands, placed -> Shuffles.of(placed, routes.slots())));
+                "route " + routes.round(), mappers, demands, placed -> Shuffles.of(placed, routes.partitions())));
         return counts;
     }
 

@@ -1,8 +1,8 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.round.Stages.Finished;
+import io.evenjoin.core.task.TilePlan;
 import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;

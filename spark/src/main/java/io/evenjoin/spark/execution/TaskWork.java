@@ -9,13 +9,13 @@ import io.evenjoin.core.join.SpillableBuffer;
 import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
 import io.evenjoin.core.join.TileOutcome;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TilePlan;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.ExecutorDisk;
@@ -104,7 +104,7 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache
                 blocks.forEachRemaining(held::add);
             }
             return join.join(held.isEmpty() ? blocks : held.iterator()).thenRun(() -> {
-                if (!held.isEmpty() && join.outcome().passesRowsOn()) {
+                if (!held.isEmpty() && join.outcome().defersRows()) {
                     copies.keep(tile.fetch(), held);
                 }
                 outcomes.accept(join.outcome());

@@ -85,7 +85,7 @@ public record BucketCache(int id, boolean wanted, LongAccumulator refetched) imp
 
     /** A bucket is one slot of the first round. */
     private BlockId idOf(Fetch fetch) {
-        return new RDDBlockId(id, fetch.spans().get(0).slot());
+        return new RDDBlockId(id, fetch.spans().get(0).partition());
     }
 
     private static BlockManager store() {

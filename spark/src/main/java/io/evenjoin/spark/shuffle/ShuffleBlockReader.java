@@ -53,11 +53,11 @@ public final class ShuffleBlockReader {
     public static Iterator<Frame> withEndMarkers(Iterator<Frame> blocks, int mapper) {
         BitSet slots = new BitSet();
         Supplier<Iterator<Frame>> noted = () -> Iterators.map(blocks, block -> {
-            slots.set(block.header().slot());
+            slots.set(block.header().partition());
             return block;
         });
         Supplier<Iterator<Frame>> markers = () ->
-                slots.stream().mapToObj(slot -> Frame.endOfParcel(slot, mapper)).iterator();
+                slots.stream().mapToObj(slot -> Frame.endOfBlock(slot, mapper)).iterator();
         return Iterators.flatMap(List.of(noted, markers).iterator(), Supplier::get);
     }
 
@@ -102,8 +102,8 @@ public final class ShuffleBlockReader {
                                     shuffle.shuffleId(),
                                     span.fromMapper(),
                                     span.toMapper(),
-                                    span.slot(),
-                                    span.slot() + 1))
+                                    span.partition(),
+                                    span.partition() + 1))
                     .forEachRemaining(holder -> asJava(holder._2()).forEach(parcel -> {
                         awaited.put(
                                 (Integer) parcel._3(), new Source(holder._1(), ((ShuffleBlockId) parcel._1()).mapId()));
@@ -116,7 +116,13 @@ public final class ShuffleBlockReader {
             metrics = task.taskMetrics().createTempShuffleReadMetrics();
             records = asJava(spark.shuffleManager()
                     .<Integer, Frame>getReader(
-                            shuffle, span.fromMapper(), span.toMapper(), span.slot(), span.slot() + 1, task, metrics)
+                            shuffle,
+                            span.fromMapper(),
+                            span.toMapper(),
+                            span.partition(),
+                            span.partition() + 1,
+                            task,
+                            metrics)
                     .read());
             return this;
         }
@@ -128,10 +134,10 @@ public final class ShuffleBlockReader {
 
         private Iterator<Frame> unlessMarker(Frame block) {
             metrics.incRecordsRead(block.header().rows() - 1L);
-            if (block.endsParcel() && block.header().slot() == span.slot()) {
+            if (block.endsBlock() && block.header().partition() == span.partition()) {
                 awaited.remove(block.header().mapper());
             }
-            return block.endsParcel()
+            return block.endsBlock()
                     ? Collections.emptyIterator()
                     : List.of(block).iterator();
         }
@@ -144,8 +150,9 @@ public final class ShuffleBlockReader {
                     shuffle.shuffleId(),
                     source.mapId,
                     mapper,
-                    span.slot(),
-                    "The output of mapper " + mapper + " for partition " + span.slot() + " is truncated or corrupt",
+                    span.partition(),
+                    "The output of mapper " + mapper + " for partition " + span.partition()
+                            + " is truncated or corrupt",
                     null)));
         }
     }

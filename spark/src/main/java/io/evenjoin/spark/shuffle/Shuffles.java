@@ -38,7 +38,7 @@ public record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
         context.taskMetrics()
                 .shuffleWriteMetrics()
                 .incRecordsWritten(block.header().rows() - 1L);
-        return new Tuple2<>(block.header().slot(), block);
+        return new Tuple2<>(block.header().partition(), block);
     }
 
     public Iterator<Frame> read(Fetch fetch, TaskContext context) {

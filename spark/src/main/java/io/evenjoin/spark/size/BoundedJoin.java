@@ -53,7 +53,7 @@ public record BoundedJoin(
     /** Predicts once at most: now, or under a condition as soon as a routing shows how many pairs there are to test. */
     private void refuseInAdvance(JoinRun run, Profile profile) {
         Planner planner = run.planner(profile);
-        if (ceiling.isThreatenedBy(planner, profile, scale.blockRows())) {
+        if (ceiling.isThreatenedBy(planner, profile, scale.maxSideRows())) {
             refuseIfPredicted(run, profile);
             return;
         }

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.stage;
 
-import io.evenjoin.core.plan.Worker;
-import io.evenjoin.core.round.WorkerHistory;
+import io.evenjoin.core.placement.Worker;
+import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.spark.failure.ActiveExecutors;
 import io.evenjoin.spark.rows.Expressions;
 import java.util.Comparator;

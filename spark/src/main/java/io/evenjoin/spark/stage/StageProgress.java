@@ -1,6 +1,6 @@
 package io.evenjoin.spark.stage;
 
-import io.evenjoin.core.plan.TaskCost;
+import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.rows.Expressions;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,10 +2,10 @@ package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.core.plan.LoadCap;
-import io.evenjoin.core.plan.TaskCost;
-import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.placement.LoadCap;
+import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.round.WorkerLoads;
+import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.failure.MissingInputCheck;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.settings.Setting;

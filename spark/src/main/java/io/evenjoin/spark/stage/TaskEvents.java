@@ -1,6 +1,6 @@
 package io.evenjoin.spark.stage;
 
-import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.placement.Worker;
 import io.evenjoin.spark.rows.Expressions;
 import java.util.HashSet;
 import java.util.Set;

@@ -2,8 +2,8 @@ package io.evenjoin.spark.stage;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.evenjoin.core.plan.LoadCap;
-import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.placement.LoadCap;
+import io.evenjoin.core.placement.Worker;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.evenjoin.spark.stage;
 
-import io.evenjoin.core.plan.TaskCost;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TaskCost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

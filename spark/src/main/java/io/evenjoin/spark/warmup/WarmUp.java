@@ -9,8 +9,6 @@ import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.plan.Planner;
-import io.evenjoin.core.plan.Task;
-import io.evenjoin.core.plan.TilePlan;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.result.OutputBatch;
@@ -28,6 +26,8 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.core.task.Task;
+import io.evenjoin.core.task.TilePlan;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultWriter;
 import io.evenjoin.storage.scan.InputFile;
@@ -155,7 +155,7 @@ public final class WarmUp implements Stages {
     private TileOutcome join(TilePlan tile, ResultWriter writer) {
         Iterator<Frame> blocks = tile.fetch().spans().stream()
                 .flatMap(span -> shuffle.stream()
-                        .filter(block -> block.header().slot() == span.slot()
+                        .filter(block -> block.header().partition() == span.partition()
                                 && block.header().mapper() >= span.fromMapper()
                                 && block.header().mapper() < span.toMapper()))
                 .iterator();

@@ -2,9 +2,9 @@ package io.evenjoin.spark.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.plan.LoadCap;
-import io.evenjoin.core.plan.TaskCost;
-import io.evenjoin.core.plan.Worker;
+import io.evenjoin.core.placement.LoadCap;
+import io.evenjoin.core.placement.Worker;
+import io.evenjoin.core.task.TaskCost;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -2,19 +2,19 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
-import io.evenjoin.core.size.Size;
+import io.evenjoin.core.size.StoredSize;
 import io.evenjoin.core.size.TileSizeEstimator;
 import java.io.OutputStream;
 
 /** Weighs pieces by writing them to nowhere. */
 public record ParquetSizeEstimator(ResultLayout layout) implements TileSizeEstimator {
     @Override
-    public int blockRows() {
+    public int maxSideRows() {
         return TileWriter.stripRows(layout.limits().maxGroupRows());
     }
 
     @Override
-    public Size weigh(OutputBatches pieces, double taskRows) {
+    public StoredSize estimate(OutputBatches pieces, double taskRows) {
         long overheadBytes = ResultWriter.writeEmpty(layout, new Nowhere()).bytes();
         Nowhere files = new Nowhere();
         try (ResultWriter writer = new ResultWriter(layout, files)) {
@@ -27,7 +27,7 @@ public record ParquetSizeEstimator(ResultLayout layout) implements TileSizeEstim
             long bytes = writer.finish().stream()
                     .mapToLong(file -> file.bytes() - overheadBytes)
                     .sum();
-            return new Size((double) rows, (double) bytes);
+            return new StoredSize((double) rows, (double) bytes);
         }
     }
 

@@ -44,7 +44,7 @@ final class CopiedRows {
 
     byte[] pack(BatchSerializer packer) {
         Both<Batch> batches = sides.map(BatchBuilder::build);
-        Both<byte[]> packed = batches.map(batch -> packer.pack(batch, 0, batch.rows()));
+        Both<byte[]> packed = batches.map(batch -> packer.serialize(batch, 0, batch.rows()));
         ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + packed.left().length + packed.right().length);
         bytes.put((byte) (product ? 1 : 0));
         for (Side side : Side.values()) {
@@ -60,7 +60,7 @@ final class CopiedRows {
             int rows = bytes.getInt();
             byte[] ofSide = new byte[bytes.getInt()];
             bytes.get(ofSide);
-            sides.on(side).unpack(ofSide, rows);
+            sides.on(side).deserialize(ofSide, rows);
         }
         return piece(sides.left().build(), sides.right().build());
     }

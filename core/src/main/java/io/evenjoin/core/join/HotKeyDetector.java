@@ -1,0 +1,85 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.KeySampler;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TilePlan.Budget;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** The safety net: finds the keys of a bucket that the profile should have called hot. */
+record HotKeyDetector(JoinSpec spec, Budget budget) {
+    /** Where more than these are heavy in one bucket, they are in every bucket, and hashing has evened them out. */
+    private static final int MAX_KEYS = 16;
+
+    /** Exact where the rows fit in memory. Where they do not, a few keys fill the spools, and a sample finds them. */
+    List<KeyCount> in(BufferJoin join, Both<SpillableBuffer> buffers) {
+        if (!spec.visitsPairs()
+                || budget.equals(Budget.UNLIMITED)
+                || buffers.left().rows() == 0
+                || buffers.right().rows() == 0) {
+            return List.of();
+        }
+        List<KeyCount> heavy = join.isWhole() ? counted(join) : sampled(buffers);
+        return heavy.stream()
+                .sorted(Comparator.comparingDouble(key -> -product(key.leftRows(), key.rightRows())))
+                .limit(MAX_KEYS)
+                .toList();
+    }
+
+    private List<KeyCount> counted(BufferJoin join) {
+        KeyGroups groups = join.wholeGroups();
+        OutputEstimator estimator = join.wholeEstimator();
+        KeyGroups.Members left = groups.members().left();
+        List<KeyCount> heavy = new ArrayList<>();
+        for (int group = 0; group < groups.count(); group++) {
+            if (isHeavy(groups, group, estimator)) {
+                long hash = routingHash(join, left.positions()[left.starts()[group]]);
+                heavy.add(new KeyCount(
+                        hash, left.rows(group), groups.members().right().rows(group)));
+            }
+        }
+        return heavy;
+    }
+
+    private boolean isHeavy(KeyGroups groups, int group, OutputEstimator estimator) {
+        return (spec.filtered() && estimator.looksAtMore(group, budget.keyPairs()))
+                || (estimator.mayExceed((double) groups.pairs(group), budget.keyOutput())
+                        && estimator.of(group, budget.keyOutput()).exceeds(budget.keyOutput()));
+    }
+
+    private long routingHash(BufferJoin join, int leftRow) {
+        BatchBuilder row = new BatchBuilder(spec.columnTypes().left(), 1);
+        row.gather(join.wholeBatch(Side.LEFT), new int[] {leftRow}, 0, 1);
+        long[] hash = new long[1];
+        spec.hashKeys(Side.LEFT, row.build(), hash);
+        return hash[0];
+    }
+
+    private List<KeyCount> sampled(Both<SpillableBuffer> buffers) {
+        List<Profile> profiles = new ArrayList<>();
+        for (Side side : Side.values()) {
+            KeySampler sampler = new KeySampler(side, spec.keys().on(side), spec.hash(), 1);
+            buffers.on(side).batches().forEachRemaining(sampler::add);
+            profiles.add(sampler.profile());
+        }
+        double pairBytes = buffers.left().meanRowBytes() + buffers.right().meanRowBytes();
+        double maxPairs = Math.min(budget.keyOutput().rows(), budget.keyOutput().bytes() / pairBytes);
+        return Profile.merge(profiles).keys().stream()
+                .filter(key -> (spec.band().exists()
+                                ? product(key.leftRows(), key.rightRows())
+                                : spec.pairs(key.leftRows(), key.rightRows()))
+                        > maxPairs)
+                .toList();
+    }
+
+    private static double product(long leftRows, long rightRows) {
+        return (double) leftRows * (double) rightRows;
+    }
+}

@@ -1,0 +1,141 @@
+package io.evenjoin.core.join;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.join.TileOutcome.Remainder;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.PackedRowCounts;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.result.PackedChunk;
+import io.evenjoin.core.result.PackedTile;
+import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.shuffle.ShuffleBlock;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TilePlan;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Emits the pairs of one tile and the padding that it owns, and counts them for its outcome. */
+final class TileEmitter {
+    private final JoinSpec spec;
+    private final TilePlan tile;
+    private final Both<RowCounter> counters = Both.of(side -> new RowCounter());
+    private final Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
+    private List<KeyCount> deferred = List.of();
+    private Remainder remainder = Remainder.NONE;
+    private long pairs;
+    private double bytesEmitted;
+    private PackedRowCounts packed = PackedRowCounts.NONE;
+
+    static final class RowCounter {
+        long received;
+        long joined;
+        long unpaired;
+        long settled;
+        long deferred;
+    }
+
+    TileEmitter(JoinSpec spec, TilePlan tile) {
+        this.spec = spec;
+        this.tile = tile;
+    }
+
+    /** The same pieces, whose bytes are counted as they pass. */
+    OutputBatches measuring(OutputBatches outputs) {
+        return counting(outputs, output -> bytesEmitted += output.bytes());
+    }
+
+    RowCounter rows(Side side) {
+        return counters.on(side);
+    }
+
+    /** So far. */
+    Volume emitted() {
+        return new Volume((double) pairs, bytesEmitted);
+    }
+
+    /** Notes what the tile has left undone. */
+    void leave(List<KeyCount> keys, Remainder undone) {
+        deferred = keys;
+        remainder = undone;
+    }
+
+    TileOutcome outcome(long spilledBytes) {
+        return new TileOutcome(
+                pairs,
+                counters.map(rows -> new TileOutcome.Rows(rows.received, rows.unpaired, rows.settled, rows.deferred)),
+                matched,
+                deferred,
+                spilledBytes,
+                packed,
+                bytesEmitted,
+                remainder);
+    }
+
+    void received(Both<SpillableBuffer> received) {
+        for (Side side : Side.values()) {
+            counters.on(side).received += received.on(side).rows();
+        }
+    }
+
+    OutputBatches emit(BufferJoin join, Both<SpillableBuffer> buffers) {
+        for (Side side : Side.values()) {
+            counters.on(side).joined += buffers.on(side).rows();
+        }
+        OutputBatches matching = join.pairs();
+        OutputBatches stored = () -> packOrCount(matching.next());
+        return stored.then(() -> settle(join, Side.LEFT))
+                .then(() -> settle(join, Side.RIGHT))
+                .thenRun(buffers.left()::discard)
+                .thenRun(buffers.right()::discard);
+    }
+
+    private OutputBatch packOrCount(OutputBatch output) {
+        if (output instanceof Tile whole
+                && spec.packs(whole.left().rows(), whole.right().rows())) {
+            PackedTile chunks = new PackedTile(whole);
+            packed = packed.plus(new PackedRowCounts(chunks.rows(), BigInteger.valueOf(whole.rows())));
+            return chunks;
+        }
+        pairs += output == null ? 0 : output.rows();
+        return output;
+    }
+
+    OutputBatches store(long product, Side side, SpillableBuffer buffer) {
+        Iterator<Batch> batches = buffer.batches();
+        return counting(() -> batches.hasNext() ? new PackedChunk(product, side, batches.next()) : null, chunk -> {
+            packed = packed.plus(new PackedRowCounts(chunk.rows(), BigInteger.ZERO));
+            counters.on(side).settled += chunk.rows();
+        });
+    }
+
+    private OutputBatches settle(BufferJoin join, Side side) {
+        if (!spec.type().tracksMatches(side)) {
+            return OutputBatches.NONE;
+        }
+        if (!tile.owns(side)) {
+            matched.putAll(join.matches(side).byBlock());
+            return OutputBatches.NONE;
+        }
+        counters.on(side).settled += join.settledRows(side);
+        return counting(join.unpaired(side), output -> counters.on(side).unpaired += output.rows());
+    }
+
+    private static OutputBatches counting(OutputBatches outputs, Consumer<OutputBatch> counter) {
+        return () -> {
+            OutputBatch output = outputs.next();
+            if (output != null) {
+                counter.accept(output);
+            }
+            return output;
+        };
+    }
+}

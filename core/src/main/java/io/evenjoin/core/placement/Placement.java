@@ -1,0 +1,165 @@
+package io.evenjoin.core.placement;
+
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.task.TaskCost;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the preferred worker of each task of a stage, heaviest task first, each to the least loaded worker.
+ *
+ * <p>Rows and bytes are evened out together: a task goes where there is least of what it has most of. A worker that earlier
+ * stages have overloaded starts with its excess.
+ *
+ * <p>Products and other tasks are evened out separately. A product's pairs take far less time than as many rows do, so
+ * this makes both the load and the time even. {@link LoadCap} limits what a worker may take over from the others.
+ */
+final class Placement {
+    /** How uneven homes may get for the sake of reading from a local disk. */
+    private static final Volume LOCALITY_SLACK = new Volume(1.05, 1.05);
+
+    /** A task counts as at least this part of an average one, or one worker would get all the light ones, and their waits. */
+    private static final double LEAST_TURN = 0.25;
+
+    /** A worker gets less than the others only if it would else end above this many times the average. That costs time. */
+    private static final double TOLERATED_EXCESS = 1.25;
+
+    private final List<TaskCost> tasks;
+    private final List<Worker> workers;
+    private final Volume[] totalLoads;
+    private final int[] homes;
+    private final Map<String, List<Integer>> workersByName = new HashMap<>();
+
+    private Placement(List<TaskCost> tasks, List<Worker> workers, Map<String, Volume> earlierLoads) {
+        this.tasks = tasks;
+        this.workers = workers;
+        homes = new int[tasks.size()];
+        totalLoads = workers.stream()
+                .map(worker -> earlierLoads.getOrDefault(worker.name(), Volume.NONE))
+                .toArray(Volume[]::new);
+        for (int worker = 0; worker < workers.size(); worker++) {
+            for (String name :
+                    List.of(workers.get(worker).name(), workers.get(worker).host())) {
+                workersByName.computeIfAbsent(name, any -> new ArrayList<>()).add(worker);
+            }
+        }
+    }
+
+    /**
+     * The preferred worker of each task.
+     *
+     * @param workers at least one
+     * @param earlierLoads by worker name, from the job's earlier stages
+     */
+    static List<Worker> of(List<TaskCost> tasks, List<Worker> workers, Map<String, Volume> earlierLoads) {
+        Placement placement = new Placement(tasks, workers, earlierLoads);
+        int[] products = IntStream.range(0, tasks.size())
+                .filter(task -> tasks.get(task).isProduct())
+                .toArray();
+        int[] others = IntStream.range(0, tasks.size())
+                .filter(task -> !tasks.get(task).isProduct())
+                .toArray();
+        placement.findHomes(products);
+        placement.findHomes(others);
+        return Arrays.stream(placement.homes).mapToObj(workers::get).toList();
+    }
+
+    private void findHomes(int[] ofClass) {
+        Volume[] sizes = sizesInShares(ofClass);
+        Volume[] turns = excessesInShares(ofClass);
+        Volume average = sum(Arrays.stream(totalLoads)).times(1.0 / workers.size());
+        List<Integer> homeless = new ArrayList<>();
+        for (int task : heaviestFirst(ofClass, sizes)) {
+            int location = leastLoaded(locationsOf(task), sizes[task], turns, average);
+            // An idle holder is as good as any worker, even where there are too few tasks to go round.
+            if (location >= 0
+                    && (turns[location].equals(Volume.NONE)
+                            || !turns[location].plus(sizes[task]).exceeds(LOCALITY_SLACK))) {
+                settle(task, location, sizes[task], turns);
+            } else {
+                homeless.add(task);
+            }
+        }
+        int[] everyone = IntStream.range(0, workers.size()).toArray();
+        homeless.forEach(task -> settle(task, leastLoaded(everyone, sizes[task], turns, average), sizes[task], turns));
+    }
+
+    /** By task, as parts of one worker's share of the class. */
+    private Volume[] sizesInShares(int[] ofClass) {
+        Volume leastTurn = total(ofClass).times(LEAST_TURN / Math.max(1, ofClass.length));
+        Volume share = sum(Arrays.stream(ofClass).mapToObj(task -> load(task).atLeast(leastTurn)))
+                .times(1.0 / workers.size());
+        Volume[] sizes = new Volume[tasks.size()];
+        Arrays.stream(ofClass)
+                .forEach(task -> sizes[task] = load(task).atLeast(leastTurn).inUnitsOf(share));
+        return sizes;
+    }
+
+    /** By worker, how far an even share of the class would take it above what is tolerated. */
+    private Volume[] excessesInShares(int[] ofClass) {
+        Volume share = total(ofClass).times(1.0 / workers.size());
+        Volume tolerated = sum(Arrays.stream(totalLoads))
+                .times(1.0 / workers.size())
+                .plus(share)
+                .times(TOLERATED_EXCESS);
+        return Arrays.stream(totalLoads)
+                .map(load ->
+                        load.plus(share).minus(tolerated).atLeast(Volume.NONE).inUnitsOf(share))
+                .toArray(Volume[]::new);
+    }
+
+    private void settle(int task, int worker, Volume size, Volume[] turns) {
+        turns[worker] = turns[worker].plus(size);
+        totalLoads[worker] = totalLoads[worker].plus(load(task));
+        homes[task] = worker;
+    }
+
+    /** Between workers that are level in this class, the job's total decides. */
+    private int leastLoaded(int[] candidates, Volume size, Volume[] turns, Volume average) {
+        int best = -1;
+        double bestScore = Double.MAX_VALUE;
+        for (int worker : candidates) {
+            double score = size.rows() * turns[worker].rows()
+                    + size.bytes() * turns[worker].bytes()
+                    + 1e-12 * totalLoads[worker].over(average);
+            if (score < bestScore) {
+                best = worker;
+                bestScore = score;
+            }
+        }
+        return best;
+    }
+
+    private int[] locationsOf(int task) {
+        return tasks.get(task).locations().stream()
+                .flatMap(name -> workersByName.getOrDefault(name, List.of()).stream())
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+
+    private static List<Integer> heaviestFirst(int[] ofClass, Volume[] sizes) {
+        return Arrays.stream(ofClass)
+                .boxed()
+                .sorted(Comparator.comparingDouble(task -> -(sizes[task].rows() + sizes[task].bytes())))
+                .toList();
+    }
+
+    /** Even an empty task takes a turn. */
+    private Volume load(int task) {
+        return tasks.get(task).volume().plus(new Volume(1, 0));
+    }
+
+    private Volume total(int[] ofClass) {
+        return sum(Arrays.stream(ofClass).mapToObj(this::load));
+    }
+
+    private static Volume sum(Stream<Volume> volumes) {
+        return volumes.reduce(Volume.NONE, Volume::plus);
+    }
+}

@@ -1,0 +1,85 @@
+package io.evenjoin.core.task;
+
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.RowStats;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Tiles that one worker joins one after another. */
+public record Task(List<TilePlan> tiles, TaskCost cost) {
+    /** A parcel from another machine takes about a millisecond, however few rows it has. */
+    private static final int MAX_MERGED_BLOCKS = 1024;
+
+    public static Task of(TilePlan tile, double pairs, List<String> locations) {
+        return of(tile, RowStats.output(tile.fetch().expected(), pairs), locations);
+    }
+
+    public static Task of(TilePlan tile, Volume output, List<String> locations) {
+        Fetch fetch = tile.fetch();
+        return new Task(
+                List.of(tile),
+                new TaskCost(fetch.rows(), output.rows(), (double) fetch.bytes() + output.bytes(), locations));
+    }
+
+    /** For a tile that may emit nothing of this. */
+    public static Task ofGuessed(TilePlan tile, Volume output, List<String> locations) {
+        TaskCost guess = of(tile, output, locations).cost();
+        return new Task(
+                List.of(tile),
+                new TaskCost(
+                        guess.rows(), guess.pairs(), guess.bytes(), tile.fetch().volume(), locations));
+    }
+
+    /** Merges light tasks that want the same worker, since each task costs a launch and a file. */
+    public static List<Task> merge(List<Task> tasks, TaskLimits limits) {
+        List<Task> result = new ArrayList<>();
+        Map<List<String>, Task> open = new LinkedHashMap<>();
+        for (Task task : tasks.stream()
+                .sorted(Comparator.comparingDouble(each -> -each.cost().load()))
+                .toList()) {
+            Task earlier = open.remove(task.cost().locations());
+            Task merged = earlier == null ? task : earlier.plus(task);
+            boolean fits = merged.cost.rows() <= limits.taskRows()
+                    && merged.cost.pairs() <= limits.taskPairs()
+                    && merged.cost.bytes()
+                            <= TaskLimits.TOLERATED_WIDTH * limits.taskLoad().bytes()
+                    && merged.blocks() <= MAX_MERGED_BLOCKS;
+            if (earlier != null && !fits) {
+                result.add(earlier);
+            }
+            open.put(task.cost().locations(), fits ? merged : task);
+        }
+        result.addAll(open.values());
+        return result;
+    }
+
+    /**
+     * The hot tasks, then the buckets; but each product that may run anywhere takes a bucket along. Readers split a
+     * result by its bytes, of which a product has hardly any, so a few of them would get all the products' files.
+     */
+    public static List<Task> blend(List<Task> hot, List<Task> buckets) {
+        List<Task> blended = new ArrayList<>();
+        Iterator<Task> rest = buckets.iterator();
+        for (Task task : hot) {
+            boolean takesBucket = task.cost.isProduct() && task.cost.locations().isEmpty() && rest.hasNext();
+            blended.add(takesBucket ? task.plus(rest.next()) : task);
+        }
+        rest.forEachRemaining(blended::add);
+        return blended;
+    }
+
+    private int blocks() {
+        return tiles.stream().mapToInt(tile -> tile.fetch().blocks()).sum();
+    }
+
+    private Task plus(Task other) {
+        List<TilePlan> both = new ArrayList<>(tiles);
+        both.addAll(other.tiles);
+        return new Task(both, cost.plus(other.cost));
+    }
+}

@@ -1,0 +1,86 @@
+package io.evenjoin.core.tiling;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.SortedLongs;
+import io.evenjoin.core.shuffle.ShuffleBlock;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.Band;
+import io.evenjoin.core.task.TaskLimits;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** An even sample of some parcels' rows along a band, indexed by bound. Each sampled row stands for as many rows. */
+record BandSample(Band band, Side side, long[][] values, double rowsEach) {
+    static BandSample of(Band band, Side side, List<ShuffleBlock> blocks, int maxSize) {
+        long rows = ShuffleCounts.total(blocks).rows();
+        long available = blocks.stream()
+                .mapToLong(block -> block.bandStats().sample()[0].length)
+                .sum();
+        int size = (int) Math.min(maxSize, available);
+        long[][] values = new long[band.bounds().size()][size];
+        long rowsSoFar = 0;
+        int taken = 0;
+        for (ShuffleBlock block : blocks) {
+            rowsSoFar += block.rows();
+            long[][] sample = block.bandStats().sample();
+            for (int i = 0; taken < Math.round((double) rowsSoFar / (double) rows * size); i++, taken++) {
+                for (int bound = 0; bound < values.length; bound++) {
+                    values[bound][taken] = sample[bound][i % sample[bound].length];
+                }
+            }
+        }
+        return new BandSample(band, side, values, (double) rows / size);
+    }
+
+    double pairs(BandSample other) {
+        return Arrays.stream(partners(other)).sum() * rowsEach;
+    }
+
+    /**
+     * Values that divide this side into lanes of about equal load. A value with more than one lane's load repeats, and so
+     * gets several.
+     */
+    long[] cuts(BandSample other, TaskLimits limits, int subPartitionsPerTask, int maxSubPartitions) {
+        double[] tasks = Arrays.stream(partners(other))
+                .map(partners -> rowsEach * (1.0 / (double) limits.taskRows() + partners / limits.taskPairs()))
+                .toArray();
+        double total = Arrays.stream(tasks).sum();
+        int subPartitions = (int) Math.min(maxSubPartitions, Math.ceil(total * subPartitionsPerTask));
+        long[] cuts = new long[subPartitions - 1];
+        int made = 0;
+        double soFar = 0;
+        for (int row : IntStream.range(0, tasks.length)
+                .boxed()
+                .sorted(Comparator.comparingLong(row -> values[0][row]))
+                .toList()) {
+            for (soFar += tasks[row]; made < cuts.length && (made + 1) * total / subPartitions <= soFar; made++) {
+                cuts[made] = values[0][row];
+            }
+        }
+        return Arrays.copyOf(cuts, made);
+    }
+
+    /** For each sampled row, the other side's rows less those that fail either bound; few fail both. */
+    private double[] partners(BandSample other) {
+        int count = other.values[0].length;
+        double[] partners = new double[values[0].length];
+        Arrays.fill(partners, count);
+        for (int index = 0; index < values.length; index++) {
+            Band.Bound bound = band.bounds().get(index);
+            long[] sorted = other.values[index].clone();
+            Arrays.sort(sorted);
+            boolean lesser = side == bound.lesser();
+            for (int row = 0; row < partners.length; row++) {
+                int before = lesser == bound.strict()
+                        ? SortedLongs.atMost(sorted, count, values[index][row])
+                        : SortedLongs.below(sorted, count, values[index][row]);
+                partners[row] -= lesser ? before : count - before;
+            }
+        }
+        return Arrays.stream(partners)
+                .map(each -> Math.max(0, each) * other.rowsEach)
+                .toArray();
+    }
+}

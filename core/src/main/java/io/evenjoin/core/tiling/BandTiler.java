@@ -1,0 +1,189 @@
+package io.evenjoin.core.tiling;
+
+import static io.evenjoin.core.batch.Side.LEFT;
+import static io.evenjoin.core.batch.Side.RIGHT;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.plan.Grid;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.shuffle.ShuffleBlock;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.Band;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.Task;
+import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.task.TilePlan;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Lays out a hot key's tiles under a band, by halving: drop the parcels that cannot match the other side, and if the
+ * rest is too heavy for a task, cut the larger side in two.
+ *
+ * <pre>
+ *            right, by time                  Parcels from unsorted files all span the whole day, and would give a full
+ *           +---+                            grid. That is noticed early, and the key is cut by range in the next round.
+ *    left,  | t | t                          Sorted files need no such round.
+ *    by     +---+---+---+
+ *    time       | t | t |   a burst of       A burst has several lanes of one value, and so becomes a small full grid.
+ *               | t | t |   equal times
+ *               +---+---+---+
+ * </pre>
+ */
+final class BandTiler {
+    private static final int SUB_PARTITIONS_PER_TASK = 8;
+    private static final int ESTIMATE_SAMPLE = 2048;
+    private static final int CUT_SAMPLE = 1 << 16;
+
+    /** Tiles may read each row this many times, beyond what their pairs justify. */
+    private static final int TOLERATED_COPIES = 3;
+
+    /** A square tile whose pairs all match reads two edges of rows. One that reads this many is too sparse to justify them. */
+    private static final int TOLERATED_EDGES = 8;
+
+    private static final int TOLERATED_OVERLOAD = 2;
+
+    /** Cutting cannot separate long intervals, so from this round on the tiles are taken as they come. */
+    private static final int LAST_ROUND = 5;
+
+    private final JoinSpec spec;
+    private final Band band;
+    private final TaskLimits limits;
+    private final ShuffleCounts counts;
+    private final List<Tile> tiles = new ArrayList<>();
+    private BigInteger prunedPairs = BigInteger.ZERO;
+    private double rowsAffordable;
+    private boolean tooCoarse;
+
+    private record Tile(Both<List<ShuffleBlock>> blocks, double pairs) {}
+
+    /** For one key. */
+    BandTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts) {
+        this.spec = spec;
+        this.limits = limits;
+        this.counts = counts;
+        band = spec.band();
+    }
+
+    /** An estimate, from the parcels' samples. */
+    static double pairs(JoinSpec spec, Both<List<ShuffleBlock>> blocks) {
+        if (!spec.visitsPairs() || blocks.left().isEmpty() || blocks.right().isEmpty()) {
+            return 0;
+        }
+        Both<BandSample> samples = Both.of(side -> BandSample.of(spec.band(), side, blocks.on(side), ESTIMATE_SAMPLE));
+        return samples.left().pairs(samples.right());
+    }
+
+    Tiling tile(KeyCount key, Both<List<ShuffleBlock>> unsorted) {
+        // Lanes by range are in order already, and within each the mappers' order lets a part be fetched in one span.
+        Both<List<ShuffleBlock>> blocks = counts.routes().cutsByRange(key.hash())
+                ? unsorted
+                : unsorted.map(each -> each.stream()
+                        .sorted(Comparator.comparingLong(
+                                block -> block.bandStats().least()[0]))
+                        .toList());
+        rowsAffordable = TOLERATED_COPIES * (double) rows(blocks)
+                + TOLERATED_EDGES * pairs(spec, blocks) / Math.sqrt(limits.taskPairs());
+        halve(blocks);
+        if (givesUp()) {
+            Both<BandSample> samples = Both.of(side -> BandSample.of(band, side, blocks.on(side), CUT_SAMPLE));
+            int maxSubPartitions = spec.tuning().maxFanOut() * spec.tuning().maxFanOut();
+            return new Tiling.CutByRange(Both.of(side -> samples.on(side)
+                    .cuts(samples.on(side.other()), limits, SUB_PARTITIONS_PER_TASK, maxSubPartitions)));
+        }
+        KeyPath path = new Grid(1, 1).path(key);
+        boolean whole = tiles.size() == 1 && prunedPairs.signum() == 0;
+        Both<Boolean> shared = Both.of(side -> !whole);
+        List<Task> tasks = tiles.stream()
+                .map(tile -> Task.of(
+                        new TilePlan.Chunks(counts.fetch(tile.blocks()), path, shared), tile.pairs(), List.of()))
+                .toList();
+        HotKey report = new HotKey(
+                counts.label(key.hash()),
+                key.hash(),
+                key.leftRows(),
+                key.rightRows(),
+                path,
+                false,
+                (int) tiles.stream()
+                        .map(tile -> tile.blocks().left())
+                        .distinct()
+                        .count(),
+                (int) tiles.stream()
+                        .map(tile -> tile.blocks().right())
+                        .distinct()
+                        .count(),
+                counts.routes().round());
+        return new Tiling.Tiles(report, shared, tasks, prunedPairs);
+    }
+
+    private boolean givesUp() {
+        return (tooCoarse || rowsAffordable < 0) && counts.routes().round() < LAST_ROUND;
+    }
+
+    private void halve(Both<List<ShuffleBlock>> all) {
+        Both<List<ShuffleBlock>> blocks = Both.of(side -> canMatch(side, all));
+        prunedPairs = prunedPairs.add(area(all).subtract(area(blocks)));
+        if (blocks.left().isEmpty() || blocks.right().isEmpty() || givesUp()) {
+            return;
+        }
+        Side larger = largerDivisibleSide(blocks);
+        boolean indivisible = blocks.on(larger).size() == 1;
+        // Estimates are most of the planning's time, and rows that are too many by themselves need none.
+        if (indivisible || rows(blocks) <= limits.taskRows()) {
+            double pairs = pairs(spec, blocks);
+            double overload = Math.max((double) rows(blocks) / (double) limits.taskRows(), pairs / limits.taskPairs());
+            if (indivisible || overload <= 1) {
+                tiles.add(new Tile(blocks, pairs));
+                rowsAffordable -= (double) rows(blocks);
+                tooCoarse |= overload > TOLERATED_OVERLOAD;
+                return;
+            }
+        }
+        for (List<ShuffleBlock> half : Chunking.halves(blocks.on(larger))) {
+            halve(Both.of(side -> side == larger ? half : blocks.on(side)));
+        }
+    }
+
+    /** The side's parcels whose best value in each bound passes against the other side's best. */
+    private List<ShuffleBlock> canMatch(Side side, Both<List<ShuffleBlock>> blocks) {
+        List<ShuffleBlock> kept = new ArrayList<>(blocks.on(side));
+        for (int i = 0; i < band.bounds().size(); i++) {
+            int index = i;
+            Band.Bound bound = band.bounds().get(index);
+            boolean lesser = side == bound.lesser();
+            long otherBest = blocks.on(side.other()).stream()
+                    .mapToLong(block -> best(block, index, !lesser))
+                    .reduce(lesser ? Math::max : Math::min)
+                    .orElseThrow();
+            kept.removeIf(block -> !bound.holds(side, best(block, index, lesser), otherBest));
+        }
+        return kept;
+    }
+
+    private static long best(ShuffleBlock block, int bound, boolean lesser) {
+        return (lesser ? block.bandStats().least() : block.bandStats().greatest())[bound];
+    }
+
+    private static Side largerDivisibleSide(Both<List<ShuffleBlock>> blocks) {
+        Both<Long> bytes = blocks.map(
+                each -> each.size() == 1 ? 0 : ShuffleCounts.total(each).bytes());
+        return bytes.left() >= bytes.right() ? LEFT : RIGHT;
+    }
+
+    private static long rows(Both<List<ShuffleBlock>> blocks) {
+        return ShuffleCounts.total(blocks.left()).rows()
+                + ShuffleCounts.total(blocks.right()).rows();
+    }
+
+    private static BigInteger area(Both<List<ShuffleBlock>> blocks) {
+        Both<BigInteger> rows =
+                blocks.map(each -> BigInteger.valueOf(ShuffleCounts.total(each).rows()));
+        return rows.left().multiply(rows.right());
+    }
+}

@@ -1,0 +1,55 @@
+package io.evenjoin.core.tiling;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.ShuffleBlock;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.task.Task;
+import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.task.TilePlan;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stores a giant key without making its tiles. Every left row pairs with every right row, so no two chunks need to meet.
+ *
+ * <pre>
+ *   as tiles         R1   R2   R3          packed     worker 1:  L1, R1      Each chunk is stored once, by the
+ *              L1  |    |    |    |                   worker 2:  L2, R2      worker that read it, under the number
+ *              L2  |    |    |    |                   worker 3:  R3          of its product.
+ * </pre>
+ */
+record PackedKeyPlanner(TaskLimits limits, ShuffleCounts counts) {
+    Tiling pack(KeyCount key, KeyPath path, Both<List<ShuffleBlock>> blocks) {
+        int round = counts.routes().round();
+        // No other key has this round and this slot.
+        long product = (long) round << Integer.SIZE | blocks.left().get(0).id().partition();
+        Both<Chunking> chunks = blocks.map(ofSide -> Chunking.inPlace(ofSide, limits.input(limits.taskRows()), counts));
+        List<Task> tasks = new ArrayList<>();
+        for (Side side : Side.values()) {
+            for (List<ShuffleBlock> chunk : chunks.on(side).chunks()) {
+                Fetch fetch = counts.fetch(side, chunk);
+                tasks.add(Task.of(
+                        new TilePlan.Packed(fetch, product),
+                        (double) fetch.rows(),
+                        List.of(counts.location(chunk.get(0)))));
+            }
+        }
+        return new Tiling.Packed(
+                new HotKey(
+                        counts.label(key.hash()),
+                        key.hash(),
+                        key.leftRows(),
+                        key.rightRows(),
+                        path,
+                        false,
+                        chunks.left().count(),
+                        chunks.right().count(),
+                        round),
+                tasks);
+    }
+}

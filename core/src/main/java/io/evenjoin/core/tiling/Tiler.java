@@ -1,0 +1,144 @@
+package io.evenjoin.core.tiling;
+
+import static io.evenjoin.core.batch.Side.LEFT;
+import static io.evenjoin.core.batch.Side.RIGHT;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.plan.Grid;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.ShuffleBlock;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.Task;
+import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.task.TilePlan;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Lays out a hot key's tiles from the exact counts of its parcels.
+ *
+ * <pre>
+ *   hot in both: the tree join            hot in one: broadcast                  hot in one: a narrow grid
+ *
+ *            R1   R2                      worker 1:  its own L x all R            L1 x all R
+ *      L1  | t1 | t2 |                    worker 2:  its own L x all R            L2 x all R
+ *      L2  | t3 | t4 |                    worker 3:  its own L x all R
+ *
+ *   Parcels too coarse for the grid       Only R travels, to every holder.       Both travel, to few workers.
+ *   are cut again in the next round.      {@link BroadcastPolicy} chooses between these two.
+ * </pre>
+ */
+public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts) {
+    private static final int TOLERATED_OVERLOAD = 2;
+
+    /** The key has rows on both sides. */
+    public Tiling tile(KeyCount key, Both<List<ShuffleBlock>> blocks) {
+        TaskLimits ofKey = limits.forKey(ShuffleCounts.total(blocks.left())
+                .plus(ShuffleCounts.total(blocks.right()))
+                .volume());
+        if (planner.spec().band().exists()) {
+            return new BandTiler(planner.spec(), ofKey, counts).tile(key, blocks);
+        }
+        Grid grid = planner.grid(key, limits);
+        if (isTooHeavy(key, grid, chunks(blocks, grid)) && canBeCutFiner(key, grid, blocks)) {
+            return new Tiling.CutFiner();
+        }
+        return tile(key, blocks, planner.grid(key, ofKey));
+    }
+
+    private Tiling tile(KeyCount key, Both<List<ShuffleBlock>> blocks, Grid grid) {
+        Both<Chunking> chunks = chunks(blocks, grid);
+        Side hot = key.leftRows() >= key.rightRows() ? LEFT : RIGHT;
+        KeyPath path = grid.path(key);
+        if (planner.spec().packing().storesChunks()
+                && planner.spec().packs(key.leftRows(), key.rightRows())
+                && counts.isOneKey(key.hash())) {
+            return new PackedKeyPlanner(limits, counts).pack(key, path, blocks);
+        }
+        if (path == KeyPath.HOT_IN_ONE) {
+            Chunking inPlace = Chunking.inPlace(blocks.on(hot), limits.input(idealRows(key, grid, hot)), counts);
+            if (broadcasts.admit(blocks.on(hot), blocks.on(hot.other()), inPlace, chunks.on(hot))) {
+                Both<Chunking> broadcast = Both.of(side -> side == hot ? inPlace : chunks.on(side));
+                return tiling(key, path, broadcast, Optional.of(hot));
+            }
+        }
+        return tiling(key, path, chunks, Optional.empty());
+    }
+
+    /** How many pairs a key's tiles will look at. */
+    public static double pairs(JoinSpec spec, KeyCount key, Both<List<ShuffleBlock>> blocks) {
+        return spec.band().exists() ? BandTiler.pairs(spec, blocks) : spec.pairs(key.leftRows(), key.rightRows());
+    }
+
+    private Tiling tiling(KeyCount key, KeyPath path, Both<Chunking> chunks, Optional<Side> stays) {
+        Both<Boolean> shared = Both.of(side -> chunks.on(side.other()).count() > 1);
+        List<Task> tiles = new ArrayList<>();
+        for (List<ShuffleBlock> left : chunks.left().chunks()) {
+            for (List<ShuffleBlock> right : chunks.right().chunks()) {
+                Fetch fetch = counts.fetch(new Both<>(left, right));
+                double pairs = planner.spec()
+                        .pairs(
+                                fetch.expected().left().rows(),
+                                fetch.expected().right().rows());
+                List<String> location = stays.map(side ->
+                                List.of(counts.location(side.of(left, right).get(0))))
+                        .orElseGet(() -> onlyLocation(left, right));
+                tiles.add(Task.of(new TilePlan.Chunks(fetch, path, shared), pairs, location));
+            }
+        }
+        HotKey report = new HotKey(
+                counts.label(key.hash()),
+                key.hash(),
+                key.leftRows(),
+                key.rightRows(),
+                path,
+                stays.isPresent(),
+                chunks.left().count(),
+                chunks.right().count(),
+                counts.routes().round());
+        return new Tiling.Tiles(report, shared, tiles, BigInteger.ZERO);
+    }
+
+    /** A key that a bucket passed on lies on one worker, and need not travel again. */
+    private List<String> onlyLocation(List<ShuffleBlock> left, List<ShuffleBlock> right) {
+        int mapper = left.get(0).id().mapper();
+        boolean together = Stream.concat(left.stream(), right.stream())
+                .allMatch(each -> each.id().mapper() == mapper);
+        return together ? List.of(counts.location(left.get(0))) : List.of();
+    }
+
+    private boolean isTooHeavy(KeyCount key, Grid grid, Both<Chunking> chunks) {
+        Both<Long> largest = chunks.map(Chunking::largestRows);
+        long idealRows = idealRows(key, grid, LEFT) + idealRows(key, grid, RIGHT);
+        return planner.spec().pairs(largest.left(), largest.right()) > TOLERATED_OVERLOAD * limits.taskPairs()
+                || largest.left() + largest.right() > TOLERATED_OVERLOAD * Math.max(limits.taskRows(), idealRows);
+    }
+
+    /** Each round shrinks the parcels towards the planner's size, so this is what ends the tree. */
+    private boolean canBeCutFiner(KeyCount key, Grid grid, Both<List<ShuffleBlock>> blocks) {
+        for (Side side : Side.values()) {
+            long wanted = planner.blockRows(key, side, limits);
+            if (grid.chunks(side) > 1 && blocks.on(side).stream().anyMatch(each -> each.rows() > 2 * wanted)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Both<Chunking> chunks(Both<List<ShuffleBlock>> blocks, Grid grid) {
+        return Both.of(side -> Chunking.even(blocks.on(side), grid.chunks(side)));
+    }
+
+    private static long idealRows(KeyCount key, Grid grid, Side side) {
+        return (key.rows(side) + grid.chunks(side) - 1) / grid.chunks(side);
+    }
+}

@@ -1,0 +1,25 @@
+package io.evenjoin.core.tiling;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.task.Task;
+import java.math.BigInteger;
+import java.util.List;
+
+/** What a round does with a hot key that has rows on both sides. */
+public sealed interface Tiling {
+    /**
+     * @param shared whether a side's padding must wait for the matches of all the tiles
+     * @param prunedPairs the part of the key's product that is in no tile, because a band rules it out
+     */
+    record Tiles(HotKey key, Both<Boolean> shared, List<Task> tasks, BigInteger prunedPairs) implements Tiling {}
+
+    /** Its chunks are stored, and never paired. */
+    record Packed(HotKey key, List<Task> tasks) implements Tiling {}
+
+    /** Its parcels are too coarse: deal them into more lanes, by position. */
+    record CutFiner() implements Tiling {}
+
+    /** Its parcels overlap along the band: sort them into lanes that end at these values. */
+    record CutByRange(Both<long[]> cuts) implements Tiling {}
+}

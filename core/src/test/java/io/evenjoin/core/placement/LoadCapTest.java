@@ -1,0 +1,72 @@
+package io.evenjoin.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.task.TaskCost;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoadCapTest {
+    private static final List<Worker> WORKERS = IntStream.range(0, 4)
+            .mapToObj(index -> new Worker("" + index, "host" + index))
+            .toList();
+    private static final Worker FAST = WORKERS.get(0);
+
+    @Test
+    void aFastWorkerTakesOverTasksUpToTheCap() {
+        assertThat(tasksTakenOver(1, (cap, task) -> cap.admits(task, 4))).isEqualTo(3);
+        assertThat(tasksTakenOver(1, urgently(4, WORKERS))).isEqualTo(12);
+    }
+
+    @Test
+    void roomIsKeptForAllOfItsCoresToTakeATaskAtOnce() {
+        assertThat(tasksTakenOver(4, urgently(4, WORKERS))).isEqualTo(9);
+    }
+
+    @Test
+    void theCapRisesWhenWorkersAreLost() {
+        assertThat(tasksTakenOver(1, urgently(2, WORKERS.subList(0, 2)))).isEqualTo(44);
+    }
+
+    @Test
+    void theOnlyWorkerThatAsksForTasksGetsThemAll() {
+        assertThat(tasksTakenOver(1, urgently(4, List.of(FAST)))).isEqualTo(60);
+    }
+
+    @Test
+    void aTaskThatFitsNowhereGoesToAWorkerThatHasNone() {
+        LoadCap cap = equalTasks(2, 1);
+
+        assertThat(WORKERS.stream().filter(cap.admitsUrgently(0, 4, Set.copyOf(WORKERS))))
+                .hasSize(3)
+                .doesNotContain(cap.preferred(1));
+    }
+
+    private static BiFunction<LoadCap, Integer, Predicate<Worker>> urgently(int liveWorkers, List<Worker> available) {
+        return (cap, task) -> cap.admitsUrgently(task, liveWorkers, Set.copyOf(available));
+    }
+
+    /** Of 80 equal tasks, 20 of which are its own. */
+    private static int tasksTakenOver(int coresPerWorker, BiFunction<LoadCap, Integer, Predicate<Worker>> rule) {
+        LoadCap cap = equalTasks(80, coresPerWorker);
+        int taken = 0;
+        for (int task = 0; task < 80; task++) {
+            if (!cap.preferred(task).equals(FAST) && rule.apply(cap, task).test(FAST)) {
+                cap.assign(task, FAST);
+                taken++;
+            }
+        }
+        return taken;
+    }
+
+    private static LoadCap equalTasks(int count, int coresPerWorker) {
+        return new LoadCap(
+                Collections.nCopies(count, new TaskCost(100, 0, List.of())), WORKERS, coresPerWorker, Map.of());
+    }
+}
