@@ -183,13 +183,18 @@ class AggregateBeforeJoinTest {
         assertThat(assertSameAsSpark(query, true)).noneMatch(row -> row.endsWith("Exception"));
     }
 
-    /** Which keys a bucket would pass on depends on its memory, so it must keep even those that the profile missed. */
-    @Test
-    void foldsAgainWhatALostWorkerHadCached() {
+    /**
+     * Which keys a bucket would defer depends on its memory, so it must keep even a key that the profile missed. Only the
+     * driver defers, from exact counts: here the bucket that has half of all the rows.
+     */
+    @ParameterizedTest
+    @CsvSource({"20, false", "2, true"})
+    void foldsAgainWhatALostWorkerHadCached(int hotKeyEvery, boolean deferred) {
         SparkSession session = session(true);
         session.conf().set(Setting.SAMPLE_STRIDE.key(), 1_000_000);
         session.conf().set("spark.sql.adaptive.enabled", false);
-        String side = "(SELECT if(id %% 2 = 0, -1, id) %1$sk, id %% 10 %1$sg FROM range(1, 200000, 1, 4))";
+        String side =
+                "(SELECT if(id %% " + hotKeyEvery + " = 0, -1, id) %1$sk, id %% 10 %1$sg FROM range(1, 200000, 1, 4))";
         Dataset<Row> report = session.sql("SELECT lg, count(*), sum(rg) FROM %s FULL JOIN %s ON lk = rk GROUP BY lg"
                 .formatted(side.formatted("l"), side.formatted("r")));
         SparkPlan fold = report.queryExecution()
@@ -199,7 +204,7 @@ class AggregateBeforeJoinTest {
         JavaRDD<String> folded =
                 fold.execute().toJavaRDD().map(row -> row.copy().toString());
         List<String> first = folded.collect();
-        assertThat(fold.children().head().longMetric("rounds").value()).isOne();
+        assertThat(fold.children().head().longMetric("rounds").value() > 1).isEqualTo(deferred);
 
         Collection<JavaRDD<?>> cached = JavaSparkContext.fromSparkContext(spark.sparkContext())
                 .getPersistentRDDs()
