@@ -242,6 +242,34 @@
       </build>
     </profile>
 
+    <!-- The fast tests, none of which starts Spark. -Dtest overrides the list. -->
+    <profile>
+      <id>quick</id>
+      <activation>
+        <property>
+          <name>quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <includes>
+                <include>io/evenjoin/core/**/*Test.java</include>
+                <include>io/evenjoin/storage/parquet/*Test.java</include>
+                <include>io/evenjoin/storage/scan/*Test.java</include>
+                <include>io/evenjoin/resilience/*/*Test.java</include>
+                <include>io/evenjoin/harness/**/*Test.java</include>
+                <include>**/ArchitectureTest.java</include>
+                <include>**/ReferencePagesTest.java</include>
+              </includes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
     <!-- Every test with all its cases: those tagged `slow` and those named *IT too. -Dtest implies it. -->
     <profile>
       <id>all</id>
