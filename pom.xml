@@ -32,6 +32,7 @@
     <hadoop.version>3.5.0</hadoop.version>
     <parquet.version>1.17.0</parquet.version>
     <jackson.version>2.21.2</jackson.version>
+    <commons-lang3.version>3.20.0</commons-lang3.version>
     <commons-text.version>1.15.0</commons-text.version>
     <roaringbitmap.version>1.6.10</roaringbitmap.version>
 

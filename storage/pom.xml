@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>evenjoin-storage</artifactId>
-  <description>The Parquet writer, the manifest and the commit. No Spark.</description>
+  <description>The Parquet reader and writer, input versions, the manifest and the commit. No Spark.</description>
 
   <dependencies>
     <dependency>
@@ -37,6 +37,12 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
       <version>${jackson.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-lang3</artifactId>
+      <version>${commons-lang3.version}</version>
       <scope>provided</scope>
     </dependency>
     <dependency>

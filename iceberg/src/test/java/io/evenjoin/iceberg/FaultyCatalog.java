@@ -83,12 +83,12 @@ public interface FaultyCatalog {
                         Consumer<ErrorResponse> errors,
                         Consumer<Map<String, String>> headers,
                         ParserContext parser) {
-                    AtomicReference<T> answer = new AtomicReference<>();
+                    AtomicReference<T> reply = new AtomicReference<>();
                     Consumer<Runnable> network = request.body() instanceof UpdateTableRequest
                             ? nextSwap.getAndSet(Runnable::run)
                             : Runnable::run;
-                    network.accept(() -> answer.set(super.execute(request, type, errors, headers, parser)));
-                    return answer.get();
+                    network.accept(() -> reply.set(super.execute(request, type, errors, headers, parser)));
+                    return reply.get();
                 }
             };
         }

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Over a table that Iceberg's own writers made, partitioned by site. */
+/** Reads a table that Iceberg's own writers made, partitioned by site. */
 class PinnedTableTest {
     private static final String CLICKS = "ads.clicks";
     private static final Schema SCHEMA = new Schema(

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** Against S3Proxy, which checks every request's signature. */
+/** Commits to tables on S3Proxy, which checks every request's signature. */
 @Tag("slow")
 class S3TableCommitTest extends TableFaultContract {
     private static final String ENDPOINT = "http://127.0.0.1:15790";

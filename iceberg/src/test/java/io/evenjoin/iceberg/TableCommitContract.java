@@ -176,7 +176,7 @@ abstract class TableCommitContract {
     }
 
     @Test
-    void ofTwoThatCreateOneWinsAndTheOtherCleansUp() {
+    void ofTwoConcurrentCreatesOneWinsAndTheOtherCleansUp() {
         assertFails(ErrorCode.OUTPUT_EXISTS, () -> run("full", false, at("commit: checked", () -> create("inner"))));
 
         assertThat(rows()).isEqualTo(INNER_ROWS);
@@ -184,10 +184,10 @@ abstract class TableCommitContract {
     }
 
     @Test
-    void ofTwoThatOverwriteOneWins() {
+    void ofTwoConcurrentOverwritesOneWins() {
         create("left");
-        JoinProgress rival = at("commit: checked", () -> run("inner", true, JoinProgress.NONE));
-        assertFails(ErrorCode.OUTPUT_EXISTS, () -> run("full", true, rival));
+        JoinProgress concurrentWriter = at("commit: checked", () -> run("inner", true, JoinProgress.NONE));
+        assertFails(ErrorCode.OUTPUT_EXISTS, () -> run("full", true, concurrentWriter));
 
         assertThat(rows()).isEqualTo(INNER_ROWS);
         assertThat(warehouse.result().snapshots()).hasSize(2);

@@ -19,14 +19,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The same, when the swap is delayed or repeated, or the catalog's answer to it is lost or wrong. */
+/** Commits to a table when the swap is delayed or repeated, or the catalog's reply is lost or wrong. */
 abstract class TableFaultContract extends TableCommitContract {
-    /** What others do to the table while a swap is on its way. */
+    /** What other writers do to the table while a swap is in flight. */
     enum Change {
         COLUMN,
         PROPERTY,
         OTHER_BRANCH,
-        /** A rival's snapshot is current when the job looks, and is rolled back before the swap arrives. */
+        /**
+         * A concurrent writer's snapshot is current when the job reloads, and is rolled back before the swap arrives.
+         */
         ROLLBACK
     }
 
@@ -41,47 +43,47 @@ abstract class TableFaultContract extends TableCommitContract {
     }
 
     @Test
-    void soDoesOneThatCreatesATableAfterARivalsWasDropped() {
-        AtomicReference<Runnable> underWay = new AtomicReference<>();
+    void aDelayedCreateFindsItsFilesAfterAConcurrentTableWasDropped() {
+        AtomicReference<Runnable> inFlight = new AtomicReference<>();
         warehouse.onNextSwap(swap -> {
-            underWay.set(swap);
+            inFlight.set(swap);
             create("inner");
             throw new IllegalStateException("Timed out");
         });
         assertFails(ErrorCode.COMMIT_UNKNOWN, () -> create("full"));
         warehouse.catalog().dropTable(Tables.identifier(RESULT), false);
-        underWay.get().run();
+        inFlight.get().run();
 
         assertThat(rows()).isEqualTo(FULL_ROWS);
     }
 
-    /** A client library or a proxy has sent the swap twice. The second copy is refused, and the first is still on its way. */
+    /** A client or proxy has sent the swap twice. The second copy is refused while the first is in flight. */
     @Test
     void aRefusalDoesNotProveThatNoCopyOfTheSwapWillArrive() {
         create("inner");
         long before = warehouse.result().currentSnapshot().snapshotId();
-        AtomicReference<Runnable> underWay = new AtomicReference<>();
+        AtomicReference<Runnable> inFlight = new AtomicReference<>();
         warehouse.onNextSwap(swap -> {
-            underWay.set(swap);
+            inFlight.set(swap);
             warehouse.result().newAppend().commit();
             swap.run();
         });
         assertFails(ErrorCode.OUTPUT_EXISTS, () -> run("full", true, JoinProgress.NONE));
         warehouse.result().manageSnapshots().rollbackTo(before).commit();
 
-        int expected = arrives(underWay.get()) ? FULL_ROWS : INNER_ROWS;
+        int expected = arrives(inFlight.get()) ? FULL_ROWS : INNER_ROWS;
         assertThat(rows()).isEqualTo(expected);
     }
 
     @Test
-    void aCopyOfAnEarlierSwapMayOvertakeTheNext() {
+    void aCopyOfAnEarlierSwapMayArriveBeforeTheNext() {
         create("inner");
         warehouse.onNextSwap(first -> {
             warehouse.onNextSwap(second -> {
                 first.run();
                 second.run();
             });
-            throw new CommitFailedException("The answer to a repeat of the request");
+            throw new CommitFailedException("The reply to a retry of the request");
         });
 
         assertThat(run("full", true, JoinProgress.NONE).alreadyThere()).isFalse();
@@ -89,10 +91,10 @@ abstract class TableFaultContract extends TableCommitContract {
     }
 
     @Test
-    void aSwapThatSucceededCountsWhateverItsAnswer() {
+    void aSwapThatSucceededCountsWhateverItsReply() {
         warehouse.onNextSwap(swap -> {
             swap.run();
-            throw new CommitFailedException("The answer to a repeat of the request");
+            throw new CommitFailedException("The reply to a retry of the request");
         });
 
         assertThat(create("full").alreadyThere()).isFalse();
@@ -101,14 +103,14 @@ abstract class TableFaultContract extends TableCommitContract {
 
     @Test
     void afterAnUnknownOutcomeTheSwapMayStillArrive() {
-        AtomicReference<Runnable> underWay = new AtomicReference<>();
+        AtomicReference<Runnable> inFlight = new AtomicReference<>();
         warehouse.onNextSwap(swap -> {
-            underWay.set(swap);
+            inFlight.set(swap);
             throw new IllegalStateException("Timed out");
         });
         assertFails(ErrorCode.COMMIT_UNKNOWN, () -> create("full"));
         assertThat(warehouse.tables().find(Tables.identifier(RESULT))).isEmpty();
-        underWay.get().run();
+        inFlight.get().run();
 
         assertThat(create("full").alreadyThere()).isTrue();
         assertThat(rows()).isEqualTo(FULL_ROWS);
@@ -116,14 +118,14 @@ abstract class TableFaultContract extends TableCommitContract {
 
     @Test
     void filesThatOutliveTheirExpiredSnapshotAreNotDeleted() {
-        expireOurSnapshotBeforeItsAnswer();
+        expireOurSnapshotBeforeItsReply();
         assertFails(ErrorCode.COMMIT_UNKNOWN, () -> create("full"));
 
         assertThat(rows()).isEqualTo(FULL_ROWS);
     }
 
     @Test
-    void norAreTheyWithoutSequenceNumbers() {
+    void filesOfAnExpiredSnapshotAreNotDeletedInFormatVersion1() {
         Schema schema = new Schema(Types.NestedField.optional(1, "old", Types.LongType.get()));
         warehouse
                 .catalog()
@@ -132,7 +134,7 @@ abstract class TableFaultContract extends TableCommitContract {
                         schema,
                         PartitionSpec.unpartitioned(),
                         Map.of("format-version", "1"));
-        expireOurSnapshotBeforeItsAnswer();
+        expireOurSnapshotBeforeItsReply();
         assertFails(ErrorCode.COMMIT_UNKNOWN, () -> run("full", true, JoinProgress.NONE));
 
         assertThat(rows()).isEqualTo(FULL_ROWS);
@@ -143,9 +145,9 @@ abstract class TableFaultContract extends TableCommitContract {
         create("inner");
         Table table = warehouse.result();
         long before = table.currentSnapshot().snapshotId();
-        AtomicReference<Runnable> underWay = new AtomicReference<>();
+        AtomicReference<Runnable> inFlight = new AtomicReference<>();
         warehouse.onNextSwap(swap -> {
-            underWay.set(swap);
+            inFlight.set(swap);
             make(change, table);
             throw new IllegalStateException("Timed out");
         });
@@ -153,7 +155,7 @@ abstract class TableFaultContract extends TableCommitContract {
         if (change == Change.ROLLBACK) {
             table.manageSnapshots().rollbackTo(before).commit();
         }
-        return underWay.get();
+        return inFlight.get();
     }
 
     static boolean arrives(Runnable swap) {
@@ -170,7 +172,7 @@ abstract class TableFaultContract extends TableCommitContract {
         update.commit();
     }
 
-    private void expireOurSnapshotBeforeItsAnswer() {
+    private void expireOurSnapshotBeforeItsReply() {
         warehouse.onNextSwap(swap -> {
             swap.run();
             Table table = warehouse.result();

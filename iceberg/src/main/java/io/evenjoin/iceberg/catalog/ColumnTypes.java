@@ -19,9 +19,9 @@ import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
-/** Spark's types and Iceberg's, for each other. Every field may be null, as padding needs. */
+/** Converts between Spark's types and Iceberg's. Every field is nullable, as padding requires. */
 public final class ColumnTypes {
-    private static final Map<Type, DataType> SAME = Map.of(
+    private static final Map<Type, DataType> PRIMITIVES = Map.of(
             Types.BooleanType.get(), DataTypes.BooleanType,
             Types.IntegerType.get(), DataTypes.IntegerType,
             Types.LongType.get(), DataTypes.LongType,
@@ -61,7 +61,7 @@ public final class ColumnTypes {
             case UUID -> DataTypes.StringType;
             case FIXED -> DataTypes.BinaryType;
             default ->
-                Optional.ofNullable(SAME.get(type))
+                Optional.ofNullable(PRIMITIVES.get(type))
                         .orElseThrow(() -> new EvenJoinException(
                                 ErrorCode.UNREADABLE_COLUMN,
                                 "The column '" + column + "' has Iceberg's type " + type + ", which cannot be read.",
@@ -93,8 +93,8 @@ public final class ColumnTypes {
 
     private static Type primitive(DataType type, String column) {
         boolean small = type.equals(DataTypes.ByteType) || type.equals(DataTypes.ShortType);
-        return SAME.keySet().stream()
-                .filter(candidate -> SAME.get(candidate).equals(small ? DataTypes.IntegerType : type))
+        return PRIMITIVES.keySet().stream()
+                .filter(candidate -> PRIMITIVES.get(candidate).equals(small ? DataTypes.IntegerType : type))
                 .findFirst()
                 .orElseThrow(() -> new EvenJoinException(
                         ErrorCode.BAD_OPTION,

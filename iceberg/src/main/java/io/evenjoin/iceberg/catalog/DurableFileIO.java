@@ -11,8 +11,8 @@ import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.ResolvingFileIO;
 
 /**
- * Iceberg's own file access, but that it forces local and HDFS files to disk. Iceberg never does, so after a power loss
- * a catalog could point at metadata that is gone, and the table would be lost with all its history.
+ * Iceberg's {@code FileIO}, changed to force local and HDFS files to disk. Iceberg never forces them, so after a power
+ * loss a catalog could point to lost metadata, and the table would be lost with all its history.
  */
 public final class DurableFileIO extends ResolvingFileIO {
     private static final long serialVersionUID = 1;

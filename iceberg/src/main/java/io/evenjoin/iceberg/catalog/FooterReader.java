@@ -1,12 +1,9 @@
 package io.evenjoin.iceberg.catalog;
 
-import io.evenjoin.storage.store.DaemonThreads;
+import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.iceberg.io.InputFile;
@@ -17,7 +14,7 @@ import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.SeekableInputStream;
 
-/** Reads the footers of a table's Parquet files, many at once, since each mostly waits for the store. */
+/** Reads the footers of a table's Parquet files through its {@code FileIO}, many in parallel. */
 public final class FooterReader {
     private static final int THREADS = 32;
 
@@ -25,14 +22,10 @@ public final class FooterReader {
 
     public static <F, R> List<R> map(
             List<F> files, Function<F, InputFile> open, BiFunction<F, ParquetMetadata, R> use) {
-        ExecutorService readers = Executors.newFixedThreadPool(THREADS, DaemonThreads.named("evenjoin-footers"));
         try {
-            List<CompletableFuture<R>> results = files.stream()
-                    .map(file -> CompletableFuture.supplyAsync(() -> use.apply(file, read(open.apply(file))), readers))
-                    .toList();
-            return results.stream().map(CompletableFuture::join).toList();
-        } finally {
-            readers.shutdownNow();
+            return Concurrently.map(files, THREADS, file -> use.apply(file, read(open.apply(file))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

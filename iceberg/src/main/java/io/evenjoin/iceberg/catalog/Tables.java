@@ -24,7 +24,9 @@ import org.apache.iceberg.exceptions.NoSuchTableException;
 public record Tables(Catalog catalog, Configuration hadoop) {
     private static final Map<Map<String, String>, Catalog> OPEN = new ConcurrentHashMap<>();
 
-    /** @param file Iceberg's own catalog properties, and the catalog's {@code name} */
+    /**
+     * Opens the catalog that a properties file describes: Iceberg's catalog properties, and the catalog's {@code name}.
+     */
     public static Tables of(Path file, Configuration hadoop) {
         Properties properties = new Properties();
         try (Reader reader = Files.newBufferedReader(file)) {
@@ -54,12 +56,12 @@ public record Tables(Catalog catalog, Configuration hadoop) {
     public static TableIdentifier identifier(String name) {
         if (!name.matches("[^./:]+(\\.[^./:]+)+")) {
             throw new EvenJoinException(
-                    ErrorCode.BAD_OPTION, "'" + name + "' is no table's name.", "Give one such as ads.clicks.");
+                    ErrorCode.BAD_OPTION, "'" + name + "' is not a table name.", "Give one such as ads.clicks.");
         }
         return TableIdentifier.parse(name);
     }
 
-    /** As the table is now. */
+    /** Loads the table's current state. Empty if the table does not exist. */
     public Optional<Table> find(TableIdentifier name) {
         try {
             return Optional.of(catalog.loadTable(name));

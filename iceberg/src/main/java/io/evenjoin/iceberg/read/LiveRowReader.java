@@ -17,7 +17,7 @@ import org.apache.iceberg.util.PartitionUtil;
 
 /** Reads the rows of a table's files that have not been deleted, with Iceberg's own reader. */
 record LiveRowReader(FileIO io, Schema schema, Map<String, String> tableProperties) implements Serializable {
-    /** A record starts with the wanted columns; those that the deletes need may follow. */
+    /** Reads one file. Each record starts with the wanted columns; columns that the deletes need may follow. */
     CloseableIterable<Record> of(FileScanTask task, Schema wanted) {
         GenericDeleteFilter deletes = new GenericDeleteFilter(io, task, schema, wanted);
         ReadBuilder<Record, ?> reader =

@@ -22,9 +22,9 @@ import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 
-/** A table's live rows as a local Parquet folder, for a reader that knows no Iceberg. Spark takes no part. */
+/** Exports a table's live rows to a local Parquet folder, for a reader without Iceberg support. Does not use Spark. */
 public final class ParquetExport {
-    /** The footer's length, then the magic number. */
+    /** A Parquet file ends with its footer's length and the magic number. */
     private static final int TAIL_BYTES = 8;
 
     private ParquetExport() {}
@@ -56,7 +56,7 @@ public final class ParquetExport {
         }
     }
 
-    /** Iceberg writes no file for no rows, and an empty table still has columns. */
+    /** Writes a file with the schema and no rows, because Iceberg writes no file for an empty table. */
     private static void writeColumns(Schema schema, Path file) {
         try {
             ExampleParquetWriter.builder(new LocalOutputFile(file))
@@ -68,7 +68,7 @@ public final class ParquetExport {
         }
     }
 
-    /** Iceberg's writer spells "a b" as "a_x20b". DuckDB takes names from the footer's schema alone, so that is mended. */
+    /** Restores the column names in a footer: Iceberg's writer stores "a b" as "a_x20b", and DuckDB reads that name. */
     private static void restoreNames(Schema schema, Path copy) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(copy.toFile(), "rw")) {
             long tail = file.length() - TAIL_BYTES;
@@ -82,12 +82,12 @@ public final class ParquetExport {
                     .filter(element -> element.isSetField_id() && schema.findField(element.getField_id()) != null)
                     .forEach(element -> element.setName(
                             schema.findField(element.getField_id()).name()));
-            ByteArrayOutputStream mended = new ByteArrayOutputStream();
-            Util.writeFileMetaData(footer, mended);
+            ByteArrayOutputStream restored = new ByteArrayOutputStream();
+            Util.writeFileMetaData(footer, restored);
             file.setLength(start);
             file.seek(start);
-            file.write(mended.toByteArray());
-            file.writeInt(Integer.reverseBytes(mended.size()));
+            file.write(restored.toByteArray());
+            file.writeInt(Integer.reverseBytes(restored.size()));
             file.writeInt(magic);
         }
     }

@@ -35,7 +35,7 @@ import scala.Option;
 import scala.collection.immutable.Map$;
 import scala.collection.immutable.Seq;
 
-/** A snapshot that is no more than a list of Parquet files, and so can go to the engine's own, faster reader. */
+/** Presents a snapshot as a plain list of Parquet files, so that evenjoin's own, faster scan can read it. */
 final class ParquetFileIndex implements FileIndex, VersionedRelation {
     private static final Set<TypeID> NEEDS_CONVERSION = Set.of(TypeID.UUID, TypeID.FIXED);
     private static final String ON_DISK_OR_HDFS = "(/|file:|hdfs:).*";
@@ -48,8 +48,8 @@ final class ParquetFileIndex implements FileIndex, VersionedRelation {
         this.files = table.files().stream().map(file -> status(file, hadoop)).toArray(FileStatus[]::new);
     }
 
-    /** Whether a reader that goes by names, and knows nothing of deletes, finds just the table's rows. */
-    static boolean suffice(PinnedTable table) {
+    /** Whether a reader that matches columns by name, and ignores delete files, reads exactly the table's rows. */
+    static boolean supports(PinnedTable table) {
         List<NestedField> columns = table.schema().columns();
         if (!columns.stream().allMatch(ParquetFileIndex::isPlain)
                 || !table.files().stream().allMatch(ParquetFileIndex::isPlain)) {
@@ -59,7 +59,7 @@ final class ParquetFileIndex implements FileIndex, VersionedRelation {
         return !FooterReader.map(
                         table.files(),
                         task -> table.table().io().newInputFile(task.file()),
-                        (task, footer) -> hasJust(footer.getFileMetaData().getSchema(), columns, expected))
+                        (task, footer) -> hasColumns(footer.getFileMetaData().getSchema(), columns, expected))
                 .contains(false);
     }
 
@@ -126,16 +126,16 @@ final class ParquetFileIndex implements FileIndex, VersionedRelation {
                 && task.file().location().matches(ON_DISK_OR_HDFS);
     }
 
-    /** The names are the table's own: Iceberg's writers spell odd ones differently in a file. */
-    private static boolean hasJust(MessageType found, List<NestedField> columns, MessageType expected) {
+    /** Whether a file has exactly the table's columns, under the same names. Iceberg's writers escape unusual names. */
+    private static boolean hasColumns(MessageType found, List<NestedField> columns, MessageType expected) {
         return found.getFieldCount() == columns.size()
                 && IntStream.range(0, columns.size())
                         .allMatch(
                                 i -> found.getFieldName(i).equals(columns.get(i).name())
-                                        && isLike(found.getType(i), expected.getType(i)));
+                                        && isSameType(found.getType(i), expected.getType(i)));
     }
 
-    private static boolean isLike(Type found, Type expected) {
+    private static boolean isSameType(Type found, Type expected) {
         return found.isPrimitive()
                 && expected.getId().equals(found.getId())
                 && found.asPrimitiveType().getPrimitiveTypeName()

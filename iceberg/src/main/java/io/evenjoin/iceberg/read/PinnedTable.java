@@ -28,13 +28,13 @@ import org.apache.spark.sql.SparkSession;
  */
 public record PinnedTable(
         String location, Table table, Optional<Snapshot> snapshot, Schema schema, List<FileScanTask> files) {
-    /** How a location says that it is a table. */
+    /** The prefix of a location that names a table. */
     public static final String SCHEME = "iceberg:";
 
-    /** Stands for the snapshot of a table that has none yet. */
+    /** The snapshot id in the location of a table that has no snapshot yet. */
     private static final String EMPTY = "none";
 
-    /** @param location {@code iceberg:NAME} for the table as it is now, and {@code @SNAPSHOT} after it for an older one */
+    /** Opens {@code iceberg:NAME} at its current snapshot, or {@code iceberg:NAME@SNAPSHOT} at an older one. */
     public static PinnedTable open(Tables tables, String location) {
         String[] parts = location.substring(SCHEME.length()).split("[@#]", 3);
         Table table = tables.require(Tables.identifier(parts[0]));
@@ -56,7 +56,7 @@ public record PinnedTable(
 
     public Dataset<Row> read(SparkSession spark) {
         return spark.baseRelationToDataFrame(
-                ParquetFileIndex.suffice(this)
+                ParquetFileIndex.supports(this)
                         ? ParquetFileIndex.relation(spark, this)
                         : new SnapshotRelation(spark, this));
     }
@@ -65,7 +65,7 @@ public record PinnedTable(
         return files.stream().mapToLong(FileScanTask::length).sum();
     }
 
-    /** The table's metadata counts as a file, since it shows even an empty table to be unchanged. */
+    /** Identifies the snapshot. The metadata counts as a file, so that even an empty table can be shown unchanged. */
     InputDescription version() {
         return new InputDescription(
                 location, files.size() + 1, bytes(), table.uuid() + location.substring(location.indexOf('@')));

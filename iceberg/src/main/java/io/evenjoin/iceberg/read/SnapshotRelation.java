@@ -29,10 +29,12 @@ import org.apache.spark.sql.sources.PrunedScan;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.TaskCompletionListener;
 
-/** Shows a pinned table to Spark. Its tasks are planned once, so one that runs again reads the same rows. */
+/**
+ * Reads a pinned table with Iceberg's reader. Its splits are planned once, so a task that is rerun reads the same rows.
+ */
 final class SnapshotRelation extends BaseRelation implements PrunedScan, VersionedRelation {
-    private static final long LEAST_SPLIT_BYTES = 1 << 20;
-    private static final long MOST_SPLIT_BYTES = 128 << 20;
+    private static final long MIN_SPLIT_BYTES = 1 << 20;
+    private static final long MAX_SPLIT_BYTES = 128 << 20;
     private static final int SPLITS_PER_CORE = 2;
     private static final int PACKING_LOOKBACK = 10;
     private static final long OPEN_COST_BYTES = 256 << 10;
@@ -87,7 +89,7 @@ final class SnapshotRelation extends BaseRelation implements PrunedScan, Version
     private List<CombinedScanTask> splits() {
         long share =
                 table.bytes() / ((long) SPLITS_PER_CORE * spark.sparkContext().defaultParallelism());
-        long splitBytes = Math.max(LEAST_SPLIT_BYTES, Math.min(MOST_SPLIT_BYTES, share));
+        long splitBytes = Math.max(MIN_SPLIT_BYTES, Math.min(MAX_SPLIT_BYTES, share));
         CloseableIterable<FileScanTask> parts =
                 TableScanUtil.splitFiles(CloseableIterable.withNoopClose(table.files()), splitBytes);
         List<CombinedScanTask> splits = new ArrayList<>();

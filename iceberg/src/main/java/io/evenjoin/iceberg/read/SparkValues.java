@@ -26,7 +26,7 @@ import org.apache.spark.unsafe.types.UTF8String;
 final class SparkValues {
     private SparkValues() {}
 
-    /** Takes the struct's fields from the start of a record, which may have more. */
+    /** Converts the struct's fields, which are the first fields of a record. The record may have more. */
     static Function<StructLike, InternalRow> rowOf(Types.StructType struct) {
         List<Function<Object, Object>> fields =
                 struct.fields().stream().map(field -> nullable(field.type())).toList();

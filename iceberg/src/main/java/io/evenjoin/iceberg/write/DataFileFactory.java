@@ -18,7 +18,9 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.parquet.ParquetUtil;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 
-/** Describes written files as a table lists them. Reading each footer back also proves that the file is whole. */
+/**
+ * Builds Iceberg's entries for written files from their footers. Reading a footer also shows that its file is complete.
+ */
 record DataFileFactory(JobFiles folder, Table table) {
     List<DataFile> describe(List<io.evenjoin.storage.parquet.DataFile> files) {
         MetricsConfig wanted = MetricsConfig.forTable(table);
@@ -44,8 +46,9 @@ record DataFileFactory(JobFiles folder, Table table) {
     }
 
     /**
-     * A chunk that holds a NaN has no bounds, which Iceberg takes to mean that it holds only nulls. The other chunks'
-     * bounds would then stand for the file, and readers would skip rows that they asked for.
+     * A file's metrics, without bounds for a column that has a NaN. A column chunk with a NaN has no bounds, which
+     * Iceberg takes to mean that it holds only nulls. The other chunks' bounds would then apply to the whole file, and
+     * readers would skip matching rows.
      */
     static Metrics metrics(ParquetMetadata footer, MetricsConfig wanted) {
         Set<Integer> unbounded = footer.getBlocks().stream()

@@ -8,8 +8,8 @@ import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * A job's files on a local disk or HDFS. Tasks write in {@code JOB.attempts/}, which they cannot create. The winners'
- * files move to {@code JOB/} and the rest is deleted, so a zombie task has nowhere to write.
+ * A job's files on a local disk or HDFS. Tasks write to {@code JOB.attempts/}, which they cannot create. The winning
+ * attempts' files move to {@code JOB/} and the rest is deleted, so a zombie task has nowhere to write.
  *
  * @param store rooted at the folder that holds both
  */
@@ -44,7 +44,7 @@ record FileSystemFiles(Store store, String folder, StagingFolder staging) implem
         return DataFile.baseName(folder);
     }
 
-    /** The rename stops tasks from adding files while the folder is being emptied. */
+    /** Renames the folder before deleting it, so that tasks cannot add files meanwhile. */
     private void deleteAttempts() throws IOException {
         String losers = result() + ".losers";
         store.rename(staging.folder(), losers);

@@ -4,7 +4,7 @@ import io.evenjoin.storage.commit.StagingArea;
 import java.io.IOException;
 import java.util.Set;
 
-/** One job's folder in a table. Tasks write into it, and the snapshot names the files of the winning attempts. */
+/** One job's data folder in a table. Tasks write to it, and the snapshot lists the files of the winning attempts. */
 interface JobFiles {
     StagingArea staging();
 
@@ -14,6 +14,6 @@ interface JobFiles {
     /** Where a winner's file is after {@link #keepOnly}. */
     String location(String name);
 
-    /** Only if no swap has been sent. */
+    /** Deletes all the job's files. Must not be called once the swap has been sent. */
     void delete() throws IOException;
 }

@@ -5,6 +5,7 @@ import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.store.Uninterrupted;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -17,16 +18,16 @@ import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /**
- * A job's files on an object store, where nothing can stop a zombie task from uploading. So it deletes its own file if
- * it is too late, which an empty marker object tells it.
+ * A job's files on an object store, where nothing can stop a zombie task from uploading. So a task deletes its own file
+ * if the job has ended, which it learns from an empty marker object.
  *
  * <pre>
  *   task     upload a file --> marker gone? then delete the file, and fail
  *   driver   delete the marker --> list the files --> delete all but the winners'
  * </pre>
  *
- * Each side writes before it reads, so one of them sees a loser's file. A task that deletes a file fails, and so is
- * never a winner.
+ * <p>Task and driver each write before they read, so one of them sees a losing attempt's file. A task that deletes its
+ * file fails, and so never wins.
  */
 record ObjectStoreFiles(FileIO io, String folder) implements JobFiles, StagingArea {
     private static final String MARKER = "_running";
@@ -88,18 +89,11 @@ record ObjectStoreFiles(FileIO io, String folder) implements JobFiles, StagingAr
                 : List.of();
     }
 
-    /** Works in an interrupted thread too, since Spark interrupts the attempts that have lost. */
+    /** Deletes a file that was uploaded after the job ended, and then throws. */
     private void deleteIfLate(String name) throws IOException {
-        boolean interrupted = Thread.interrupted();
-        try {
-            if (!io.newInputFile(location(MARKER)).exists()) {
-                io.deleteFile(location(name));
-                throw new IOException("The job ended before " + location(name) + " was written");
-            }
-        } finally {
-            if (interrupted) {
-                Thread.currentThread().interrupt();
-            }
+        if (!io.newInputFile(location(MARKER)).exists()) {
+            io.deleteFile(location(name));
+            throw new IOException("The job ended before " + location(name) + " was written");
         }
     }
 
@@ -120,7 +114,8 @@ record ObjectStoreFiles(FileIO io, String folder) implements JobFiles, StagingAr
             if (!closed) {
                 closed = true;
                 out.close();
-                files.deleteIfLate(name);
+                // Spark interrupts the attempts that have lost.
+                Uninterrupted.run(() -> files.deleteIfLate(name));
             }
         }
     }

@@ -20,8 +20,8 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.io.FileIO;
 
 /**
- * The table as a job would have it. Iceberg's transaction builds the metadata but never commits it: a replacing
- * transaction retries over whatever it finds, so two racing jobs would both be told that they had won.
+ * The table metadata that a job wants to commit. An Iceberg transaction builds it but never commits it: a replace
+ * transaction retries over any concurrent change, so two concurrent jobs would both succeed.
  *
  * @param base the metadata to replace, if the table exists
  */
@@ -30,7 +30,7 @@ record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base
         return new PendingMetadata((BaseTransaction) catalog.newCreateTableTransaction(name, schema), Optional.empty());
     }
 
-    /** Keeps the table's history and properties, and the ids of the columns whose names stay. */
+    /** Replaces a table's content. Keeps its history and properties, and the ids of the columns whose names stay. */
     static PendingMetadata toReplace(Table table, Schema schema) {
         TableOperations operations = ((HasTableOperations) table).operations();
         TableMetadata base = operations.current();
@@ -49,8 +49,8 @@ record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base
         return transaction.underlyingOps().io();
     }
 
-    /** Writes the snapshot's manifests, which nothing points to yet. */
-    Snapshot fill(List<DataFile> files, Map<String, String> summary) {
+    /** Writes the new snapshot's manifests, which nothing points to yet. */
+    Snapshot addSnapshot(List<DataFile> files, Map<String, String> summary) {
         AppendFiles append = transaction.newFastAppend();
         files.forEach(append::appendFile);
         summary.forEach(append::set);
@@ -58,12 +58,12 @@ record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base
         return transaction.currentMetadata().currentSnapshot();
     }
 
-    /** One compare-and-set in the catalog. */
+    /** Commits the metadata by one compare-and-set in the catalog. */
     void swap() {
         transaction.underlyingOps().commit(base.orElse(null), transaction.currentMetadata());
     }
 
-    /** Only if the swap has not been sent. */
+    /** Deletes the snapshot's manifests. Must not be called once the swap has been sent. */
     void discard() {
         Snapshot snapshot = transaction.currentMetadata().currentSnapshot();
         if (snapshot != null) {

@@ -21,8 +21,8 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.io.CloseableIterable;
 
 /**
- * A job's manifest, kept in its snapshot's summary so that the two are committed and expired together. Every reader of
- * the table loads the summaries, so it is compressed, and leaves the list of files to the snapshot.
+ * Stores a job's manifest in its snapshot's summary, so that both are committed and expired together. Every reader of
+ * the table loads the summaries, so the manifest is compressed and omits the list of files, which the snapshot has.
  */
 public final class SnapshotManifest {
     private static final String JOB_ID = "evenjoin.job-id";
@@ -30,7 +30,7 @@ public final class SnapshotManifest {
 
     private SnapshotManifest() {}
 
-    /** Empty if another program made the snapshot. */
+    /** Reads a snapshot's manifest. Empty if another program made the snapshot. */
     public static Optional<Manifest> read(Table table, Snapshot snapshot) {
         String encoded = snapshot.summary() == null ? null : snapshot.summary().get(MANIFEST);
         if (encoded == null) {

@@ -12,6 +12,7 @@ import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.ResultLayout;
+import io.evenjoin.storage.store.Uninterrupted;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -29,21 +30,21 @@ import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.slf4j.LoggerFactory;
 
 /**
- * One job's way from its files to a snapshot.
+ * Commits one job's files to an Iceberg table, as one snapshot.
  *
  * <pre>
- *   delete the losers' files --> read footers, write manifests --> look for a rival --> swap the catalog's pointer
- *                          STAGED                           CHECKED                                      PUBLISHED
+ *   delete losing attempts' files --> write manifests --> check for a concurrent commit --> swap the metadata pointer
+ *                              STAGED              CHECKED                                                  PUBLISHED
  * </pre>
  *
- * The swap is the commit. <b>Once it has been sent, nothing is deleted.</b> A copy of the request may be on its way for
- * any time, and no state of the table proves that it will be refused: a rival's snapshot can be rolled back, and a
- * rival's table dropped. If the swap throws, the job looks at the table only to choose its answer:
+ * <p>The swap in the catalog is the commit. <b>Once it has been sent, nothing is deleted.</b> A copy of the request may
+ * be in flight for any time, and no state of the table proves that it will be refused: another writer's snapshot can be
+ * rolled back, and its table dropped. If the swap throws, the job reloads the table only to decide the outcome:
  *
  * <pre>
- *   it has our snapshot                      committed after all
- *   swap refused, other rows or columns      a rival has won
- *   swap refused, the same rows and columns  only its properties or history changed: propose again
+ *   the table has our snapshot               committed
+ *   swap refused, other rows or columns      not committed: a concurrent writer has won
+ *   swap refused, the same rows and columns  only properties or history have changed: rebase and retry
  *   anything else                            unknown
  * </pre>
  */
@@ -55,11 +56,11 @@ final class TableCommit implements PendingCommit {
     private final String jobId = UUID.randomUUID().toString();
     private final Optional<Content> replaced;
     private final JobFiles folder;
-    private PendingMetadata proposal;
+    private PendingMetadata pending;
     private boolean swapSent;
     private Optional<RuntimeException> refusal = Optional.empty();
 
-    /** Equal as long as a table has the same rows and columns, and has given out no new field id. */
+    /** Identifies a table's content: equal while it has the same rows and columns, and has assigned no new field id. */
     private record Content(UUID table, Optional<Long> snapshot, int schemaId, int lastFieldId) {
         static Content of(Table table) {
             return new Content(
@@ -74,8 +75,8 @@ final class TableCommit implements PendingCommit {
         this.output = output;
         this.job = job;
         this.replaced = found.map(Content::of);
-        this.proposal = output.propose(found);
-        this.folder = output.beginFiles(proposal, jobId);
+        this.pending = output.prepare(found);
+        this.folder = output.beginFiles(pending, jobId);
     }
 
     @Override
@@ -83,35 +84,35 @@ final class TableCommit implements PendingCommit {
         return folder.staging();
     }
 
-    /** Readers find a column by its field id, which outlives a change of its name. */
+    /** Adds the table's field ids to the schema. Readers find a column by its id, which survives a rename. */
     @Override
     public ResultLayout adaptLayout(ResultLayout layout) {
         return layout.annotated(schema -> ParquetSchemaUtil.applyNameMapping(
-                schema, MappingUtil.create(proposal.table().schema())));
+                schema, MappingUtil.create(pending.table().schema())));
     }
 
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
-        // A table knows its columns without a file.
+        // Empty files are left out, because a table's metadata has its columns.
         List<DataFile> winners = files.stream().filter(file -> file.rows() > 0).toList();
         Manifest manifest = Manifest.of(jobId, job, winners, report);
         keepOnly(winners);
         steps.accept(CommitStep.STAGED);
-        var listed = new DataFileFactory(folder, proposal.table()).describe(winners);
+        var listed = new DataFileFactory(folder, pending.table()).describe(winners);
         Map<String, String> summary = SnapshotManifest.summary(manifest);
         for (int attempt = 1; ; attempt++) {
-            Optional<Table> found = look();
+            Optional<Table> found = reload();
             if (hasOurSnapshot(found)) {
                 break;
             }
             if (found.isPresent() && !isUnchanged(found)) {
                 return output.earlierResult(job, found.get(), "was taken during this job by");
             }
-            renewProposal(found, attempt);
-            Snapshot snapshot = proposal.fill(listed, summary);
+            rebase(found, attempt);
+            Snapshot snapshot = pending.addSnapshot(listed, summary);
             steps.accept(CommitStep.CHECKED);
-            // A job that sees its rival before it sends anything can still clean up.
-            if (isUnchanged(look()) && swap(snapshot)) {
+            // Check once more before the swap: a job that has sent nothing can still delete its files.
+            if (isUnchanged(reload()) && swap(snapshot)) {
                 break;
             }
         }
@@ -121,20 +122,18 @@ final class TableCommit implements PendingCommit {
 
     @Override
     public void close() {
-        if (swapSent) {
-            return;
+        if (!swapSent) {
+            Uninterrupted.run(this::deleteFiles);
         }
-        boolean interrupted = Thread.interrupted();
+    }
+
+    private void deleteFiles() {
         try {
             folder.delete();
-            proposal.discard();
+            pending.discard();
         } catch (IOException | RuntimeException e) {
             LoggerFactory.getLogger(TableCommit.class)
                     .warn("Files that no snapshot names remain in " + folder.location(""), e);
-        } finally {
-            if (interrupted) {
-                Thread.currentThread().interrupt();
-            }
         }
     }
 
@@ -146,10 +145,12 @@ final class TableCommit implements PendingCommit {
         }
     }
 
-    /** Builds on the table's present history and properties. A new table is proposed only once. */
-    private void renewProposal(Optional<Table> found, int attempt) {
+    /**
+     * Rebuilds the pending metadata on the table's current history and properties. Creating a table is tried only once.
+     */
+    private void rebase(Optional<Table> found, int attempt) {
         if (found.isPresent() && attempt <= ATTEMPTS) {
-            proposal = output.propose(found);
+            pending = output.prepare(found);
         } else if (replaced.isPresent() || attempt > 1) {
             throw StorageFailure.committing(
                     output,
@@ -157,15 +158,15 @@ final class TableCommit implements PendingCommit {
         }
     }
 
-    /** False if the catalog refused it. */
+    /** Returns whether the swap succeeded, or throws COMMIT_UNKNOWN. */
     private boolean swap(Snapshot snapshot) {
         swapSent = true;
         try {
-            proposal.swap();
+            pending.swap();
             return true;
         } catch (RuntimeException failure) {
-            // Even a refusal needs the look: it may answer a repeat of a swap that had succeeded.
-            Optional<Table> found = look();
+            // Reload even after a refusal, which may be the reply to a retry of a swap that had succeeded.
+            Optional<Table> found = reload();
             if (hasOurSnapshot(found)) {
                 return true;
             }
@@ -178,11 +179,13 @@ final class TableCommit implements PendingCommit {
         }
     }
 
-    private Optional<Table> look() {
+    private Optional<Table> reload() {
         try {
             return output.find();
-        } catch (RuntimeException silence) {
-            throw swapSent ? StorageFailure.unknown(output, silence) : StorageFailure.committing(output, silence);
+        } catch (RuntimeException unreachable) {
+            throw swapSent
+                    ? StorageFailure.unknown(output, unreachable)
+                    : StorageFailure.committing(output, unreachable);
         }
     }
 
@@ -197,8 +200,8 @@ final class TableCommit implements PendingCommit {
     }
 
     /**
-     * A client may be paused for days. It has lost only if its place in the history is still free, or a rival's. Format
-     * version 1 does not number those places, so there it can never be sure.
+     * Whether our snapshot may have been committed and then expired, while this process was paused. That is ruled out
+     * only if its sequence number is unused or another snapshot's. Format version 1 has no sequence numbers.
      */
     private static boolean mayHaveExpired(Snapshot ours, Table table) {
         TableMetadata metadata = ((HasTableOperations) table).operations().current();

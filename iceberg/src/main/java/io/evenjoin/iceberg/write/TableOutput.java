@@ -24,7 +24,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.hadoop.HadoopCatalog;
 import org.apache.spark.sql.types.StructType;
 
-/** An output table, and the rules on who may write it. They are those of a {@link FolderOutput}. */
+/** An output table. It decides whether a job may write there, by the rules of a {@link FolderOutput}. */
 public final class TableOutput implements Output {
     private final Tables tables;
     private final TableIdentifier name;
@@ -42,7 +42,7 @@ public final class TableOutput implements Output {
         this.schema = ColumnTypes.toIceberg(columns);
     }
 
-    /** A commit removes no file, so a job may even replace the table that it reads. */
+    /** Accepts any inputs: a commit deletes no file, so a job may even replace the table that it reads. */
     @Override
     public void requireNoOverlap(Collection<Path> inputs) {}
 
@@ -66,7 +66,7 @@ public final class TableOutput implements Output {
         try {
             find();
             return true;
-        } catch (RuntimeException silence) {
+        } catch (RuntimeException unreachable) {
             return false;
         }
     }
@@ -74,7 +74,7 @@ public final class TableOutput implements Output {
     @Override
     public long freeBytes(long wantedBytes) {
         try {
-            Optional<DurableFolder> folder = durable(propose(find()).table().location());
+            Optional<DurableFolder> folder = durable(prepare(find()).table().location());
             return folder.isPresent() ? folder.get().store().freeBytes(wantedBytes) : Long.MAX_VALUE;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -90,32 +90,32 @@ public final class TableOutput implements Output {
         return tables.find(name);
     }
 
-    PendingMetadata propose(Optional<Table> found) {
+    PendingMetadata prepare(Optional<Table> found) {
         return found.map(table -> PendingMetadata.toReplace(table, schema))
                 .orElseGet(() -> PendingMetadata.toCreate(tables.catalog(), name, schema));
     }
 
-    JobFiles beginFiles(PendingMetadata proposal, String jobId) {
-        String folder = proposal.table().locationProvider().newDataLocation(jobId);
+    JobFiles beginFiles(PendingMetadata pending, String jobId) {
+        String folder = pending.table().locationProvider().newDataLocation(jobId);
         try {
             Optional<DurableFolder> durable = durable(folder.substring(0, folder.lastIndexOf('/')));
             return durable.isPresent()
                     ? FileSystemFiles.begin(durable.get().store(), folder, jobId, tables.hadoop())
-                    : ObjectStoreFiles.begin(proposal.io(), folder);
+                    : ObjectStoreFiles.begin(pending.io(), folder);
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }
     }
 
-    /** The table's rows, if they are just the result of the same job. */
+    /** Returns the table's content if it is the result of the same job, and otherwise throws. */
     Committed earlierResult(JobDescription job, Table table, String holds) {
         Manifest manifest = Optional.ofNullable(table.currentSnapshot())
                 .filter(snapshot -> Integer.valueOf(table.schema().schemaId()).equals(snapshot.schemaId()))
                 .flatMap(snapshot -> SnapshotManifest.read(table, snapshot))
-                .orElseThrow(() -> exists(holds + " something other than a join's result"));
+                .orElseThrow(() -> outputExists(holds + " something other than a join's result"));
         Optional<String> difference = job.differenceFrom(manifest.job());
         if (difference.isPresent()) {
-            throw exists(holds + " the result of " + difference.get());
+            throw outputExists(holds + " the result of " + difference.get());
         }
         return new Committed(manifest, true);
     }
@@ -124,7 +124,7 @@ public final class TableOutput implements Output {
         return DurableFolder.at(new Path(folder), tables.hadoop());
     }
 
-    private EvenJoinException exists(String problem) {
+    private EvenJoinException outputExists(String problem) {
         return new EvenJoinException(
                 ErrorCode.OUTPUT_EXISTS,
                 "The table " + name + " " + problem + ".",

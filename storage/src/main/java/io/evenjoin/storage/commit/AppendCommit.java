@@ -7,16 +7,17 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Adds a staged result to an existing folder. No file system adds many files in one step, so a reader may see only some
- * of them. But in the end the folder has all or none:
+ * Adds a staged result to an existing folder. No file system adds many files atomically, so a reader may see only some
+ * of them. In the end the folder has all of them or none:
  *
  * <pre>
- *   stage --> settle earlier appends --> make appending/ --> move, move, ... --> last move --> force
+ *   stage --> await earlier appends  --> make appending/ --> move, move, ... --> last move --> force
  *                                                            `- rolled back -'   the commit
  * </pre>
  *
- * An append that stops before its last move is rolled back by {@link JobFolder#remove}: by the job itself, or if that has
- * died by the next one. So running a failed append again adds its rows once.
+ * <p>An append that stops before its last move is rolled back by {@link JobFolder#remove}, which the job itself calls,
+ * or the next job if this one has died. So a failed append that is run again adds its rows once. Staging, fencing and
+ * the three outcomes are those of {@link FolderCommit}.
  */
 record AppendCommit(AppendOutput output, StagedResult staged) implements PendingCommit {
     @Override
@@ -27,7 +28,7 @@ record AppendCommit(AppendOutput output, StagedResult staged) implements Pending
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
-            new ConcurrentWriters(staged.folder()).settleAppends();
+            new ConcurrentWriters(staged.folder()).awaitAppends();
             Manifest manifest = staged.complete(files, report, steps);
             staged.folder().beginAppending();
             moveIntoPlace(new AppendedFiles(staged.folder().store(), files));
@@ -50,7 +51,7 @@ record AppendCommit(AppendOutput output, StagedResult staged) implements Pending
             files.moveFrom(folder.result());
             folder.store().rename(folder.result() + "/" + StagedResult.SUCCESS_MARKER, StagedResult.SUCCESS_MARKER);
         } catch (IOException failure) {
-            if (!isCompleteAfter(failure, files)) {
+            if (!fenceAndCheckComplete(failure, files)) {
                 staged.outcomeKnown();
                 throw failure;
             }
@@ -63,13 +64,13 @@ record AppendCommit(AppendOutput output, StagedResult staged) implements Pending
         staged.outcomeKnown();
     }
 
-    /** Stops any move that is still on its way, and rolls the append back unless the last was made. */
-    private boolean isCompleteAfter(IOException failure, AppendedFiles files) {
+    /** Fences the moves that are still in flight, and rolls the append back unless the last one has happened. */
+    private boolean fenceAndCheckComplete(IOException failure, AppendedFiles files) {
         try {
             staged.folder().remove();
             return files.areInPlace();
-        } catch (IOException silence) {
-            failure.addSuppressed(silence);
+        } catch (IOException unreachable) {
+            failure.addSuppressed(unreachable);
             throw AppendOutput.unknown(output, failure);
         }
     }

@@ -13,19 +13,21 @@ public final class AppendOutput implements Output {
     /** An append's {@link JobFolder} lies inside the folder, and is named as if for an output of this name. */
     static final String NAME = "_append";
 
-    private final FolderOutput whole;
-    private final FolderOutput inside;
+    private final FolderOutput folder;
+    private final FolderOutput stagingOutput;
 
-    AppendOutput(FolderOutput whole, FolderOutput inside) {
-        this.whole = whole;
-        this.inside = inside;
+    AppendOutput(FolderOutput folder, FolderOutput stagingOutput) {
+        this.folder = folder;
+        this.stagingOutput = stagingOutput;
     }
 
     public static AppendOutput of(Configuration hadoop, String out) {
         return new AppendOutput(FolderOutput.of(hadoop, out), FolderOutput.of(hadoop, out + "/" + NAME));
     }
 
-    /** The usual remedy for an unknown outcome, to run the job again in any case, could add its rows twice. */
+    /**
+     * The error for an append whose outcome is unknown. The usual advice, to run the job again, could add rows twice.
+     */
     public static EvenJoinException unknown(Object out, Exception failure) {
         return new EvenJoinException(
                 ErrorCode.COMMIT_UNKNOWN,
@@ -36,7 +38,7 @@ public final class AppendOutput implements Output {
 
     @Override
     public void requireNoOverlap(Collection<Path> inputs) {
-        whole.requireNoOverlap(inputs);
+        folder.requireNoOverlap(inputs);
     }
 
     @Override
@@ -47,25 +49,25 @@ public final class AppendOutput implements Output {
     @Override
     public BeginResult begin(JobDescription job, IfExists ifExists) {
         try {
-            new DeadJobCleaner(inside.store()).sweep();
-            return new AppendCommit(this, StagedResult.begin(inside, job));
+            new DeadJobCleaner(stagingOutput.store()).cleanUp();
+            return new AppendCommit(this, StagedResult.begin(stagingOutput, job));
         } catch (IOException e) {
-            throw StorageFailure.opening(whole, e);
+            throw StorageFailure.opening(folder, e);
         }
     }
 
     @Override
     public boolean isReachable() {
-        return inside.isReachable();
+        return stagingOutput.isReachable();
     }
 
     @Override
     public long freeBytes(long wantedBytes) {
-        return inside.freeBytes(wantedBytes);
+        return stagingOutput.freeBytes(wantedBytes);
     }
 
     @Override
     public String toString() {
-        return whole.toString();
+        return folder.toString();
     }
 }

@@ -9,7 +9,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 
 /**
- * The files of one append. They move into the folder by as few renames as there can be:
+ * The files of one append. They move into the output folder with as few renames as possible:
  *
  * <pre>
  *   result/day=1/part-7  -->  OUT/day=1/part-7       day=1 exists: file by file
@@ -24,7 +24,7 @@ record AppendedFiles(Store store, List<DataFile> files) {
         boolean incomplete = PartitionFolders.list(store, result).orElse(List.of()).stream()
                 .anyMatch(entry -> FileKind.PLAIN.matches(DataFile.baseName(entry.name())));
         if (incomplete) {
-            // Whoever wrote the manifest, it can lead only to files with the job's id in their names.
+            // Only files with the job's id in their names are deleted, whatever the manifest lists.
             List<DataFile> files = Manifest.in(store, result).map(Manifest::files).orElse(List.of()).stream()
                     .filter(file -> file.baseName().contains(jobId))
                     .toList();
@@ -35,12 +35,12 @@ record AppendedFiles(Store store, List<DataFile> files) {
     void moveFrom(String result) throws IOException {
         Set<String> moved = new HashSet<>();
         for (String folder : folders()) {
-            if (!liesIn(moved, folder) && !store.exists(folder) && store.rename(result + "/" + folder, folder)) {
+            if (!isInAny(moved, folder) && !store.exists(folder) && store.rename(result + "/" + folder, folder)) {
                 moved.add(folder);
             }
         }
         for (DataFile file : files) {
-            if (!liesIn(moved, file.name()) && !store.rename(result + "/" + file.name(), file.name())) {
+            if (!isInAny(moved, file.name()) && !store.rename(result + "/" + file.name(), file.name())) {
                 throw new IOException("Could not move " + file.name() + " into place");
             }
         }
@@ -79,7 +79,7 @@ record AppendedFiles(Store store, List<DataFile> files) {
         return PartitionFolders.of(files);
     }
 
-    private static boolean liesIn(Set<String> folders, String path) {
-        return PartitionFolders.above(path).stream().anyMatch(folders::contains);
+    private static boolean isInAny(Set<String> folders, String path) {
+        return PartitionFolders.ancestors(path).stream().anyMatch(folders::contains);
     }
 }

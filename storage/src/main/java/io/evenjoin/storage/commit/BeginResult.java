@@ -1,4 +1,4 @@
 package io.evenjoin.storage.commit;
 
-/** What an output answers to a job: its result is there already, or it may begin. */
+/** The result of {@link Output#begin}: either the job has already committed, or it may write. */
 public sealed interface BeginResult permits Committed, PendingCommit {}

@@ -2,13 +2,13 @@ package io.evenjoin.storage.commit;
 
 import java.util.Locale;
 
-/** How far a commit has come. */
+/** The steps of a commit, as reported to progress listeners. See {@link FolderCommit}. */
 public enum CommitStep {
-    /** The winners' files are out of every task's reach. */
+    /** The winning attempts' files are where no task can change them. */
     STAGED,
-    /** They and the manifest are complete and forced to disk. */
+    /** The files and the manifest are complete and forced to disk. */
     CHECKED,
-    /** The result that is being overwritten has left the output folder, and can still return. */
+    /** The old result has been moved out of the output folder, and can still be moved back. */
     SET_ASIDE,
     /** The result is committed; what remains is to clean up. */
     PUBLISHED;

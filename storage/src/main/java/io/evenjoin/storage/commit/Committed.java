@@ -1,7 +1,7 @@
 package io.evenjoin.storage.commit;
 
 /**
- * A durable result.
+ * A result that is committed and durable.
  *
  * @param alreadyThere whether another run of the same job made it
  */

@@ -9,62 +9,69 @@ import java.util.Optional;
 import org.apache.hadoop.security.AccessControlException;
 
 /**
- * The other jobs that write the same output folder. No file system renames a folder only if all is still as it was seen,
- * so a late rename could take a newer result away, or fill the <i>gap</i> that a newer overwrite has made.
+ * The other jobs that write the same output folder, OUT. An overwrite renames OUT away and then renames its result to
+ * OUT; the time between the two is its <i>swap window</i>. No file system has a conditional rename, so a delayed rename
+ * could move a newer result away, or publish into another job's swap window. These steps prevent both:
  *
  * <pre>
- *   to make a gap:   prepare aside/ --> list those at a gap --> see OUT --> remove them --> OUT -> previous/ --> call off
- *   on finding one:  make gap/ --> call off --> check what others have set aside
+ *   if OUT exists                                   if OUT is absent
+ *   1 create aside/                                 1 mark this job as in a swap window
+ *   2 list the jobs in a swap window                2 fence the other overwrites
+ *   3 check that OUT is unchanged                   3 give up if one has set a newer result aside
+ *   4 remove the listed jobs, which have lost
+ *   5 rename OUT to aside/previous/
+ *   6 fence the other overwrites
  * </pre>
  *
- * Each side writes before it reads. So a rename out of OUT is either called off, or has been made and its old result is
- * seen, or comes from a job that saw this one at the gap and removed it.
+ * <p>Each job announces itself before it reads the others' state. So for a job that is about to publish, any other
+ * job's rename of OUT either fails at the fence, or has happened and is seen, or comes from a job that saw this one in
+ * the swap window and removed it.
  */
 record ConcurrentWriters(JobFolder own) {
-    private interface Question {
-        boolean ask(JobFolder rival) throws IOException;
+    private interface JobPredicate {
+        boolean test(JobFolder writer) throws IOException;
     }
 
-    List<JobFolder> atGap() throws IOException {
-        return those(all(), JobFolder::isAtGap);
+    List<JobFolder> inSwapWindow() throws IOException {
+        return filter(all(), JobFolder::isInSwapWindow);
     }
 
-    /** Makes all that are about to set OUT aside look at it again first. */
-    void callOff() throws IOException {
-        those(all(), rival -> {
-            rival.callOffSettingAside();
+    /** Fails every other job's pending rename of OUT, so that it must check OUT again first. */
+    void fenceOverwrites() throws IOException {
+        filter(all(), writer -> {
+            writer.fenceSetAside();
             return true;
         });
     }
 
-    /** For those whose gap has since been filled: they have lost. */
+    /** Removes the staging directories of jobs that have lost, so that they can rename nothing. */
     void remove(List<JobFolder> losers) throws IOException {
-        those(losers, loser -> {
+        filter(losers, loser -> {
             loser.remove();
             return true;
         });
     }
 
     /** Whether OUT is missing only because a result that came after the given one is being overwritten. */
-    boolean holdOtherThan(Optional<ExistingOutput> replaced) throws IOException {
-        return !those(
-                        atGap(),
-                        rival -> rival.setAside()
-                                .filter(held -> !replaced.equals(Optional.of(held)))
+    boolean haveSetAsideOtherThan(Optional<ExistingOutput> replaced) throws IOException {
+        return !filter(
+                        inSwapWindow(),
+                        writer -> writer.setAside()
+                                .filter(setAside -> !replaced.equals(Optional.of(setAside)))
                                 .isPresent())
                 .isEmpty();
     }
 
     /**
-     * Waits for the appends that are moving their files now. One of them may be this job's dead predecessor, whose lease
-     * has yet to lapse and whose rows must go. Any that takes longer than a lease lasts is rolled back.
+     * Waits for the appends that are moving their files now, and rolls back any that takes longer than a lease. One of
+     * them may be a dead earlier run of this job, whose lease has not expired yet and whose rows must go.
      */
-    void settleAppends() throws IOException {
-        List<JobFolder> moving = those(all(), JobFolder::isAppending);
-        Polling patience = new Polling(DeadJobCleaner.PATIENCE);
-        while (!moving.isEmpty() && patience.pause()) {
-            new DeadJobCleaner(own.store()).sweep();
-            moving = those(moving, JobFolder::isAppending);
+    void awaitAppends() throws IOException {
+        List<JobFolder> moving = filter(all(), JobFolder::isAppending);
+        Polling polling = new Polling(DeadJobCleaner.LEASE_TIMEOUT);
+        while (!moving.isEmpty() && polling.pause()) {
+            new DeadJobCleaner(own.store()).cleanUp();
+            moving = filter(moving, JobFolder::isAppending);
         }
         remove(moving);
     }
@@ -76,15 +83,15 @@ record ConcurrentWriters(JobFolder own) {
                         .toList();
     }
 
-    private static List<JobFolder> those(List<JobFolder> rivals, Question question) throws IOException {
+    private static List<JobFolder> filter(List<JobFolder> writers, JobPredicate predicate) throws IOException {
         List<JobFolder> found = new ArrayList<>();
-        for (JobFolder rival : rivals) {
+        for (JobFolder writer : writers) {
             try {
-                if (question.ask(rival)) {
-                    found.add(rival);
+                if (predicate.test(writer)) {
+                    found.add(writer);
                 }
-            } catch (AccessDeniedException | AccessControlException anotherUsers) {
-                // Out of reach. If that job takes the wrong result, it puts it back.
+            } catch (AccessDeniedException | AccessControlException denied) {
+                // Another user's job cannot be fenced. If it sets the wrong result aside, it moves it back.
             }
         }
         return found;

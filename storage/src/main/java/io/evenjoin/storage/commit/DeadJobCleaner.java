@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 
-/** Removes what dead jobs left beside an output folder, those of its siblings too: last night's has another name. */
+/**
+ * Removes the staging directories of dead jobs, and rolls back what those left half done. It covers every output in the
+ * same parent folder, because a scheduled job often writes to a new name each time.
+ */
 final class DeadJobCleaner {
-    /** Longer than an HDFS lease outlives its holder. */
-    static final Duration PATIENCE = Duration.ofSeconds(75);
+    /** How long to wait for another job. It is longer than an HDFS lease outlives its holder. */
+    static final Duration LEASE_TIMEOUT = Duration.ofSeconds(75);
 
     private final Store store;
 
@@ -21,11 +24,11 @@ final class DeadJobCleaner {
         this.store = store;
     }
 
-    /** Sweeps until the output folder is not missing merely because another job is halfway through replacing it. */
-    void settle(String out) throws IOException {
-        Polling patience = new Polling(PATIENCE);
-        while (isSetAside(out, sweep())) {
-            if (!patience.pause()) {
+    /** Cleans up, and waits while the output folder is missing only because another job is between its two renames. */
+    void recover(String out) throws IOException {
+        Polling polling = new Polling(LEASE_TIMEOUT);
+        while (isSetAside(out, cleanUp())) {
+            if (!polling.pause()) {
                 throw new EvenJoinException(
                         ErrorCode.JOB_FAILED,
                         "Another job is stuck halfway through overwriting " + out + ".",
@@ -34,8 +37,8 @@ final class DeadJobCleaner {
         }
     }
 
-    /** Returns the folders that it had to leave. */
-    List<JobFolder> sweep() throws IOException {
+    /** Removes the folders whose lease has expired, and returns the others. */
+    List<JobFolder> cleanUp() throws IOException {
         List<JobFolder> remaining = new ArrayList<>();
         for (JobFolder folder : folders()) {
             if (!removeIfAbandoned(folder)) {
@@ -60,7 +63,7 @@ final class DeadJobCleaner {
             }
             return abandoned;
         } catch (IOException e) {
-            // Another user's folder, perhaps. Litter is no reason to fail this job.
+            // The folder may be another user's. Leftover files are no reason to fail this job.
             LoggerFactory.getLogger(DeadJobCleaner.class).warn("Could not remove " + folder.staging(), e);
             return false;
         }

@@ -11,9 +11,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * What an existing output folder holds, apart from markers such as {@code _SUCCESS} and the folders of appends.
- * A result's file names carry its
- * job's id, so equal occupants are the same result.
+ * The content of an existing output folder, without markers such as {@code _SUCCESS} and the staging directories of
+ * appends. A result's file names contain its job's id, so two equal instances are the same result.
  */
 record ExistingOutput(Set<Store.Entry> entries) {
     private static final Pattern MARKER =
@@ -30,15 +29,15 @@ record ExistingOutput(Set<Store.Entry> entries) {
 
     boolean isExactly(List<DataFile> files) {
         return entries.stream()
-                .filter(entry -> !isAside(entry))
+                .filter(entry -> !isIgnoredByReaders(entry))
                 .collect(toSet())
                 .equals(files.stream()
                         .map(file -> new Store.Entry(file.name(), false, file.bytes()))
                         .collect(toSet()));
     }
 
-    /** Something that is no part of a result or of a Parquet table, and that overwriting must therefore not destroy. */
-    Optional<String> stranger() {
+    /** The first entry that belongs to neither a result nor a Parquet table. An overwrite must not destroy it. */
+    Optional<String> foreignFile() {
         return entries.stream()
                 .filter(entry ->
                         entry.folder() || !(entry.name().endsWith(".parquet") || FileKind.isPacked(entry.name())))
@@ -47,7 +46,7 @@ record ExistingOutput(Set<Store.Entry> entries) {
                 .findFirst();
     }
 
-    /** The first of its partition folders that holds anything. */
+    /** The first partition folder that is not empty. */
     Optional<String> partition() {
         return entries.stream()
                 .map(Store.Entry::name)
@@ -63,8 +62,8 @@ record ExistingOutput(Set<Store.Entry> entries) {
                 || (!entry.folder() && MARKER.matcher(name).matches());
     }
 
-    /** Someone's file, such as {@code _notes.txt}, that no reader takes for data. */
-    private static boolean isAside(Store.Entry entry) {
+    /** Whether readers ignore the entry, as they do {@code _notes.txt}. */
+    private static boolean isIgnoredByReaders(Store.Entry entry) {
         return !entry.folder() && DataFile.baseName(entry.name()).startsWith("_") && !FileKind.isPacked(entry.name());
     }
 }

@@ -1,17 +1,19 @@
 package io.evenjoin.storage.commit;
 
 /**
- * The files that a result consists of. Those of a packed result are Parquet too, but are named so that no plain reader
- * picks them up: Spark and Arrow skip the underscore, and a pattern such as {@code *.parquet} misses the ending.
+ * The kinds of file in a result. The files of a packed result are Parquet too, but are named so that a plain reader
+ * skips them: Spark and Arrow skip the leading underscore, and {@code *.parquet} does not match the suffix.
  */
 public enum FileKind {
     /** All the files of an ordinary result. */
     PLAIN("part-", ".parquet"),
-    /** Those rows of a packed result that are stored as they are. */
+    /** The rows of a packed result that are stored one by one. */
     FLAT("_flat-", ".packed"),
     LEFT_CHUNKS("_left-", ".packed"),
     RIGHT_CHUNKS("_right-", ".packed"),
-    /** The one file that a plain reader does pick up. It is text, so the reader fails and shows its name. */
+    /**
+     * The only file of a packed result that a plain reader opens. It is text, so the reader fails and shows its name.
+     */
     NOTICE("this-result-is-packed-read-it-with-evenjoin-", ".parquet");
 
     private final String prefix;

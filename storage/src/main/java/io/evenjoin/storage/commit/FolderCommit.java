@@ -9,30 +9,52 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * One job's way from staged files to a result. {@link JobFolder} draws the folders.
+ * Commits one job's files to a folder. This comment is the whole protocol; {@link JobFolder} draws the folders that it
+ * names, and OUT is the output folder.
  *
  * <pre>
- *   attempts/ --gather winners--> result/ --add manifest, force, check--> [OUT -> previous/] --> result/ -> OUT
- *                         STAGED                                  CHECKED           SET_ASIDE         PUBLISHED
+ *   step             what happens                                                  where
+ *   1 begin          clean up after dead jobs, and note what OUT holds             FolderOutput.begin
+ *                    take a lease, and make the staging directory                  StagedResult.begin
+ *   2 write          task attempts write to attempts/                              StagingFolder
+ *   3 stage          move the winning attempts' files to result/       STAGED      StagedResult.complete
+ *                    add the manifest, force to disk, check the sizes  CHECKED
+ *   4 vacate OUT     fence concurrent writers                                      vacateOutput
+ *                    to overwrite, rename OUT to aside/previous/       SET_ASIDE
+ *   5 commit         rename result/ to OUT, and force that to disk     PUBLISHED   commitByRename
+ *   6 clean up       delete the staging directory                                  JobFolder.remove
  * </pre>
  *
- * The last rename is the commit. It fails if OUT exists, so of two racing jobs one wins; and a job sets aside only what
- * it found when it began, so the same holds for two that overwrite. If the rename's answer is lost, the job fences its
- * own folder and looks whether the result has left. If even that fails, the outcome is unknown and all stays as it is.
+ * <p>The rename of step 5 is the commit. It fails if OUT exists, so of two concurrent jobs one wins. That holds for
+ * overwrites too, because a job sets aside only what it found in step 1 ({@link ConcurrentWriters}). If the rename
+ * fails or its reply is lost, the job fences its own staging directory, so that the rename cannot happen later, and
+ * then checks whether result/ has moved. There are three outcomes:
+ *
+ * <pre>
+ *   outcome         publish                  close
+ *   committed       returns                  deletes the old result
+ *   not committed   throws                   moves the old result back, and deletes the staged files
+ *   unknown         throws COMMIT_UNKNOWN    changes nothing
+ * </pre>
+ *
+ * <p>A job that lost to another run of the same job returns that run's result. After an unknown outcome or a crash, the
+ * next job in the same parent folder performs step 6 once the lease has expired ({@link DeadJobCleaner}). It decides by
+ * the same rule: the old result goes back to OUT unless result/ has moved.
  */
 public final class FolderCommit implements PendingCommit {
-    private final FolderOutput destination;
+    private final FolderOutput output;
     private final Store store;
     private final StagedResult staged;
     private final JobFolder folder;
-    private final Optional<ExistingOutput> replaced;
+    /** What OUT held when the job began, if the job overwrites it. */
+    private final Optional<ExistingOutput> toReplace;
 
-    FolderCommit(FolderOutput destination, JobDescription job, Optional<ExistingOutput> replaced) throws IOException {
-        this.destination = destination;
-        this.store = destination.store();
-        this.staged = StagedResult.begin(destination, job);
+    FolderCommit(FolderOutput output, JobDescription job, Optional<ExistingOutput> toReplace) throws IOException {
+        this.output = output;
+        this.store = output.store();
+        this.staged = StagedResult.begin(output, job);
         this.folder = staged.folder();
-        this.replaced = replaced;
+        this.toReplace = toReplace;
     }
 
     @Override
@@ -44,13 +66,15 @@ public final class FolderCommit implements PendingCommit {
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
             Manifest manifest = staged.complete(files, report, steps);
-            if (makeRoom(steps) && moveIntoPlace()) {
+            if (vacateOutput(steps) && commitByRename()) {
                 steps.accept(CommitStep.PUBLISHED);
                 return new Committed(manifest, false);
             }
-            return rivalsResult().orElseThrow(() -> new IOException("the staging folder was taken for a dead job's"));
+            return concurrentResult()
+                    .orElseThrow(() ->
+                            new IOException("another job took this one for dead and removed its staging directory"));
         } catch (IOException e) {
-            throw StorageFailure.committing(destination, e);
+            throw StorageFailure.committing(output, e);
         }
     }
 
@@ -59,34 +83,38 @@ public final class FolderCommit implements PendingCommit {
         staged.close();
     }
 
-    /** False if another job has committed here since this one began. {@link ConcurrentWriters} explains the order of the steps. */
-    private boolean makeRoom(Consumer<CommitStep> steps) throws IOException {
-        ConcurrentWriters rivals = new ConcurrentWriters(folder);
+    /**
+     * Step 4: makes sure that OUT is absent. Returns false if another job has committed since this one began.
+     * {@link ConcurrentWriters} explains the order of the calls.
+     */
+    private boolean vacateOutput(Consumer<CommitStep> steps) throws IOException {
+        ConcurrentWriters writers = new ConcurrentWriters(folder);
         while (true) {
-            if (replaced.isPresent()) {
+            if (toReplace.isPresent()) {
                 folder.prepareToSetAside();
             }
-            List<JobFolder> fromEarlierGaps = rivals.atGap();
-            Optional<ExistingOutput> occupant = destination.occupant();
-            if (occupant.isEmpty()) {
-                folder.enterGap();
-                rivals.callOff();
-                return !rivals.holdOtherThan(replaced);
+            List<JobFolder> earlierSwaps = writers.inSwapWindow();
+            Optional<ExistingOutput> existing = output.existingOutput();
+            if (existing.isEmpty()) {
+                folder.enterSwapWindow();
+                writers.fenceOverwrites();
+                return !writers.haveSetAsideOtherThan(toReplace);
             }
-            if (!occupant.equals(replaced)) {
+            if (!existing.equals(toReplace)) {
                 return false;
             }
-            rivals.remove(fromEarlierGaps);
-            if (store.rename(destination.name(), folder.previous())) {
+            writers.remove(earlierSwaps);
+            if (store.rename(output.name(), folder.previous())) {
                 steps.accept(CommitStep.SET_ASIDE);
-                rivals.callOff();
-                // Another program may have written there since the look. Its files then go straight back.
-                return ExistingOutput.of(store, folder.previous()).equals(replaced);
+                writers.fenceOverwrites();
+                // Another program may have written to OUT since the check. If so, close() moves its files back.
+                return ExistingOutput.of(store, folder.previous()).equals(toReplace);
             }
         }
     }
 
-    private boolean moveIntoPlace() {
+    /** Step 5. Returns whether the result was committed, or throws COMMIT_UNKNOWN. */
+    private boolean commitByRename() {
         staged.outcomeUnknown();
         try {
             boolean published = renameResult();
@@ -96,40 +124,41 @@ public final class FolderCommit implements PendingCommit {
             staged.outcomeKnown();
             return published;
         } catch (IOException e) {
-            throw StorageFailure.unknown(destination, e);
+            throw StorageFailure.unknown(output, e);
         }
     }
 
     private boolean renameResult() throws IOException {
         boolean renamed;
         try {
-            renamed = store.rename(folder.result(), destination.name());
-        } catch (IOException answerLost) {
-            if (wasPublishedAfterAll()) {
+            renamed = store.rename(folder.result(), output.name());
+        } catch (IOException replyLost) {
+            if (fenceAndCheckPublished()) {
                 return true;
             }
             if (folder.resultHasStayed()) {
                 return false;
             }
-            // The folder has been swept away, and the result may have been published and overwritten since.
-            throw answerLost;
+            // Another job has cleaned up this folder. The result may have been published and overwritten since.
+            throw replyLost;
         }
-        return renamed || wasPublishedAfterAll();
+        return renamed || fenceAndCheckPublished();
     }
 
-    private boolean wasPublishedAfterAll() throws IOException {
+    private boolean fenceAndCheckPublished() throws IOException {
         folder.fence();
         return folder.resultHasLeft()
-                || (destination.occupant().isPresent()
-                        && destination.readManifest().map(Manifest::jobId).equals(Optional.of(folder.jobId())));
+                || (output.existingOutput().isPresent()
+                        && output.readManifest().map(Manifest::jobId).equals(Optional.of(folder.jobId())));
     }
 
-    private Optional<Committed> rivalsResult() throws IOException {
+    /** Returns the winner's result if it ran the same job, and throws if it ran another. Empty if no job has won. */
+    private Optional<Committed> concurrentResult() throws IOException {
         close();
-        new DeadJobCleaner(store).settle(destination.name());
-        Optional<ExistingOutput> rival = destination.occupant();
-        return rival.isEmpty() || rival.equals(replaced)
+        new DeadJobCleaner(store).recover(output.name());
+        Optional<ExistingOutput> winner = output.existingOutput();
+        return winner.isEmpty() || winner.equals(toReplace)
                 ? Optional.empty()
-                : Optional.of(destination.earlierResult(staged.job(), rival.get(), "was taken during this job by"));
+                : Optional.of(output.earlierResult(staged.job(), winner.get(), "was taken during this job by"));
     }
 }

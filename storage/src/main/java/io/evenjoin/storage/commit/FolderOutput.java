@@ -11,7 +11,7 @@ import java.util.function.UnaryOperator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
-/** An output folder, and the rules on who may write it. */
+/** An output folder. It decides whether a job may write there, and starts its {@link FolderCommit}. */
 public final class FolderOutput implements Output {
     private static final String CHOOSE_ANOTHER = "Choose another --out.";
 
@@ -27,12 +27,12 @@ public final class FolderOutput implements Output {
         this.replacesPartitions = replacesPartitions;
     }
 
-    /** Refuses a path that no result can be committed to. Writes nothing. */
+    /** Validates the path, and throws if no result can be committed to it. Writes nothing. */
     public static FolderOutput of(Configuration hadoop, String out) {
         try {
             Location location = Location.of(new Path(out), hadoop);
             location.requireAtomicRename();
-            requireOrdinary(location);
+            requireNotReserved(location);
             return new FolderOutput(hadoop, location, Store.at(location.parent(), () -> hadoop), false);
         } catch (IllegalArgumentException e) {
             throw new EvenJoinException(
@@ -47,7 +47,7 @@ public final class FolderOutput implements Output {
         return new FolderOutput(hadoop, location, store, true);
     }
 
-    /** Refuses to write into an input, or over one. */
+    /** Throws if the output contains an input or lies inside one. */
     @Override
     public void requireNoOverlap(Collection<Path> inputs) {
         try {
@@ -65,17 +65,14 @@ public final class FolderOutput implements Output {
         }
     }
 
-    /** Settles what earlier jobs left undone here, then answers with the job's result or lets it begin. */
+    /** Recovers from earlier jobs' crashes, then returns the job's existing result or starts a commit. */
     @Override
     public BeginResult begin(JobDescription job, IfExists ifExists) {
         try {
-            new DeadJobCleaner(store).settle(name());
-            Optional<ExistingOutput> occupant = occupant();
-            if (occupant.isPresent() && ifExists == IfExists.KEEP) {
-                return earlierResult(job, occupant.get(), "already holds");
-            }
-            occupant.ifPresent(this::requireReplaceable);
-            return new FolderCommit(this, job, occupant);
+            new DeadJobCleaner(store).recover(name());
+            Optional<ExistingOutput> existing = existingOutput();
+            Optional<Committed> earlier = check(job, existing, ifExists);
+            return earlier.isPresent() ? earlier.get() : new FolderCommit(this, job, existing);
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }
@@ -94,12 +91,7 @@ public final class FolderOutput implements Output {
     @Override
     public Optional<Committed> preview(JobDescription job, IfExists ifExists) {
         try {
-            Optional<ExistingOutput> occupant = occupant();
-            if (occupant.isPresent() && ifExists == IfExists.KEEP) {
-                return Optional.of(earlierResult(job, occupant.get(), "already holds"));
-            }
-            occupant.ifPresent(this::requireReplaceable);
-            return Optional.empty();
+            return check(job, existingOutput(), ifExists);
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }
@@ -131,33 +123,33 @@ public final class FolderOutput implements Output {
         return location.path().getName();
     }
 
-    /** The same folder, reached through a store that a test has made faulty. */
-    FolderOutput through(UnaryOperator<Store> faults) {
+    /** The same folder through a wrapped store, so that tests can inject faults. */
+    FolderOutput withStore(UnaryOperator<Store> faults) {
         return new FolderOutput(hadoop, location, faults.apply(store), replacesPartitions);
     }
 
-    Optional<ExistingOutput> occupant() throws IOException {
-        Optional<ExistingOutput> occupant = ExistingOutput.of(store, name());
-        if (occupant.isPresent() || !store.exists(name())) {
-            return occupant;
+    Optional<ExistingOutput> existingOutput() throws IOException {
+        Optional<ExistingOutput> existing = ExistingOutput.of(store, name());
+        if (existing.isPresent() || !store.exists(name())) {
+            return existing;
         }
-        // It is a file, or a result that was published between the two looks.
+        // The path is a file, or a result was published between the two calls.
         return Optional.of(
-                ExistingOutput.of(store, name()).orElseThrow(() -> exists("is not a folder", CHOOSE_ANOTHER)));
+                ExistingOutput.of(store, name()).orElseThrow(() -> outputExists("is not a folder", CHOOSE_ANOTHER)));
     }
 
-    /** The occupant, if it is the whole result of the same job. */
-    Committed earlierResult(JobDescription job, ExistingOutput occupant, String holds) throws IOException {
+    /** Returns the existing output if it is the complete result of the same job, and otherwise throws. */
+    Committed earlierResult(JobDescription job, ExistingOutput existing, String holds) throws IOException {
         String remedy = "Choose another --out, or pass --overwrite to replace it.";
-        Manifest manifest = readManifest().orElseThrow(() -> exists("exists and is not a join's result", remedy));
+        Manifest manifest = readManifest().orElseThrow(() -> outputExists("exists and is not a join's result", remedy));
         Optional<String> difference = job.differenceFrom(manifest.job());
         if (difference.isPresent()) {
-            throw exists(holds + " the result of " + difference.get(), remedy);
+            throw outputExists(holds + " the result of " + difference.get(), remedy);
         }
-        if (!occupant.isExactly(manifest.files())) {
-            throw exists(holds + " other files than its manifest lists", remedy);
+        if (!existing.isExactly(manifest.files())) {
+            throw outputExists(holds + " other files than its manifest lists", remedy);
         }
-        // Its job may have died between the rename and this.
+        // The earlier job may have died after its rename and before it forced that to disk.
         store.force("");
         return new Committed(manifest, true);
     }
@@ -174,26 +166,36 @@ public final class FolderOutput implements Output {
         return Manifest.in(store, name());
     }
 
-    private void requireReplaceable(ExistingOutput occupant) {
-        Optional<String> stranger =
-                occupant.partition().filter(found -> !replacesPartitions).or(occupant::stranger);
-        if (stranger.isPresent()) {
-            throw exists(
-                    "holds " + stranger.get() + ", and --overwrite replaces only a folder of Parquet files",
+    /** Returns the job's existing result, or empty if the job may write. Throws if it may not. */
+    private Optional<Committed> check(JobDescription job, Optional<ExistingOutput> existing, IfExists ifExists)
+            throws IOException {
+        if (existing.isPresent() && ifExists == IfExists.KEEP) {
+            return Optional.of(earlierResult(job, existing.get(), "already holds"));
+        }
+        existing.ifPresent(this::requireReplaceable);
+        return Optional.empty();
+    }
+
+    private void requireReplaceable(ExistingOutput existing) {
+        Optional<String> foreignFile =
+                existing.partition().filter(found -> !replacesPartitions).or(existing::foreignFile);
+        if (foreignFile.isPresent()) {
+            throw outputExists(
+                    "holds " + foreignFile.get() + ", and --overwrite replaces only a folder of Parquet files",
                     "Choose another --out, or remove the folder yourself.");
         }
     }
 
-    private EvenJoinException exists(String problem, String remedy) {
+    private EvenJoinException outputExists(String problem, String remedy) {
         return new EvenJoinException(ErrorCode.OUTPUT_EXISTS, location + " " + problem + ".", remedy);
     }
 
-    private static void requireOrdinary(Location location) {
+    private static void requireNotReserved(Location location) {
         for (Path path = location.path(); path != null; path = path.getParent()) {
             if (location.path().isRoot() || JobFolder.isReserved(path.getName())) {
                 throw new EvenJoinException(
                         ErrorCode.BAD_OPTION,
-                        location + " is a file system's root, or a job's staging folder.",
+                        location + " is a file system's root, or a job's staging directory.",
                         CHOOSE_ANOTHER);
             }
         }

@@ -2,8 +2,8 @@ package io.evenjoin.storage.commit;
 
 /** What a job does about an output folder that exists when it starts. */
 public enum IfExists {
-    /** Succeeds without work if the folder holds this very job's result, and fails otherwise. */
+    /** Succeed without work if the folder holds the same job's result, and fail otherwise. */
     KEEP,
-    /** Joins anew and replaces it, unless another job commits there first. */
+    /** Run the join and replace the folder, unless another job commits there first. */
     OVERWRITE
 }

@@ -10,7 +10,7 @@ import java.util.HexFormat;
 import org.apache.hadoop.fs.FileStatus;
 
 /**
- * One side of a join, as the job found it.
+ * Identifies one input of a join as the job found it, so that a later run can tell whether it has changed.
  *
  * @param digest SHA-256 over every file's full name and version; or a table's id and snapshot
  */
@@ -22,7 +22,7 @@ public record InputDescription(String path, int files, long bytes, String digest
         return new InputDescription(path, files.size(), bytes, HexFormat.of().formatHex(digest.digest()));
     }
 
-    /** Rows that come from no file can never be shown to be the same. */
+    /** Whether both describe the same files. An input without files never counts as unchanged. */
     boolean provablySameAs(InputDescription other) {
         return files > 0 && other != null && digest.equals(other.digest);
     }

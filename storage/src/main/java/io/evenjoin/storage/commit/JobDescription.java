@@ -5,12 +5,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
-/** All that decides a result. */
+/** The inputs and options that determine a job's result. Two runs with equal descriptions are the same job. */
 public record JobDescription(InputDescription left, InputDescription right, Map<String, String> options) {
-    /** The option that holds a condition with the values that {@code now()} and the like had. */
+    /** The option that records the condition with {@code now()} and the like replaced by their values. */
     public static final String WHERE_AS_RUN = "where-as-run";
 
-    /** Why the earlier job is another one, if it is. The result of the same one may still be {@linkplain #conditionDiffersFrom stale}. */
+    /**
+     * Describes how an earlier job differs from this one, or is empty if it is the same job. The result of the same job
+     * may still be stale: see {@link #conditionDiffersFrom}.
+     */
     public Optional<String> differenceFrom(JobDescription earlier) {
         if (!asGiven().equals(earlier.asGiven())) {
             return Optional.of("a join with other options, " + earlier.options);
@@ -24,7 +27,7 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
         return Optional.empty();
     }
 
-    /** Whether the same condition means something else now. */
+    /** Whether {@code now()} and the like had other values in the earlier run, which makes its result stale. */
     public boolean conditionDiffersFrom(JobDescription earlier) {
         return !Objects.equals(options.get(WHERE_AS_RUN), earlier.options.get(WHERE_AS_RUN));
     }

@@ -9,24 +9,26 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The one folder that a job owns. It lies beside the output folder, so that a rename reaches it, under a name that
- * Parquet readers skip. Its suffix is its state, and each change of state is one rename.
+ * A job's staging directory and lease. They lie beside the output folder, so that a rename can move the result there,
+ * under names that Parquet readers skip. The directory's suffix is its state, and each change of state is one rename.
+ * {@link FolderCommit} describes the protocol.
  *
  * <pre>
- *   .OUT.evenjoin-JOB.lease      held while the job lives
- *   .OUT.evenjoin-JOB.staging/   attempts/   what tasks write
- *              |                 result/     the winners' files and the manifest; becomes OUT
- *              |                 aside/      takes the OUT that is being overwritten, as previous/
- *              |                 gap/        empty; says that the job found no OUT, and is about to publish
- *              |                 appending/  empty; says that an append has begun to move files out of result/
+ *   .OUT.evenjoin-JOB.lease      held while the job is alive
+ *   .OUT.evenjoin-JOB.staging/   attempts/   the files that task attempts write
+ *              |                 result/     the winning attempts' files and the manifest; becomes OUT
+ *              |                 aside/      receives the old OUT of an overwrite, as previous/
+ *              |                 gap/        marker: the job found no OUT, and is in a swap window
+ *              |                 appending/  marker: an append has begun to move files out of result/
  *              v
- *            .fenced/            nothing can enter or be published; previous/ goes back to OUT if result/ never left,
- *              |                 and an incomplete append is rolled back
+ *            .fenced/            no rename of the job can succeed any more. If result/ is still here, previous/
+ *              |                 goes back to OUT, and an incomplete append is rolled back
  *              v
- *            .trash/             holds nothing of value, however far its deletion got
+ *            .trash/             holds nothing that is needed, however far its deletion got
  * </pre>
  *
- * The job itself and whoever finds it dead take the same steps, and may take them at once or start over after a crash.
+ * <p>The job itself and any job that finds it dead call {@link #remove}. They may do so concurrently, and start again
+ * after a crash.
  */
 record JobFolder(Store store, String out, String jobId) {
     private static final Pattern NAME =
@@ -34,7 +36,7 @@ record JobFolder(Store store, String out, String jobId) {
     private static final String RESULT = "/result";
     private static final String ASIDE = "/aside";
     private static final String PREVIOUS = ASIDE + "/previous";
-    private static final String GAP = "/gap";
+    private static final String SWAP_WINDOW = "/gap";
     private static final String APPENDING = "/appending";
 
     static JobFolder forNewJob(Store store, String out) {
@@ -76,7 +78,7 @@ record JobFolder(Store store, String out, String jobId) {
         return staging() + PREVIOUS;
     }
 
-    /** Durably: the old result must not move into a folder that a power loss could undo. */
+    /** Creates aside/ durably: the old result must not move into a folder that a power loss could undo. */
     void prepareToSetAside() throws IOException {
         if (!store.exists(staging() + ASIDE)) {
             store.makeFolder(staging() + ASIDE);
@@ -85,18 +87,18 @@ record JobFolder(Store store, String out, String jobId) {
         store.force("");
     }
 
-    /** Fails any rename to {@link #previous} that the job has yet to make, until it prepares again. */
-    void callOffSettingAside() throws IOException {
+    /** Fails the job's pending rename to {@link #previous}, until it calls {@link #prepareToSetAside} again. */
+    void fenceSetAside() throws IOException {
         store.deleteIfEmpty(staging() + ASIDE);
     }
 
-    void enterGap() throws IOException {
-        store.makeFolder(staging() + GAP);
+    void enterSwapWindow() throws IOException {
+        store.makeFolder(staging() + SWAP_WINDOW);
     }
 
-    /** Whether its result or its old result may yet be renamed to OUT without another look. */
-    boolean isAtGap() throws IOException {
-        return (store.exists(staging() + GAP) || holdsPrevious())
+    /** Whether the job's result or the old one may still be renamed to OUT without a further check of OUT. */
+    boolean isInSwapWindow() throws IOException {
+        return (store.exists(staging() + SWAP_WINDOW) || holdsPrevious())
                 && (store.exists(result()) || store.exists(fenced() + RESULT));
     }
 
@@ -109,7 +111,7 @@ record JobFolder(Store store, String out, String jobId) {
         return store.exists(previous()) || store.exists(fenced() + PREVIOUS);
     }
 
-    /** Durably: after a power loss, this is how files in OUT are known to need rolling back. */
+    /** Creates the marker durably: after a power loss, it shows that files in OUT may need to be rolled back. */
     void beginAppending() throws IOException {
         store.makeFolder(staging() + APPENDING);
         store.force(staging());
@@ -120,12 +122,12 @@ record JobFolder(Store store, String out, String jobId) {
         return store.exists(staging() + APPENDING) || store.exists(fenced() + APPENDING);
     }
 
-    /** After this, no rename that the job has sent or will send can succeed. */
+    /** Renames the staging directory, so that no rename that the job has sent or will send can succeed. */
     void fence() throws IOException {
         store.rename(staging(), fenced());
     }
 
-    /** Asked of a fenced folder whose result had been gathered. False also if the folder is gone. */
+    /** Whether result/ was renamed to OUT. Valid once the folder is staged and fenced; false if the folder is gone. */
     boolean resultHasLeft() throws IOException {
         return !store.exists(fenced() + RESULT) && store.exists(fenced());
     }
@@ -134,18 +136,21 @@ record JobFolder(Store store, String out, String jobId) {
         return store.exists(fenced() + RESULT);
     }
 
-    /** Removes the folder, unless it holds an old result that can neither go back nor has been succeeded. */
+    /**
+     * Fences the folder, rolls back what its job left half done, and deletes it. The folder stays if it holds an old
+     * result that can neither be moved back nor has been replaced by a newer one.
+     */
     void remove() throws IOException {
         fence();
-        // A folder that is fenced only after this look may hold anything, and is left to whoever fenced it.
-        if (store.exists(fenced()) && settle()) {
+        // A folder that is fenced after this check has not been rolled back, and is left to the job that fenced it.
+        if (store.exists(fenced()) && rollBack()) {
             store.rename(fenced(), named("trash"));
         }
         store.delete(named("trash"));
     }
 
-    /** Undoes what a fenced job left half done. False if its folder must stay. */
-    private boolean settle() throws IOException {
+    /** Undoes what a fenced job left half done. Returns false if its folder must stay. */
+    private boolean rollBack() throws IOException {
         if (store.exists(fenced() + APPENDING)) {
             AppendedFiles.rollBackIfIncomplete(store, fenced() + RESULT, jobId);
         }
@@ -153,7 +158,7 @@ record JobFolder(Store store, String out, String jobId) {
             if (resultHasStayed() && !restorePrevious()) {
                 return false;
             }
-            // Whatever now stands at OUT must be durable before the old result is given up.
+            // The content of OUT must be durable before the old result is deleted.
             store.force("");
         }
         return true;

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.commit;
 
+import static org.apache.commons.lang3.ObjectUtils.allNotNull;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -15,18 +17,17 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
 /**
- * What a committed result is and how it came about. It is published with the data, as {@value #FILE_NAME}.
+ * Describes a committed result and the job that made it. It is published with the data, as {@value #FILE_NAME}.
  *
  * @param committedAt an ISO 8601 instant, just before the commit
- * @param options those that decide the result, in the order given
- * @param rows those of the join, which a packed result need not store one by one
+ * @param options the options that determine the result, in the order given
+ * @param rows the rows of the join; a packed result stores fewer
  * @param files exactly the result's files
  */
 public record Manifest(
@@ -53,18 +54,18 @@ public record Manifest(
                         "Give the folder that a join's --out named."));
     }
 
-    /** Empty if the folder has none, or one that is damaged. */
+    /** Reads a folder's manifest. Empty if it is missing or damaged. */
     static Optional<Manifest> in(Store store, String folder) throws IOException {
         Optional<byte[]> json = store.read(folder + "/" + FILE_NAME);
         try {
             Manifest manifest = json.isPresent() ? fromJson(json.get()) : null;
-            return Optional.ofNullable(manifest).filter(Manifest::isSound);
-        } catch (JacksonException | CharConversionException | ArithmeticException damagedOrSomeoneElses) {
+            return Optional.ofNullable(manifest).filter(Manifest::isValid);
+        } catch (JacksonException | CharConversionException | ArithmeticException damagedOrForeign) {
             return Optional.empty();
         }
     }
 
-    /** Throws unless the files hold as many rows as the join made. */
+    /** Creates a manifest. Throws unless the files hold as many rows as the join produced. */
     public static Manifest of(String jobId, JobDescription job, List<DataFile> files, JoinReport report) {
         long rows = files.stream().mapToLong(DataFile::rows).reduce(0, Math::addExact);
         if (rows != report.counts().stored()) {
@@ -91,7 +92,7 @@ public record Manifest(
         return writer().writeValueAsBytes(this);
     }
 
-    /** The first call in a process inspects the records' classes, which a job gets done while its tasks run. */
+    /** The JSON writer. The first call in a process is slow, so a job makes it in the background while tasks run. */
     static ObjectWriter writer() {
         return JSON.writerFor(Manifest.class).withDefaultPrettyPrinter();
     }
@@ -124,10 +125,12 @@ public record Manifest(
         return new Manifest(jobId, committedAt, otherLeft, otherRight, options, rows, files, report);
     }
 
-    /** Whether it has all its parts, and they agree. A file that is listed twice, or not at all, would change the rows. */
-    boolean isSound() {
+    /**
+     * Whether all fields are present and consistent. A file that is listed twice or not at all would change the rows.
+     */
+    boolean isValid() {
         return isComplete()
-                && files.stream().allMatch(PartitionFolders::leadTo)
+                && files.stream().allMatch(PartitionFolders::contain)
                 && Stream.of(FileKind.values())
                                 .flatMap(kind -> files(kind).stream())
                                 .map(DataFile::name)
@@ -147,10 +150,6 @@ public record Manifest(
                 && report.counts().packed().pairs() != null
                 && !options.containsValue(null)
                 && files.stream().allMatch(file -> file != null && file.name() != null);
-    }
-
-    private static boolean allNotNull(Object... parts) {
-        return Stream.of(parts).allMatch(Objects::nonNull);
     }
 
     public JobDescription job() {

@@ -6,18 +6,20 @@ import org.apache.hadoop.fs.Path;
 
 /** Where a result is committed: a folder, or a table in a catalog. */
 public interface Output {
-    /** Refuses an output whose commit could change or destroy one of these. */
+    /** Throws if a commit to this output could change or destroy one of the inputs. */
     void requireNoOverlap(Collection<Path> inputs);
 
-    /** Refuses now what {@link #begin} would refuse later, or gives the result that it would answer with. Changes nothing. */
+    /**
+     * A dry run of {@link #begin}: throws what that would throw, or returns the job's existing result. Changes nothing.
+     */
     Optional<Committed> preview(JobDescription job, IfExists ifExists);
 
-    /** Answers with the job's result, or lets it begin. */
+    /** Returns the job's existing result, or a commit for the job to write to. */
     BeginResult begin(JobDescription job, IfExists ifExists);
 
-    /** Whether it answers at all. May block for as long as its client retries. */
+    /** Whether the file system or catalog responds. May block for as long as its client retries. */
     boolean isReachable();
 
-    /** As {@link io.evenjoin.storage.store.Store#freeBytes}. */
+    /** The free space, as {@link io.evenjoin.storage.store.Store#freeBytes} defines it. */
     long freeBytes(long wantedBytes);
 }

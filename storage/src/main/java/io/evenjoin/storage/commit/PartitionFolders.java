@@ -19,8 +19,8 @@ final class PartitionFolders {
     private PartitionFolders() {}
 
     /**
-     * Moves each file from the result's own folder to where its name says. Tasks write side by side in one folder, since
-     * one that could make folders could bring back a dead job's.
+     * Moves each file from the top of the result into its partition folder. Tasks write all files to one folder,
+     * because a zombie task that could create folders could recreate a dead job's staging directory.
      */
     static void arrange(Store store, String result, List<DataFile> files) throws IOException {
         for (String folder : of(files)) {
@@ -33,7 +33,7 @@ final class PartitionFolders {
         }
     }
 
-    /** Lists a folder and the partition folders in it, by paths from there. Those are no entries themselves. */
+    /** Lists a folder and its partition folders recursively, with relative paths. Partition folders are not entries. */
     static Optional<List<Store.Entry>> list(Store store, String folder) throws IOException {
         Optional<List<Store.Entry>> own = store.list(folder);
         List<Store.Entry> all = new ArrayList<>();
@@ -49,19 +49,19 @@ final class PartitionFolders {
         return own.map(found -> all);
     }
 
-    /** Whether a path leads through partition folders alone, and so stays inside its result. */
-    static boolean leadTo(DataFile file) {
-        return above(file.name()).stream()
+    /** Whether all folders on a file's path are partition folders, so that the path stays inside its result. */
+    static boolean contain(DataFile file) {
+        return ancestors(file.name()).stream()
                 .allMatch(folder -> NAME.matcher(DataFile.baseName(folder)).matches());
     }
 
-    /** Each folder comes before those in it. */
+    /** The folders that hold these files, parents before children. */
     static NavigableSet<String> of(List<DataFile> files) {
-        return files.stream().flatMap(file -> above(file.name()).stream()).collect(toCollection(TreeSet::new));
+        return files.stream().flatMap(file -> ancestors(file.name()).stream()).collect(toCollection(TreeSet::new));
     }
 
-    /** The folders that a path leads through. */
-    static List<String> above(String path) {
+    /** The ancestors of a relative path, outermost first. */
+    static List<String> ancestors(String path) {
         List<String> folders = new ArrayList<>();
         for (int end = path.indexOf('/'); end >= 0; end = path.indexOf('/', end + 1)) {
             folders.add(path.substring(0, end));

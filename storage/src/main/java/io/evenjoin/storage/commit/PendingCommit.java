@@ -6,18 +6,20 @@ import io.evenjoin.storage.parquet.ResultLayout;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** One job's way from staged files to a result. */
+/**
+ * A commit that has begun: tasks write to its staging area, and {@link #publish} commits the winning attempts' files.
+ */
 public non-sealed interface PendingCommit extends BeginResult, AutoCloseable {
     StagingArea staging();
 
-    /** The layout, with whatever more this output needs its files to say. */
+    /** Adds to the layout what this output needs in its files, such as Iceberg's field ids. */
     default ResultLayout adaptLayout(ResultLayout layout) {
         return layout;
     }
 
     /**
-     * Commits exactly these files. Any error but COMMIT_UNKNOWN means that they never will be. Returns a rival's result
-     * if that won the race with the same job.
+     * Commits exactly these files. Any error but COMMIT_UNKNOWN means that they will never be committed. If a
+     * concurrent run of the same job has won, returns its result.
      */
     Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps);
 

@@ -6,6 +6,7 @@ import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.DaemonThreads;
 import io.evenjoin.storage.store.Store;
+import io.evenjoin.storage.store.Uninterrupted;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,7 +14,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
-/** A running job's {@link JobFolder} and its lease. A commit or an append publishes the result that is staged there. */
+/**
+ * A running job's {@link JobFolder} and lease. {@link FolderCommit} and {@link AppendCommit} stage their files here.
+ */
 final class StagedResult implements AutoCloseable {
     static final String SUCCESS_MARKER = "_SUCCESS";
 
@@ -25,25 +28,25 @@ final class StagedResult implements AutoCloseable {
         CLOSED
     }
 
-    private final FolderOutput destination;
+    private final FolderOutput output;
     private final Store store;
     private final JobFolder folder;
     private final Closeable lease;
     private final JobDescription job;
     private State state = State.OPEN;
 
-    private StagedResult(FolderOutput destination, JobDescription job) throws IOException {
-        this.destination = destination;
-        this.store = destination.store();
-        this.folder = JobFolder.forNewJob(store, destination.name());
+    private StagedResult(FolderOutput output, JobDescription job) throws IOException {
+        this.output = output;
+        this.store = output.store();
+        this.folder = JobFolder.forNewJob(store, output.name());
         this.job = job;
         this.lease = store.lease(folder.lease());
     }
 
-    static StagedResult begin(FolderOutput destination, JobDescription job) throws IOException {
+    static StagedResult begin(FolderOutput output, JobDescription job) throws IOException {
         DaemonThreads.named("evenjoin-manifest").newThread(Manifest::writer).start();
-        destination.store().makeRoot();
-        StagedResult staged = new StagedResult(destination, job);
+        output.store().makeRoot();
+        StagedResult staged = new StagedResult(output, job);
         try {
             staged.store.makeFolder(staged.folder.staging());
             staged.store.makeFolder(staged.folder.attempts());
@@ -63,7 +66,7 @@ final class StagedResult implements AutoCloseable {
     }
 
     StagingFolder staging() {
-        return StagingFolder.of(store.root(), folder.attempts(), folder.jobId(), destination.hadoop());
+        return StagingFolder.of(store.root(), folder.attempts(), folder.jobId(), output.hadoop());
     }
 
     /** Makes {@link JobFolder#result} hold exactly these files and their manifest, durably. */
@@ -77,7 +80,7 @@ final class StagedResult implements AutoCloseable {
         return manifest;
     }
 
-    /** From now on, {@link #close} deletes nothing. */
+    /** Marks the outcome as unknown: until {@link #outcomeKnown}, {@link #close} deletes nothing. */
     void outcomeUnknown() {
         state = State.UNKNOWN;
     }
@@ -88,7 +91,10 @@ final class StagedResult implements AutoCloseable {
 
     @Override
     public void close() {
-        boolean interrupted = Thread.interrupted();
+        Uninterrupted.run(this::cleanUp);
+    }
+
+    private void cleanUp() {
         State before = state;
         state = State.CLOSED;
         try {
@@ -98,14 +104,10 @@ final class StagedResult implements AutoCloseable {
                 }
             }
             if (before == State.OPEN) {
-                new DeadJobCleaner(store).sweep();
+                new DeadJobCleaner(store).cleanUp();
             }
         } catch (IOException e) {
             LoggerFactory.getLogger(StagedResult.class).warn("The next job removes " + folder.staging(), e);
-        } finally {
-            if (interrupted) {
-                Thread.currentThread().interrupt();
-            }
         }
     }
 
@@ -119,7 +121,7 @@ final class StagedResult implements AutoCloseable {
         }
     }
 
-    /** Tries again, because a data node that fails just now should cost this file and not the whole job. */
+    /** Writes a file with one retry, so that a data node that fails just now does not fail the whole job. */
     private void write(String file, byte[] content) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try (OutputStream stream = store.create(file)) {

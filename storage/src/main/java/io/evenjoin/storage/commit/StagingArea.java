@@ -3,14 +3,16 @@ package io.evenjoin.storage.commit;
 import io.evenjoin.storage.parquet.FileSource;
 import java.io.Serializable;
 
-/** Where a job's tasks write. Nothing written here counts until {@link PendingCommit#publish} is given its name. */
+/**
+ * Where a job's tasks write. A file becomes part of the result only if {@link PendingCommit#publish} is given its name.
+ */
 public interface StagingArea extends Serializable {
     /** @param attemptName unique within the job */
     FileSource filesOf(FileKind kind, String attemptName);
 
-    /** What all attempts have written so far, whether or not they ended well. */
+    /** The bytes that all task attempts have written so far, failed ones included. */
     long writtenBytes();
 
-    /** Whether closing a file waits for no other machine. */
+    /** Whether the files are on a local disk, so that closing one waits for no other machine. */
     boolean isLocal();
 }

@@ -13,10 +13,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * A staging folder on a local disk or HDFS. Tasks cannot create it, and so can write nothing once it is gone.
+ * The {@link StagingArea} on a local disk or HDFS. Tasks cannot create its folder, so they can write nothing once that
+ * is gone.
  *
- * @param hadoopSettings those that are not Hadoop's defaults. They are few enough to travel with each task, whereas a
- *     broadcast might have to be fetched from a worker that has since been cut off.
+ * @param hadoopSettings the settings that differ from Hadoop's defaults. They are few enough to send with each task,
+ *     whereas a broadcast might have to be fetched from a worker that is no longer reachable.
  */
 public record StagingFolder(URI root, String folder, String jobId, Map<String, String> hadoopSettings)
         implements StagingArea {
@@ -27,11 +28,6 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
             Defaults.HADOOP.forEach(setting -> settings.remove(setting.getKey(), setting.getValue()));
         }
         return new StagingFolder(root, folder, jobId, settings);
-    }
-
-    /** @param attemptName unique within the job */
-    public FileSource filesOf(String attemptName) {
-        return filesOf(FileKind.PLAIN, attemptName);
     }
 
     @Override
@@ -67,7 +63,7 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
         return hadoop;
     }
 
-    /** Parsed once in a process, and never for a local disk. No machine's own site files count. */
+    /** Hadoop's defaults, without any site files. Parsed once in a process, and never for a local disk. */
     private static final class Defaults {
         static final Configuration HADOOP = new Configuration(false);
 

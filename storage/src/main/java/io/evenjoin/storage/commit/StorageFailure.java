@@ -7,10 +7,11 @@ import java.nio.file.AccessDeniedException;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 
-/** Puts a file system's failure in the user's terms. The JVM and HDFS tell most of them apart by their text alone. */
+/** Translates file system failures into errors for the user. Most can be told apart only by their messages. */
 public final class StorageFailure {
-    private static final int MAX_CAUSES = 32;
+
     private static final Pattern FULL = Pattern.compile(
             "No space left on device|Disk quota exceeded|File too large|QuotaExceededException|DiskOutOfSpace");
     private static final Pattern NO_PIPELINE = Pattern.compile(
@@ -26,8 +27,7 @@ public final class StorageFailure {
 
     /** The failure and its causes, outermost first. */
     public static Stream<Throwable> chain(Throwable failure) {
-        return Stream.iterate(failure, cause -> cause != null, Throwable::getCause)
-                .limit(MAX_CAUSES);
+        return ExceptionUtils.getThrowableList(failure).stream();
     }
 
     public static Optional<EvenJoinException> diskFull(Throwable failure) {
@@ -48,7 +48,7 @@ public final class StorageFailure {
                         failure));
     }
 
-    /** HDFS says the same of data nodes that are full as of those that are down. */
+    /** Whether a full disk may be the cause. HDFS reports full data nodes in the same words as dead ones. */
     public static boolean mayBeOutOfSpace(Throwable failure) {
         return Stream.of(FULL, NO_PIPELINE, ReplicaCheck.TOO_FEW)
                 .anyMatch(reason -> find(failure, reason).isPresent());
@@ -63,7 +63,7 @@ public final class StorageFailure {
                         failure));
     }
 
-    /** For a failure before any work, when the path itself may be to blame. */
+    /** The error for a failure before any work, when the output path itself may be the cause. */
     public static EvenJoinException opening(Object out, Exception failure) {
         return find(failure, UNUSABLE)
                 .map(reason -> new EvenJoinException(
@@ -74,6 +74,7 @@ public final class StorageFailure {
                 .orElseGet(() -> committing(out, failure));
     }
 
+    /** The error for a commit that is known to have failed. */
     public static EvenJoinException committing(Object out, Exception failure) {
         return diskFull(failure)
                 .or(() -> tooFewDataNodes(failure))
@@ -89,6 +90,7 @@ public final class StorageFailure {
                 ErrorCode.COUNTS_DISAGREE, problem + ".", "Nothing was committed. Run the same command again.");
     }
 
+    /** The error for a commit whose outcome is unknown. */
     public static EvenJoinException unknown(Object out, Exception failure) {
         return new EvenJoinException(
                 ErrorCode.COMMIT_UNKNOWN,

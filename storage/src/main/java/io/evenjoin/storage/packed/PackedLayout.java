@@ -21,13 +21,13 @@ import java.util.function.Function;
 /**
  * The three tables of a packed result, as docs/packed.md specifies them.
  *
- * @param chunks each has its side's columns of the result, and then {@link #PRODUCT}, taken from the only column of the
- *     other side
+ * @param chunks for each side, that side's columns of the result and then {@link #PRODUCT}, which the writer takes from
+ *     the only column of the other side
  */
 public record PackedLayout(ResultLayout flat, Both<ResultLayout> chunks) implements Serializable {
     public static final String PRODUCT = "evenjoin_product";
 
-    /** The rows of the result in the folder DIR. */
+    /** The DuckDB query that expands the packed result in the folder DIR. */
     public static final String DUCKDB_QUERY = """
             FROM read_parquet('DIR/_flat-*.packed', hive_partitioning = false)
             UNION ALL BY NAME
@@ -56,7 +56,7 @@ public record PackedLayout(ResultLayout flat, Both<ResultLayout> chunks) impleme
                 + chunks.right().writerMemoryBytes();
     }
 
-    /** Adds the notice, and an empty file for each table that has none, from which readers take its columns. */
+    /** Adds the notice file, and an empty file for each table that has none, so that readers find its columns. */
     public List<DataFile> complete(List<DataFile> written, Function<FileKind, FileSource> sources) {
         List<DataFile> files = new ArrayList<>(written);
         addIfMissing(files, FileKind.FLAT, flat, sources);

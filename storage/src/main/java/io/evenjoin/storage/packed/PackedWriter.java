@@ -23,18 +23,20 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Deals one attempt's pieces to the three tables of a packed result. */
+/** Writes one task attempt's output batches to the three tables of a packed result. */
 public final class PackedWriter implements OutputSink<ArrayList<DataFile>> {
-    private static final int PIECE_ROWS = 4096;
+    private static final int BATCH_ROWS = 4096;
 
     private final PackedLayout layout;
     private final Function<FileKind, FileSource> sources;
     private final double memoryShare;
     private final Map<FileKind, ResultWriter> writers = new EnumMap<>(FileKind.class);
-    private final int[] firstRow = new int[PIECE_ROWS];
+    private final int[] firstRow = new int[BATCH_ROWS];
     private long lastTileProduct;
 
-    /** @param attemptId unique within the job. This attempt's tiles get the negative products that begin with it. */
+    /**
+     * @param attemptId unique within the job. It is the high half of the negative product ids of this attempt's tiles.
+     */
     public PackedWriter(PackedLayout layout, Function<FileKind, FileSource> sources, long attemptId, long memoryBytes) {
         this.layout = layout;
         this.sources = sources;
@@ -43,25 +45,25 @@ public final class PackedWriter implements OutputSink<ArrayList<DataFile>> {
     }
 
     @Override
-    public void accept(OutputBatch piece) {
-        if (piece instanceof PackedChunk chunk) {
+    public void accept(OutputBatch output) {
+        if (output instanceof PackedChunk chunk) {
             int rows = chunk.batch().rows();
             write(
                     chunk.product(),
                     chunk.side(),
                     new Tile.Chunk(chunk.batch(), IntStream.range(0, rows).toArray(), 0, rows));
-        } else if (piece instanceof PackedTile packed) {
+        } else if (output instanceof PackedTile packed) {
             lastTileProduct--;
             for (Side side : Side.values()) {
                 write(lastTileProduct, side, packed.tile().chunk(side));
             }
         } else {
-            writer(FileKind.FLAT, layout.flat()).accept(piece);
+            writer(FileKind.FLAT, layout.flat()).accept(output);
         }
     }
 
     @Override
-    @SuppressWarnings("NonApiType") // A receipt must be serialisable.
+    @SuppressWarnings("NonApiType") // A task result must be serialisable.
     public ArrayList<DataFile> finish() {
         ArrayList<DataFile> files = new ArrayList<>();
         writers.values().forEach(writer -> files.addAll(writer.finish()));
@@ -77,14 +79,14 @@ public final class PackedWriter implements OutputSink<ArrayList<DataFile>> {
         }
     }
 
-    /** To the Parquet writer, a chunk is its rows paired with one row that holds the product's number. */
+    /** Writes a chunk as its rows, each paired with a single row that holds the product's id. */
     private void write(long product, Side side, Tile.Chunk chunk) {
         Batch number = new Batch(1, List.of(new LongColumn(new long[] {product}, null)));
         Both<Batch> batches = Both.of(each -> each == side ? chunk.batch() : number);
         ResultWriter writer =
                 writer(PackedLayout.chunksOf(side), layout.chunks().on(side));
-        for (int from = chunk.from(); from < chunk.to(); from += PIECE_ROWS) {
-            int[] rows = Arrays.copyOfRange(chunk.positions(), from, Math.min(from + PIECE_ROWS, chunk.to()));
+        for (int from = chunk.from(); from < chunk.to(); from += BATCH_ROWS) {
+            int[] rows = Arrays.copyOfRange(chunk.positions(), from, Math.min(from + BATCH_ROWS, chunk.to()));
             writer.accept(new RowPairs(
                     batches.left(), side.of(rows, firstRow), batches.right(), side.of(firstRow, rows), rows.length));
         }

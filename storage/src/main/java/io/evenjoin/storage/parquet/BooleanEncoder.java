@@ -3,7 +3,7 @@ package io.evenjoin.storage.parquet;
 import java.util.List;
 import org.apache.parquet.format.Encoding;
 
-/** Booleans have no dictionary in Parquet, but they have runs. */
+/** Encodes booleans as RLE. Parquet has no dictionary encoding for them. */
 final class BooleanEncoder implements ValueEncoder {
     private final IntList scratch;
     private int[] bits;
@@ -26,8 +26,8 @@ final class BooleanEncoder implements ValueEncoder {
     }
 
     @Override
-    public long bytes(RepeatedEntries stretch) {
-        return stretch.values() / Byte.SIZE;
+    public long bytes(RepeatedEntries range) {
+        return range.values() / Byte.SIZE;
     }
 
     @Override
@@ -38,9 +38,9 @@ final class BooleanEncoder implements ValueEncoder {
     @Override
     public void write(List<RepeatedEntries> page, ByteList out) {
         int lengthAt = out.extend(Integer.BYTES);
-        RleBitPackingEncoder hybrid = new RleBitPackingEncoder(out, 1);
-        for (RepeatedEntries stretch : page) {
-            hybrid.write(bits, stretch.firstValue(), stretch.values(), stretch.repeats());
+        RleBitPackingEncoder rle = new RleBitPackingEncoder(out, 1);
+        for (RepeatedEntries range : page) {
+            rle.write(bits, range.firstValue(), range.values(), range.repeats());
         }
         out.writeLengthAt(lengthAt);
     }

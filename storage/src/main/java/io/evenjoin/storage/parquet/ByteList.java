@@ -5,7 +5,7 @@ import io.evenjoin.core.batch.Words;
 import java.io.OutputStream;
 import java.util.Arrays;
 
-/** A growing array of bytes, with little-endian numbers, that hot loops may also write to directly. */
+/** A growable byte array with little-endian writes. Hot loops write to its backing array directly. */
 final class ByteList extends OutputStream {
     /** Spare bytes after the end, so that loops can read and write whole words. */
     private static final int SLACK_BYTES = BytesColumn.SLACK_BYTES;
@@ -15,7 +15,7 @@ final class ByteList extends OutputStream {
     private byte[] array = new byte[SLACK_BYTES];
     private int size;
 
-    /** Valid until the sink next grows. */
+    /** The backing array, which is valid until the list next grows. */
     byte[] array() {
         return array;
     }
@@ -24,13 +24,13 @@ final class ByteList extends OutputStream {
         return size;
     }
 
-    /** Grows by so many bytes, of any content, and returns where they start. */
+    /** Appends that many bytes of undefined content, and returns their offset. */
     int extend(long bytes) {
         int start = size;
         long needed = size + bytes + SLACK_BYTES;
         if (needed > array.length) {
-            long roomy = Math.min(MAX_BYTES, Math.max(2L * size, needed + needed / 8));
-            array = Arrays.copyOf(array, Math.toIntExact(Math.max(needed, roomy)));
+            long capacity = Math.min(MAX_BYTES, Math.max(2L * size, needed + needed / 8));
+            array = Arrays.copyOf(array, Math.toIntExact(Math.max(needed, capacity)));
         }
         size += (int) bytes;
         return start;
@@ -40,7 +40,7 @@ final class ByteList extends OutputStream {
         size = newSize;
     }
 
-    /** Empties the sink, and gives back an array that was mostly unused. */
+    /** Empties the list, and shrinks its array if that was mostly unused. */
     void recycle() {
         if (array.length / 4 > size + SLACK_BYTES) {
             array = new byte[size + SLACK_BYTES];
@@ -80,7 +80,7 @@ final class ByteList extends OutputStream {
         Words.put(array, at, rest | (size - at - Integer.BYTES));
     }
 
-    /** Copies the bytes from {@code start} on until they stand there so many times. */
+    /** Repeats the bytes from {@code start} to the end, so that they occur that many times in all. */
     void repeatFrom(int start, int times) {
         extend((long) (size - start) * (times - 1));
         int total = size - start;

@@ -5,8 +5,8 @@ import java.util.Optional;
 import org.apache.parquet.format.ColumnMetaData;
 
 /**
- * One leaf's share of a row group, encoded. Its metadata has no offsets yet, so it can be written any number of times.
+ * An encoded column chunk. Its metadata has no file offsets yet, so it can be written to several row groups.
  *
- * @param ordinal where the leaf stands in the schema
+ * @param ordinal the leaf column's index in the schema
  */
 record ColumnChunk(int ordinal, ColumnMetaData metadata, Optional<Page> dictionary, List<Page> pages) {}

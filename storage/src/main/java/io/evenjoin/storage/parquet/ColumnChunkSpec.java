@@ -1,9 +1,9 @@
 package io.evenjoin.storage.parquet;
 
 /**
- * What a column chunk is made of.
+ * The expected size of a column chunk, from which its encoding is chosen.
  *
- * @param stages how many stages it is expected to take; one means exactly one
- * @param pageBytes the most that a page takes before compression, unless one stage alone is more
+ * @param buffers how many buffers of rows it is expected to take; 1 means exactly one
+ * @param pageBytes the largest uncompressed page, unless one repeat of a range is larger
  */
-record ColumnChunkSpec(int stages, int pageBytes) {}
+record ColumnChunkSpec(int buffers, int pageBytes) {}

@@ -7,7 +7,10 @@ import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.PrimitiveType;
 
-/** Finds each stage's least and greatest value; parquet-java merges and truncates them by the type's rules. */
+/**
+ * A column chunk's null count, minimum and maximum. This class finds the bounds of each buffer of values, and
+ * parquet-java merges and truncates them by the rules of the type.
+ */
 final class ColumnChunkStatistics {
     private static final int MAX_BOUND_BYTES = 64;
 
@@ -81,7 +84,7 @@ final class ColumnChunkStatistics {
         }
     }
 
-    /** Most values are ruled out by their first eight bytes. */
+    /** Finds the bounds of binaries. Most values are ruled out by their first eight bytes. */
     private void addBinaries(PlainValues values) {
         int min = 0;
         int max = 0;
@@ -112,7 +115,7 @@ final class ColumnChunkStatistics {
         bounds.updateStats(Binary.fromReusedByteArray(values.array(), from, values.offset(index + 1) - from));
     }
 
-    /** A signed number that never orders two values the other way round than their unsigned bytes do. */
+    /** A value's first eight bytes as a signed number, whose order agrees with that of the unsigned bytes. */
     private static long prefix(PlainValues values, int index) {
         int from = values.contentOffset(index);
         int length = values.offset(index + 1) - from;

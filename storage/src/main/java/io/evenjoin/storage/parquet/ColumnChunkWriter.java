@@ -10,11 +10,11 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
 
-/** Builds one leaf's column chunk, a stage at a time. The first stage that has a value decides the encoding. */
+/** Builds one leaf column's chunk, a buffer at a time. The first buffer that has a value decides the encoding. */
 final class ColumnChunkWriter {
     private final LeafBuffer leaf;
     private final PageEncoder pageEncoder;
-    private final ColumnChunkSpec shape;
+    private final ColumnChunkSpec spec;
     private final ColumnChunkStatistics statistics;
     private final List<Page> pages = new ArrayList<>();
     private final Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
@@ -22,46 +22,46 @@ final class ColumnChunkWriter {
     private long entries;
     private long dataBytes;
 
-    ColumnChunkWriter(LeafBuffer leaf, PageEncoder pageEncoder, ColumnChunkSpec shape) {
+    ColumnChunkWriter(LeafBuffer leaf, PageEncoder pageEncoder, ColumnChunkSpec spec) {
         this.leaf = leaf;
         this.pageEncoder = pageEncoder;
-        this.shape = shape;
+        this.spec = spec;
         this.statistics = new ColumnChunkStatistics(leaf.values().type());
     }
 
-    /** Whether the chunk's encoding can take the rows that are staged now at a bearable cost. */
-    boolean suits(List<RepeatedRows> spans) {
+    /** Whether the chunk's encoding can take the buffered rows without expanding too many repeats. */
+    boolean accepts(List<RepeatedRows> rowRanges) {
         return encoder.isEmpty()
                 || encoder.get().hasRuns()
-                || !EncodingTrial.needsRunsAtOnce(leaf.values(), leaf.stretches(spans), shape);
+                || !EncodingTrial.needsNewRowGroup(leaf.values(), leaf.entryRanges(rowRanges), spec);
     }
 
     long heldBytes() {
         return dataBytes + dictionary().map(ColumnDictionary::heldBytes).orElse(0L);
     }
 
-    void addStage(List<RepeatedRows> spans) {
-        List<RepeatedEntries> stretches = leaf.stretches(spans);
-        List<Page> added = encode(stretches);
+    void addBuffer(List<RepeatedRows> rowRanges) {
+        List<RepeatedEntries> ranges = leaf.entryRanges(rowRanges);
+        List<Page> added = encode(ranges);
         pages.addAll(added);
         dataBytes += Page.bytesOf(added);
         statistics.add(leaf.values());
-        for (RepeatedEntries stretch : stretches) {
-            entries += (long) stretch.entries() * stretch.repeats();
-            statistics.addNulls((long) (stretch.entries() - stretch.values()) * stretch.repeats());
+        for (RepeatedEntries range : ranges) {
+            entries += (long) range.entries() * range.repeats();
+            statistics.addNulls((long) (range.entries() - range.values()) * range.repeats());
         }
     }
 
-    private List<Page> encode(List<RepeatedEntries> stretches) {
+    private List<Page> encode(List<RepeatedEntries> ranges) {
         if (encoder.isEmpty() && leaf.values().count() > 0) {
-            EncodingTrial.Choice choice = new EncodingTrial(leaf, stretches, pageEncoder, shape).choose();
+            EncodingTrial.Choice choice = new EncodingTrial(leaf, ranges, pageEncoder, spec).choose();
             encoder = Optional.of(choice.encoder());
             encodings.add(choice.encoder().encoding());
             return choice.pages();
         }
         ValueEncoder current = encoder.orElseGet(PlainEncoder::new);
         encodings.add(current.encoding());
-        return pageEncoder.dataPages(leaf, stretches, current, shape.pageBytes());
+        return pageEncoder.dataPages(leaf, ranges, current, spec.pageBytes());
     }
 
     ColumnChunk finish(int ordinal) {

@@ -1,8 +1,8 @@
 package io.evenjoin.storage.parquet;
 
-/** The values that a column chunk's ids stand for. */
+/** The dictionary of a column chunk that is being written. */
 interface ColumnDictionary {
-    /** Fills in each value's id, and adds the entries that this takes. */
+    /** Stores each value's id in {@code ids}, and adds dictionary entries as needed. */
     void lookUp(PlainValues values, int[] ids);
 
     PlainValues entries();

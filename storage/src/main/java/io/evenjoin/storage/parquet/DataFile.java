@@ -5,7 +5,7 @@ import java.io.Serializable;
 /**
  * One finished Parquet file of a result.
  *
- * @param name its path within the result, which leads through folders if that is partitioned
+ * @param name its path within the result, including any partition folders
  */
 public record DataFile(String name, long rows, long bytes) implements Serializable {
     public static String baseName(String path) {

@@ -2,7 +2,7 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.result.RowPairs;
 
-/** Which rows of a selection have a value: a definition level for each row, and the positions of those that do. */
+/** The definition levels of a selection of rows, and the positions of the rows that have a value. */
 final class DefinitionLevels {
     private final IntList levels = new IntList();
     private final IntList positions = new IntList();
@@ -30,7 +30,7 @@ final class DefinitionLevels {
         positions.truncate(count);
     }
 
-    /** Finds those of the rows that are not null either. */
+    /** Finds the rows that are neither padding nor null. */
     void findValues(DefinitionLevels rows, boolean[] nulls) {
         int[] source = rows.positions.array();
         int[] present = positions.scratch(rows.positions.size() + 1);

@@ -6,7 +6,10 @@ import java.util.List;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
-/** Integers as bit-packed differences: tiny when they are nearly sorted, and quick when they are noise in a range. */
+/**
+ * Encodes integers as DELTA_BINARY_PACKED. That is very small for nearly sorted values, and fast for random values in a
+ * narrow range.
+ */
 final class DeltaEncoder extends ExpandingEncoder {
     private static final int MINIBLOCK_VALUES = 32;
     private static final int MINIBLOCKS = 4;
@@ -22,9 +25,9 @@ final class DeltaEncoder extends ExpandingEncoder {
     @Override
     public void write(List<RepeatedEntries> page, ByteList out) {
         long count = page.stream()
-                .mapToLong(stretch -> (long) stretch.values() * stretch.repeats())
+                .mapToLong(range -> (long) range.values() * range.repeats())
                 .sum();
-        // A stretch without values still points at the next stretch's first.
+        // A range without values still points at the next range's first value.
         long previous = count == 0 ? 0 : values.number(page.get(0).firstValue());
         out.writeVarint(BLOCK_VALUES);
         out.writeVarint(MINIBLOCKS);
@@ -32,10 +35,10 @@ final class DeltaEncoder extends ExpandingEncoder {
         out.writeVarint(zigzag(previous));
         // The first value is in the header, so its delta is dropped.
         int filled = -1;
-        for (RepeatedEntries stretch : page) {
-            int end = stretch.firstValue() + stretch.values();
-            for (int repeat = 0; stretch.values() > 0 && repeat < stretch.repeats(); repeat++) {
-                filled = addDeltas(previous, stretch.firstValue(), end, filled, out);
+        for (RepeatedEntries range : page) {
+            int end = range.firstValue() + range.values();
+            for (int repeat = 0; range.values() > 0 && repeat < range.repeats(); repeat++) {
+                filled = addDeltas(previous, range.firstValue(), end, filled, out);
                 previous = values.number(end - 1);
             }
         }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.parquet.format.Encoding;
 
-/** Each value as its id in the chunk's dictionary. */
+/** Encodes each value as its id in the column chunk's dictionary (RLE_DICTIONARY). */
 final class DictionaryEncoder implements ValueEncoder {
     private final ColumnDictionary dictionary;
     private final IntList scratch;
@@ -29,8 +29,8 @@ final class DictionaryEncoder implements ValueEncoder {
     }
 
     @Override
-    public long bytes(RepeatedEntries stretch) {
-        return (long) stretch.values() * bitWidth / Byte.SIZE;
+    public long bytes(RepeatedEntries range) {
+        return (long) range.values() * bitWidth / Byte.SIZE;
     }
 
     @Override
@@ -41,9 +41,9 @@ final class DictionaryEncoder implements ValueEncoder {
     @Override
     public void write(List<RepeatedEntries> page, ByteList out) {
         out.write(bitWidth);
-        RleBitPackingEncoder hybrid = new RleBitPackingEncoder(out, bitWidth);
-        for (RepeatedEntries stretch : page) {
-            hybrid.write(ids, stretch.firstValue(), stretch.values(), stretch.repeats());
+        RleBitPackingEncoder rle = new RleBitPackingEncoder(out, bitWidth);
+        for (RepeatedEntries range : page) {
+            rle.write(ids, range.firstValue(), range.values(), range.repeats());
         }
     }
 

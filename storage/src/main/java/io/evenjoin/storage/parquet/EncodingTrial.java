@@ -4,27 +4,27 @@ import java.util.List;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /**
- * Chooses a column chunk's encoding by trying the candidates on its first stage. What zstd makes of an encoding is too
- * hard to foresee, and a chunk has many stages, so the trial costs little.
+ * Chooses a column chunk's encoding by trying the candidates on its first buffer of rows. Their size after zstd is hard
+ * to predict, and a chunk has many buffers, so the trial costs little.
  */
 final class EncodingTrial {
-    /** Values that repeat this often are not expanded even for a trial. */
+    /** Values that repeat more often than this are never expanded, not even for a trial. */
     private static final int MAX_EXPANSION = 32;
 
     /** With fewer distinct values, their own ids are cheaper than a {@link DeBruijnDictionary} of all rows. */
     private static final int MIN_DE_BRUIJN_VALUES = 256;
 
-    private static final int GLANCE_VALUES = 1000;
+    private static final int SAMPLE_VALUES = 1000;
 
-    /** Compressing a byte takes about as long as storing this share of one. */
+    /** The CPU cost of compressing one byte. Costs are measured in stored bytes. */
     private static final double RAW_BYTE_COST = 0.03;
 
-    /** A look-up in a dictionary of more entries misses the cache, and takes as long as compressing ten bytes. */
+    /** A look-up in a larger dictionary misses the CPU cache, and takes as long as compressing ten bytes. */
     private static final int CACHED_ENTRIES = 16_384;
 
     private static final double CACHE_MISS_COST = 10 * RAW_BYTE_COST;
 
-    /** An encoder, with its pages of the first stage and what a stage costs, in bytes. */
+    /** An encoder, its pages for the first buffer, and its cost for each buffer, in bytes. */
     record Choice(ValueEncoder encoder, List<Page> pages, double cost) {
         Choice orCheaper(Choice other) {
             return other.cost < cost ? other : this;
@@ -33,26 +33,26 @@ final class EncodingTrial {
 
     private final LeafBuffer leaf;
     private final PlainValues values;
-    private final List<RepeatedEntries> stretches;
+    private final List<RepeatedEntries> ranges;
     private final PageEncoder pageEncoder;
-    private final ColumnChunkSpec shape;
+    private final ColumnChunkSpec spec;
 
-    EncodingTrial(LeafBuffer leaf, List<RepeatedEntries> stretches, PageEncoder pageEncoder, ColumnChunkSpec shape) {
+    EncodingTrial(LeafBuffer leaf, List<RepeatedEntries> ranges, PageEncoder pageEncoder, ColumnChunkSpec spec) {
         this.leaf = leaf;
         this.values = leaf.values();
-        this.stretches = stretches;
+        this.ranges = ranges;
         this.pageEncoder = pageEncoder;
-        this.shape = shape;
+        this.spec = spec;
     }
 
     /** Whether the values repeat so much that only an encoding with runs will do. */
-    static boolean needsRuns(PlainValues values, List<RepeatedEntries> stretches) {
-        return expandedBytes(values, stretches) > (long) MAX_EXPANSION * values.offset(values.count());
+    static boolean needsRuns(PlainValues values, List<RepeatedEntries> ranges) {
+        return expandedBytes(values, ranges) > (long) MAX_EXPANSION * values.offset(values.count());
     }
 
     /** Whether expanding the values is so costly that it is better to start a new row group. */
-    static boolean needsRunsAtOnce(PlainValues values, List<RepeatedEntries> stretches, ColumnChunkSpec shape) {
-        return needsRuns(values, stretches) && expandedBytes(values, stretches) > shape.pageBytes();
+    static boolean needsNewRowGroup(PlainValues values, List<RepeatedEntries> ranges, ColumnChunkSpec spec) {
+        return needsRuns(values, ranges) && expandedBytes(values, ranges) > spec.pageBytes();
     }
 
     Choice choose() {
@@ -62,7 +62,7 @@ final class EncodingTrial {
         }
         HashDictionary dictionary = new HashDictionary(values.type());
         DictionaryEncoder ids = new DictionaryEncoder(dictionary, pageEncoder.ids());
-        if (needsRuns(values, stretches)) {
+        if (needsRuns(values, ranges)) {
             return attempt(suitsDeBruijn(ids) ? deBruijnEncoder() : ids);
         }
         Choice best = attempt(new PlainEncoder());
@@ -70,25 +70,28 @@ final class EncodingTrial {
             best = withDictionaryCost(attempt(ids), dictionary).orCheaper(best);
         }
         boolean integers = type == PrimitiveTypeName.INT32 || type == PrimitiveTypeName.INT64;
-        // Deltas are worked out anew for every repeat, where the others copy bytes.
-        boolean repeats = expandedBytes(values, stretches) > 2L * values.offset(values.count());
+        // Deltas must be computed again for every repeat, whereas the other encoders copy bytes.
+        boolean repeats = expandedBytes(values, ranges) > 2L * values.offset(values.count());
         return integers && !repeats ? best.orCheaper(attempt(new DeltaEncoder())) : best;
     }
 
-    /** Spares the trial its dearest candidate when the first values are many, and none comes back but at once. */
+    /**
+     * Whether a dictionary, the slowest candidate, is worth trying. It is not if the first values are mostly distinct,
+     * and repeat only within runs.
+     */
     private boolean mayRepeat() {
-        if (values.count() < 2 * GLANCE_VALUES) {
+        if (values.count() < 2 * SAMPLE_VALUES) {
             return true;
         }
-        int[] ids = pageEncoder.ids().scratch(GLANCE_VALUES);
-        HashDictionary glance = new HashDictionary(values.type());
-        glance.lookUp(values, ids, GLANCE_VALUES);
-        return glance.entries().count() <= GLANCE_VALUES / MAX_EXPANSION
-                || HashDictionary.coverage(ids, GLANCE_VALUES) > 0;
+        int[] ids = pageEncoder.ids().scratch(SAMPLE_VALUES);
+        HashDictionary sample = new HashDictionary(values.type());
+        sample.lookUp(values, ids, SAMPLE_VALUES);
+        return sample.entries().count() <= SAMPLE_VALUES / MAX_EXPANSION
+                || HashDictionary.coverage(ids, SAMPLE_VALUES) > 0;
     }
 
     private boolean suitsDeBruijn(DictionaryEncoder ids) {
-        if (shape.stages() > 1 || stretches.size() > 1 || !values.areNumbers()) {
+        if (spec.buffers() > 1 || ranges.size() > 1 || !values.areNumbers()) {
             return false;
         }
         ids.load(values);
@@ -99,18 +102,21 @@ final class EncodingTrial {
         return new DictionaryEncoder(new DeBruijnDictionary(values.type()), pageEncoder.ids());
     }
 
-    /** A dictionary that has seen most of the column's values is paid for once, and one that has not, in every stage. */
+    /**
+     * Adds the cost of the dictionary page. A dictionary that already has most of the column's values is paid for once;
+     * one that does not is paid for again in every buffer.
+     */
     private Choice withDictionaryCost(Choice ids, ColumnDictionary dictionary) {
         double coverage = HashDictionary.coverage(pageEncoder.ids().array(), values.count());
         double cost = costOf(List.of(pageEncoder.dictionaryPage(dictionary)));
-        double stagesServed = Math.max(1, coverage * shape.stages());
-        double entries = dictionary.entries().count() * shape.stages() / stagesServed;
+        double buffersServed = Math.max(1, coverage * spec.buffers());
+        double entries = dictionary.entries().count() * spec.buffers() / buffersServed;
         double misses = entries > CACHED_ENTRIES ? values.count() * CACHE_MISS_COST : 0;
-        return new Choice(ids.encoder(), ids.pages(), ids.cost() + cost / stagesServed + misses);
+        return new Choice(ids.encoder(), ids.pages(), ids.cost() + cost / buffersServed + misses);
     }
 
     private Choice attempt(ValueEncoder encoder) {
-        List<Page> pages = pageEncoder.dataPages(leaf, stretches, encoder, shape.pageBytes());
+        List<Page> pages = pageEncoder.dataPages(leaf, ranges, encoder, spec.pageBytes());
         return new Choice(encoder, pages, costOf(pages));
     }
 
@@ -118,10 +124,10 @@ final class EncodingTrial {
         return (double) Page.bytesOf(pages) + RAW_BYTE_COST * (double) Page.rawBytesOf(pages);
     }
 
-    private static long expandedBytes(PlainValues values, List<RepeatedEntries> stretches) {
+    private static long expandedBytes(PlainValues values, List<RepeatedEntries> ranges) {
         long bytes = 0;
-        for (RepeatedEntries stretch : stretches) {
-            bytes += (long) values.bytesOf(stretch) * stretch.repeats();
+        for (RepeatedEntries range : ranges) {
+            bytes += (long) values.bytesOf(range) * range.repeats();
         }
         return bytes;
     }

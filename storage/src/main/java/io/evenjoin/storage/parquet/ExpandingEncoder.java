@@ -5,13 +5,13 @@ abstract class ExpandingEncoder implements ValueEncoder {
     protected PlainValues values;
 
     @Override
-    public final void load(PlainValues staged) {
-        values = staged;
+    public final void load(PlainValues buffered) {
+        values = buffered;
     }
 
     @Override
-    public final long bytes(RepeatedEntries stretch) {
-        return values.bytesOf(stretch);
+    public final long bytes(RepeatedEntries range) {
+        return values.bytesOf(range);
     }
 
     @Override

@@ -8,14 +8,14 @@ import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.MessageType;
 
-/** Copies the rows of one top-level field into its leaves. */
+/** Copies the rows of one top-level field into the buffers of its leaf columns. */
 sealed interface FieldBuffer {
     List<LeafBuffer> leaves();
 
-    /** {@code rows} tells which of the selected rows are not padding. */
+    /** Adds the selected rows of a column. {@code rows} tells which of them are not padding. */
     void add(Column column, Selection selection, DefinitionLevels rows);
 
-    /** The schema has this one field. */
+    /** Creates the buffer of a field, given a schema with only that field. */
     static FieldBuffer of(ResultField field, MessageType schema, DefinitionLevels scratch) {
         List<LeafBuffer> leaves =
                 schema.getColumns().stream().map(LeafBuffer::new).toList();
@@ -39,7 +39,7 @@ sealed interface FieldBuffer {
         }
     }
 
-    /** A row at a time; but once shredded, a nested row repeats as cheaply as any other. */
+    /** A nested field. It is shredded a row at a time, and then repeats as cheaply as a flat one. */
     record Shredded(List<LeafBuffer> leaves, RecordConsumer consumer, ObjIntConsumer<Column> writer)
             implements FieldBuffer {
         @Override
@@ -53,7 +53,7 @@ sealed interface FieldBuffer {
                     writer.accept(column, position);
                 }
             }
-            // The consumer holds nulls back.
+            // The consumer buffers nulls until it is flushed.
             consumer.flush();
         }
     }

@@ -6,6 +6,6 @@ import java.io.IOException;
 public interface FileSource {
     NewFile create() throws IOException;
 
-    /** Told what each row group, and each footer, has added to its files. */
+    /** Called with the rows and bytes of each row group, and of each footer, that has been written. */
     default void written(long rows, long bytes) {}
 }

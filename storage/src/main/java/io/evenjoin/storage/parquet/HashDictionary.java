@@ -7,56 +7,59 @@ import java.util.Arrays;
 import org.apache.parquet.schema.PrimitiveType;
 
 /**
- * Each distinct value once, in the order of arrival. A value is looked up by a key of 64 bits. A number is its own key,
- * and so is a binary of up to seven bytes; a longer one's key is a negative hash, and only then are bytes compared.
+ * A dictionary that holds each distinct value once, in order of first occurrence. It is a hash table with 64-bit keys.
+ * A number is its own key, and so is a binary of up to seven bytes. A longer binary's key is a negative hash, and only
+ * then are bytes compared.
  */
 final class HashDictionary implements ColumnDictionary {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-    /** Random, so that nobody can choose values that share a slot. The ids, and so the files, do not depend on it. */
+    /**
+     * Seeded at random, so that no input can force collisions. The ids, and so the files, do not depend on the seed.
+     */
     private static final KeyHash HASH = KeyHash.random();
 
     private static final long RANDOM_ODD = Key.mix(HASH.seed()) | 1;
 
     private static final int INITIAL_ENTRIES = 16;
 
-    /** Up to here the table grows in long strides, since every trial fills one. */
+    /** Below this size the table grows eightfold, because every encoding trial fills a new one. */
     private static final int SMALL_ENTRIES = 8192;
 
-    /** A sparse table is faster for its fewer mispredicted probes. */
+    /** The table is sparse, because that has fewer mispredicted probes. */
     private static final int SLOTS_PER_ENTRY = 4;
 
-    /** An entry this new was most likely just seen in another row of the same key. */
+    /** A repeat of one of the newest entries most likely comes from another row of the same join key. */
     private static final int RECENT_ENTRIES = 16;
 
     private static final int STRIDE = 256;
 
-    private final long[] wanted = new long[STRIDE];
+    private final long[] probeKeys = new long[STRIDE];
     private final PlainValues entries;
     private final boolean numbers;
     private long[] keys = new long[INITIAL_ENTRIES];
 
-    /** An id plus one, or zero when free. */
+    /** For each slot of the hash table, an id plus one, or zero if it is free. */
     private int[] slots = new int[SLOTS_PER_ENTRY * INITIAL_ENTRIES];
 
-    /** Only keeps the compiler from dropping the reads of {@link #touchEntries}. */
+    /** Only keeps the compiler from dropping the reads of {@link #prefetchEntries}. */
     @SuppressWarnings("unused")
-    private int touched;
+    private int prefetched;
 
     HashDictionary(PrimitiveType type) {
         entries = new PlainValues(type);
         numbers = entries.areNumbers();
     }
 
-    /** The share of a column's distinct values that are among these ids, judged by how often old ones came back. */
+    /** Estimates the share of a column's distinct values that are among these ids, from how often older ids recur. */
     static double coverage(int[] ids, int count) {
         int distinct = 0;
-        int comebacks = 0;
+        int recurrences = 0;
         for (int i = 0; i < count; i++) {
-            comebacks += (ids[i] + RECENT_ENTRIES - distinct) >>> 31;
+            recurrences += (ids[i] + RECENT_ENTRIES - distinct) >>> 31;
             distinct = Math.max(distinct, ids[i] + 1);
         }
-        return (double) comebacks / (comebacks + distinct);
+        return (double) recurrences / (recurrences + distinct);
     }
 
     @Override
@@ -75,47 +78,47 @@ final class HashDictionary implements ColumnDictionary {
     }
 
     /**
-     * A look-up is a chain of reads that each wait for the one before, in a table that the rows passing by have pushed out
-     * of the cache. Going a link at a time through many values lets their misses overlap.
+     * Looks up the first {@code count} values. A look-up is a chain of dependent reads that mostly miss the CPU cache,
+     * so each step is done for many values at once, which lets their misses overlap.
      */
     void lookUp(PlainValues values, int[] ids, int count) {
         for (int from = 0; from < count; from += STRIDE) {
             int size = Math.min(STRIDE, count - from);
             for (int i = 0; i < size; i++) {
-                wanted[i] = numbers ? values.number(from + i) : keyOf(values, from + i);
+                probeKeys[i] = numbers ? values.number(from + i) : keyOf(values, from + i);
             }
-            guess(ids, from, size);
+            probeFirstSlots(ids, from, size);
             if (!numbers && entries.count() > STRIDE) {
-                touchEntries(ids, from, size);
+                prefetchEntries(ids, from, size);
             }
-            confirm(values, ids, from, size);
+            resolveMisses(values, ids, from, size);
         }
     }
 
-    /** The id in each key's first slot, or -1 if that is not the key's. */
-    private void guess(int[] ids, int from, int size) {
+    /** Stores the id in each key's first slot, or -1 if that belongs to another key. */
+    private void probeFirstSlots(int[] ids, int from, int size) {
         for (int i = 0; i < size; i++) {
-            ids[from + i] = slots[slotOf(wanted[i])] - 1;
+            ids[from + i] = slots[slotOf(probeKeys[i])] - 1;
         }
         for (int i = 0; i < size; i++) {
-            ids[from + i] = keys[Math.max(0, ids[from + i])] == wanted[i] ? ids[from + i] : -1;
+            ids[from + i] = keys[Math.max(0, ids[from + i])] == probeKeys[i] ? ids[from + i] : -1;
         }
     }
 
-    private void touchEntries(int[] ids, int from, int size) {
+    private void prefetchEntries(int[] ids, int from, int size) {
         byte[] bytes = entries.array();
         int sum = 0;
         for (int i = 0; i < size; i++) {
             sum += bytes[entries.contentOffset(Math.max(0, ids[from + i]))];
         }
-        touched = sum;
+        prefetched = sum;
     }
 
-    private void confirm(PlainValues values, int[] ids, int from, int size) {
+    private void resolveMisses(PlainValues values, int[] ids, int from, int size) {
         for (int i = 0; i < size; i++) {
             int id = ids[from + i];
-            if (id < 0 || !(numbers || wanted[i] >= 0 || holds(id, values, from + i))) {
-                ids[from + i] = idOf(values, from + i, wanted[i]);
+            if (id < 0 || !(numbers || probeKeys[i] >= 0 || entryEquals(id, values, from + i))) {
+                ids[from + i] = idOf(values, from + i, probeKeys[i]);
             }
         }
     }
@@ -124,7 +127,7 @@ final class HashDictionary implements ColumnDictionary {
         int slot = slotOf(key);
         for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
             int id = slots[slot] - 1;
-            if (keys[id] == key && (numbers || key >= 0 || holds(id, values, index))) {
+            if (keys[id] == key && (numbers || key >= 0 || entryEquals(id, values, index))) {
                 return id;
             }
         }
@@ -160,7 +163,7 @@ final class HashDictionary implements ColumnDictionary {
                 >>> Long.numberOfLeadingZeros(slots.length - 1));
     }
 
-    private boolean holds(int id, PlainValues values, int index) {
+    private boolean entryEquals(int id, PlainValues values, int index) {
         int from = values.contentOffset(index);
         int entry = entries.contentOffset(id);
         int length = values.offset(index + 1) - from;

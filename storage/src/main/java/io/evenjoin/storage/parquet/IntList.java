@@ -2,12 +2,12 @@ package io.evenjoin.storage.parquet;
 
 import java.util.Arrays;
 
-/** A growing array of ints that hot loops write to directly. */
+/** A growable int array. Hot loops write to its backing array directly. */
 final class IntList {
     private int[] array = new int[0];
     private int size;
 
-    /** Valid until the sink next grows. */
+    /** The backing array, which is valid until the list next grows. */
     int[] array() {
         return array;
     }
@@ -16,7 +16,7 @@ final class IntList {
         return size;
     }
 
-    /** Grows by so many ints, of any content, and returns where they start. */
+    /** Appends that many ints of undefined content, and returns their offset. */
     int extend(int count) {
         int start = size;
         size += count;
@@ -40,7 +40,7 @@ final class IntList {
         size = newSize;
     }
 
-    /** Returns the array, with room for so many ints in place of what it held. */
+    /** Discards the content, and returns the backing array with room for that many ints. */
     int[] scratch(int count) {
         size = 0;
         extend(count);

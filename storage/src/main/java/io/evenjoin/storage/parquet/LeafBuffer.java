@@ -6,8 +6,8 @@ import java.util.List;
 import org.apache.parquet.column.ColumnDescriptor;
 
 /**
- * The staged rows of one Parquet column. As in the format, a row is one entry or, within a list, several; each entry
- * has its levels, and those that are fully defined have a value.
+ * The buffered rows of one leaf column. As in Parquet, a row is one entry, or several within a list. Each entry has its
+ * repetition and definition levels, and a fully defined entry has a value.
  */
 final class LeafBuffer {
     private final ColumnDescriptor descriptor;
@@ -62,25 +62,25 @@ final class LeafBuffer {
     }
 
     /** Adds rows to a top-level leaf. */
-    void gather(Column column, DefinitionLevels presence) {
-        definitions.addAll(presence.levels());
-        values.gather(column, presence.positions().array(), presence.positions().size());
+    void gather(Column column, DefinitionLevels levels) {
+        definitions.addAll(levels.levels());
+        values.gather(column, levels.positions().array(), levels.positions().size());
     }
 
-    /** Translates the spans, which cover all staged rows, into this leaf's entries and values. */
-    List<RepeatedEntries> stretches(List<RepeatedRows> spans) {
-        List<RepeatedEntries> stretches = new ArrayList<>(spans.size());
+    /** Translates row ranges, which must cover all buffered rows, into ranges of this leaf's entries and values. */
+    List<RepeatedEntries> entryRanges(List<RepeatedRows> rowRanges) {
+        List<RepeatedEntries> ranges = new ArrayList<>(rowRanges.size());
         int entry = 0;
         int value = 0;
-        for (RepeatedRows span : spans) {
-            int entries = isRepeated() ? entriesOfRows(entry, span.rows()) : span.rows();
+        for (RepeatedRows rowRange : rowRanges) {
+            int entries = isRepeated() ? entriesOfRows(entry, rowRange.rows()) : rowRange.rows();
             boolean last = entry + entries == definitions.size();
             int defined = last ? values.count() - value : hasNulls() ? valuesAmong(entry, entries) : entries;
-            stretches.add(new RepeatedEntries(entry, entries, value, defined, span.repeats()));
+            ranges.add(new RepeatedEntries(entry, entries, value, defined, rowRange.repeats()));
             entry += entries;
             value += defined;
         }
-        return stretches;
+        return ranges;
     }
 
     private int entriesOfRows(int first, int rows) {

@@ -6,7 +6,9 @@ import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.io.api.Binary;
 
-/** Lets parquet-java work out the levels of nested values, and catches them in leaves before it would encode them. */
+/**
+ * Lets parquet-java compute the levels of nested values, and collects them in leaf buffers instead of encoding them.
+ */
 record LeafWriteStore(List<LeafBuffer> leaves) implements ColumnWriteStore {
     @Override
     public ColumnWriter getColumnWriter(ColumnDescriptor path) {

@@ -2,5 +2,5 @@ package io.evenjoin.storage.parquet;
 
 import java.io.OutputStream;
 
-/** A file being written. Closing its stream is all that the writer does to make it durable. */
+/** A file that is open for writing. Its stream must make it durable on close: the writer does nothing else for that. */
 public record NewFile(String name, OutputStream stream) {}

@@ -12,7 +12,7 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 
-/** One file being written: encoded row groups, then the footer that says where they are. */
+/** A Parquet file that is being written: encoded row groups, then the footer. */
 final class OutputParquetFile {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
     private static final int BUFFER_BYTES = 1 << 17;
@@ -78,7 +78,7 @@ final class OutputParquetFile {
         return new DataFile(file.name(), rows(), bytes);
     }
 
-    /** Leaves the file without a footer, so that no reader takes it for Parquet. */
+    /** Closes the file without a footer, so that no reader takes it for Parquet. */
     void abandon() throws IOException {
         file.stream().close();
     }

@@ -2,7 +2,7 @@ package io.evenjoin.storage.parquet;
 
 import java.util.List;
 
-/** A page as it stands in the file: its header and its compressed body. {@code rawBytes} is its size uncompressed. */
+/** An encoded page: its header and its compressed body. {@code rawBytes} is its uncompressed size. */
 record Page(byte[] bytes, int rawBytes) {
     static long bytesOf(List<Page> pages) {
         long bytes = 0;

@@ -13,12 +13,15 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
 
-/** Turns a page's body into a page: compressed, checksummed and under its header. */
+/** Compresses a page's body with zstd, and adds the page header with its checksum. */
 final class PageCompressor implements AutoCloseable {
-    /** The fastest level that codes single bytes by their frequency; on most columns no higher one does better. */
+    /** The fastest zstd level with Huffman coding of literals. On most columns, no higher level does better. */
     static final int LEVEL = 1;
 
-    /** Level 1 is distracted by short matches, such as numbers' high bytes, and then misses a long repeat of values. */
+    /**
+     * The level for pages of repeated values. Level 1 takes short matches, such as numbers' high bytes, and misses the
+     * long ones.
+     */
     static final int LEVEL_FOR_REPEATS = 3;
 
     private final ZstdCompressCtx zstd = new ZstdCompressCtx();
@@ -45,7 +48,7 @@ final class PageCompressor implements AutoCloseable {
         int size = zstd.setLevel(level).compressByteArray(compressed.array(), 0, compressed.size(), body, 0, bodyBytes);
         CRC32 crc = new CRC32();
         crc.update(compressed.array(), 0, size);
-        serialise(header.setUncompressed_page_size(bodyBytes)
+        serialize(header.setUncompressed_page_size(bodyBytes)
                 .setCompressed_page_size(size)
                 .setCrc((int) crc.getValue()));
         byte[] bytes = Arrays.copyOf(headerBytes.array(), headerBytes.size() + size);
@@ -53,7 +56,7 @@ final class PageCompressor implements AutoCloseable {
         return new Page(bytes, headerBytes.size() + bodyBytes);
     }
 
-    private void serialise(PageHeader header) {
+    private void serialize(PageHeader header) {
         headerBytes.truncate(0);
         try {
             Util.writePageHeader(header, headerBytes);

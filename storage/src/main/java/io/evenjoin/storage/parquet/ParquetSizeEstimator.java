@@ -6,7 +6,7 @@ import io.evenjoin.core.size.StoredSize;
 import io.evenjoin.core.size.TileSizeEstimator;
 import java.io.OutputStream;
 
-/** Weighs pieces by writing them to nowhere. */
+/** Estimates the size of output batches in Parquet, by writing them to a stream that discards them. */
 public record ParquetSizeEstimator(ResultLayout layout) implements TileSizeEstimator {
     @Override
     public int maxSideRows() {
@@ -14,15 +14,16 @@ public record ParquetSizeEstimator(ResultLayout layout) implements TileSizeEstim
     }
 
     @Override
-    public StoredSize estimate(OutputBatches pieces, double taskRows) {
-        long overheadBytes = ResultWriter.writeEmpty(layout, new Nowhere()).bytes();
-        Nowhere files = new Nowhere();
+    public StoredSize estimate(OutputBatches outputs, double taskRows) {
+        long overheadBytes =
+                ResultWriter.writeEmpty(layout, new DiscardingFiles()).bytes();
+        DiscardingFiles files = new DiscardingFiles();
         try (ResultWriter writer = new ResultWriter(layout, files)) {
             // Row groups grow as a task goes on.
             writer.assumeEarlierRows((long) Math.min(taskRows / 2, Long.MAX_VALUE / 2.0));
             long rows = 0;
-            for (OutputBatch piece; !files.hasGroup && (piece = pieces.next()) != null; rows += piece.rows()) {
-                writer.accept(piece);
+            for (OutputBatch output; !files.hasGroup && (output = outputs.next()) != null; rows += output.rows()) {
+                writer.accept(output);
             }
             long bytes = writer.finish().stream()
                     .mapToLong(file -> file.bytes() - overheadBytes)
@@ -31,7 +32,7 @@ public record ParquetSizeEstimator(ResultLayout layout) implements TileSizeEstim
         }
     }
 
-    private static final class Nowhere implements FileSource {
+    private static final class DiscardingFiles implements FileSource {
         private boolean hasGroup;
 
         @Override

@@ -3,7 +3,7 @@ package io.evenjoin.storage.parquet;
 import java.util.List;
 import org.apache.parquet.format.Encoding;
 
-/** The values as they are staged. */
+/** Encodes values as PLAIN, which is how they are buffered. */
 final class PlainEncoder extends ExpandingEncoder {
 
     @Override
@@ -13,10 +13,10 @@ final class PlainEncoder extends ExpandingEncoder {
 
     @Override
     public void write(List<RepeatedEntries> page, ByteList out) {
-        for (RepeatedEntries stretch : page) {
+        for (RepeatedEntries range : page) {
             int start = out.size();
-            out.write(values.array(), values.offset(stretch.firstValue()), values.bytesOf(stretch));
-            out.repeatFrom(start, stretch.repeats());
+            out.write(values.array(), values.offset(range.firstValue()), values.bytesOf(range));
+            out.repeatFrom(start, range.repeats());
         }
     }
 }

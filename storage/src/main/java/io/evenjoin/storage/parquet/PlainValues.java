@@ -49,18 +49,18 @@ final class PlainValues {
         return bytes.array();
     }
 
-    /** Where a value's encoding starts, and the one before it ends. */
+    /** The offset of a value's encoding, which is also the end of the previous value. */
     int offset(int index) {
         return width == VARIABLE ? offsets.array()[index] : index * width;
     }
 
-    /** Where a value itself starts, after any length. */
+    /** The offset of a value's content, after its length if it has one. */
     int contentOffset(int index) {
         return width == VARIABLE ? offsets.array()[index] + Integer.BYTES : index * width;
     }
 
-    int bytesOf(RepeatedEntries stretch) {
-        return offset(stretch.firstValue() + stretch.values()) - offset(stretch.firstValue());
+    int bytesOf(RepeatedEntries range) {
+        return offset(range.firstValue() + range.values()) - offset(range.firstValue());
     }
 
     /** A number's bits, sign-extended. */
@@ -105,7 +105,7 @@ final class PlainValues {
         count += rowCount;
     }
 
-    /** Each write is a whole word; the next value overwrites what an int has too much. */
+    /** Writes a whole word for each value. For an int, the next value overwrites the extra bytes. */
     private void gatherNumbers(long[] source, int[] rows, int rowCount) {
         int step = width;
         int at = bytes.extend((long) rowCount * step);

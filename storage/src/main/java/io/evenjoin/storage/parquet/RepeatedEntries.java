@@ -1,6 +1,8 @@
 package io.evenjoin.storage.parquet;
 
-/** A {@link RepeatedRows} in one {@link LeafBuffer}: a range of its entries, the values among them, and how often they stand. */
+/**
+ * What a {@link RepeatedRows} is in one leaf column: a range of entries, the values among them, and their repeat count.
+ */
 record RepeatedEntries(int firstEntry, int entries, int firstValue, int values, int repeats) {
     RepeatedEntries repeated(int times) {
         return new RepeatedEntries(firstEntry, entries, firstValue, values, times);

@@ -1,11 +1,11 @@
 package io.evenjoin.storage.parquet;
 
 /**
- * The next {@code rows} staged rows of a side, which stand so many times in a row in the result. Spans are what keeps a
- * product unexpanded. The tile of {@code a b} and {@code x y z} is, on the side that is called outer and on the inner:
+ * A range of a side's buffered rows, which occurs {@code repeats} times in succession in the result. These ranges let
+ * the writer keep a product unexpanded. For the tile of the outer rows {@code a b} and the inner rows {@code x y z}:
  *
  * <pre>
- *   result    a a a b b b        spans    (1 row, 3 times) (1 row, 3 times)
+ *   result    a a a b b b        ranges   (1 row, 3 times) (1 row, 3 times)
  *             x y z x y z                 (3 rows, 2 times)
  * </pre>
  */

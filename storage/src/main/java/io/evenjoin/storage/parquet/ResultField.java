@@ -7,9 +7,9 @@ import java.io.Serializable;
 public sealed interface ResultField extends Serializable {
     ResultColumn source();
 
-    /** A primitive field whose column holds the very values that Parquet stores. */
+    /** A primitive field whose column holds the values exactly as Parquet stores them. */
     record Flat(ResultColumn source) implements ResultField {}
 
-    /** Any other field. */
+    /** Any other field, such as a nested one. A {@link Shredder} writes its values. */
     record Shredded(ResultColumn source, Shredder shredder) implements ResultField {}
 }

@@ -7,9 +7,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Deals an attempt's row groups into files of bounded rows, bytes and footer. */
+/**
+ * Writes a task attempt's row groups, and starts a new file when one reaches its limit of rows, bytes or footer size.
+ */
 final class ResultFiles implements AutoCloseable {
-    /** The footer stays in memory, here and in every reader, at about 500 bytes a column chunk. */
+    /** Bounds the footer, which takes about 500 bytes of memory for each column chunk, here and in every reader. */
     private static final int MAX_FILE_CHUNKS = 20_000;
 
     private final ResultLayout layout;
@@ -18,7 +20,7 @@ final class ResultFiles implements AutoCloseable {
     private final List<DataFile> finished = new ArrayList<>();
     private Optional<OutputParquetFile> open = Optional.empty();
     private long expectedRows;
-    private long announcedBytes;
+    private long reportedBytes;
     private long assumedRows;
 
     ResultFiles(ResultLayout layout, FileSource source, WriterLimits limits) {
@@ -27,7 +29,7 @@ final class ResultFiles implements AutoCloseable {
         this.limits = limits;
     }
 
-    /** Announces rows that will be written. */
+    /** Counts rows that will be written. {@link #finish} checks that all of them were. */
     void expect(long rows) {
         expectedRows += rows;
     }
@@ -49,7 +51,7 @@ final class ResultFiles implements AutoCloseable {
         try {
             OutputParquetFile file = fileWithRoomFor(rows);
             file.writeRowGroup(columns, rows);
-            announce(rows, file.bytes());
+            report(rows, file.bytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -101,14 +103,14 @@ final class ResultFiles implements AutoCloseable {
         if (open.isPresent()) {
             DataFile file = open.get().finish();
             finished.add(file);
-            announce(0, file.bytes());
-            announcedBytes = 0;
+            report(0, file.bytes());
+            reportedBytes = 0;
             open = Optional.empty();
         }
     }
 
-    private void announce(long rows, long fileBytes) {
-        source.written(rows, fileBytes - announcedBytes);
-        announcedBytes = fileBytes;
+    private void report(long rows, long fileBytes) {
+        source.written(rows, fileBytes - reportedBytes);
+        reportedBytes = fileBytes;
     }
 }

@@ -18,10 +18,10 @@ public final class ResultLayout implements Serializable {
     private static final long serialVersionUID = 1;
     private static final int FORMAT_VERSION = 1;
 
-    /** Readers distrust the statistics of a writer that does not name itself in this form. */
+    /** Readers ignore a file's statistics unless its writer is named in this form. */
     private static final String CREATED_BY = "evenjoin version 0.1.0";
 
-    /** The schema travels as the footer of an empty file, because a {@link MessageType} is not serialisable. */
+    /** The schema is kept as the footer of an empty file, because a {@link MessageType} is not serialisable. */
     private final FileMetaData emptyFooter;
 
     private final List<ResultField> fields;
@@ -40,11 +40,13 @@ public final class ResultLayout implements Serializable {
         this.leaves = schema.getPaths().size();
     }
 
-    /** @param labels adds to the schema, such as field ids, and changes no name or type */
-    public ResultLayout annotated(UnaryOperator<MessageType> labels) {
+    /**
+     * Returns this layout with an annotated schema. The function may add field ids, and must change no name or type.
+     */
+    public ResultLayout annotated(UnaryOperator<MessageType> annotate) {
         Map<String, String> metadata = new HashMap<>();
         emptyFooter.getKey_value_metadata().forEach(entry -> metadata.put(entry.getKey(), entry.getValue()));
-        return new ResultLayout(labels.apply(schema()), metadata, fields);
+        return new ResultLayout(annotate.apply(schema()), metadata, fields);
     }
 
     /** The heap that one {@link ResultWriter} takes at most, apart from a few copies of the largest row. */

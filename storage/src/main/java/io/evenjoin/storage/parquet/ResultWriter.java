@@ -15,24 +15,24 @@ import java.util.function.Function;
 import org.apache.parquet.schema.MessageType;
 
 /**
- * Writes one attempt's pieces as ordinary Parquet files, in any order of rows. An I/O failure is thrown as an
- * {@link UncheckedIOException}.
+ * Writes one task attempt's output batches as ordinary Parquet files, in any order of rows. An I/O failure is thrown as
+ * an {@link UncheckedIOException}.
  *
  * <pre>
  *   pairs -------------------------+
- *                                  +--> slices --> stage --> pages --> row group --> file
- *   tile --> blocks --+-- small ---+
- *                     +-- large -----------------> a row group of its own ---------> file
+ *                                  +--> buffer --> pages --> shared row group --> file
+ *   tile --> slices --+-- small ---+
+ *                     +-- large -----> buffer --> pages --> its own row group --> file
  * </pre>
  */
 public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
-    /** What it takes with the smallest row groups. */
+    /** The memory that a writer needs with the smallest row groups. */
     public static final long MIN_MEMORY_BYTES = 6 << 20;
 
-    /** A shorter run of one row is cheaper to copy than to describe, unless the rows are fat. */
+    /** A shorter run of one row is cheaper to copy than to record as a repeat, unless the rows are wide. */
     private static final int MIN_RUN_ROWS = 32;
 
-    private static final int MIN_FAT_RUN_ROWS = 2;
+    private static final int MIN_WIDE_RUN_ROWS = 2;
 
     private final WriterLimits limits;
     private final PageEncoder pageEncoder = new PageEncoder();
@@ -44,7 +44,9 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
         this(layout, files, layout.limits());
     }
 
-    /** Makes do with less than {@link ResultLayout#writerMemoryBytes}, by writing smaller row groups. */
+    /**
+     * Creates a writer that may use less than {@link ResultLayout#writerMemoryBytes}, by writing smaller row groups.
+     */
     public ResultWriter(ResultLayout layout, FileSource files, long memoryBytes) {
         this(layout, files, layout.limits().within(memoryBytes));
     }
@@ -53,13 +55,13 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
         this.limits = limits;
         this.files = new ResultFiles(layout, source, limits);
         MessageType schema = layout.schema();
-        Function<Side, SideBuffer> stage = side -> new SideBuffer(side, schema, layout.fields());
-        // Pairs and small tiles want different encodings, so each have their own row groups.
-        this.pairs = rowGroupWriter(stage);
+        Function<Side, SideBuffer> buffer = side -> new SideBuffer(side, schema, layout.fields());
+        // Pairs and small tiles need different encodings, so they go to separate row groups.
+        this.pairs = rowGroupWriter(buffer);
         this.tiles = new TileWriter(
-                new SideWriter(stage.apply(LEFT), pageEncoder, limits.blockChunk()),
-                new SideWriter(stage.apply(RIGHT), pageEncoder, limits.blockChunk()),
-                rowGroupWriter(stage),
+                new SideWriter(buffer.apply(LEFT), pageEncoder, limits.sliceChunk()),
+                new SideWriter(buffer.apply(RIGHT), pageEncoder, limits.sliceChunk()),
+                rowGroupWriter(buffer),
                 limits,
                 files);
     }
@@ -74,20 +76,20 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     }
 
     @Override
-    public void accept(OutputBatch piece) {
-        if (piece.rows() == 0) {
+    public void accept(OutputBatch output) {
+        if (output.rows() == 0) {
             return;
         }
-        files.expect(piece.rows());
-        if (piece instanceof Tile tile) {
+        files.expect(output.rows());
+        if (output instanceof Tile tile) {
             tiles.write(tile);
         } else {
-            write((RowPairs) piece, 0, (int) piece.rows(), MIN_RUN_ROWS);
+            write((RowPairs) output, 0, (int) output.rows(), MIN_RUN_ROWS);
         }
     }
 
     @Override
-    @SuppressWarnings("NonApiType") // A receipt must be serialisable.
+    @SuppressWarnings("NonApiType") // A task result must be serialisable.
     public ArrayList<DataFile> finish() {
         pairs.flush();
         tiles.flush();
@@ -100,32 +102,33 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
         files.close();
     }
 
-    /** Writes from the first row on as an attempt does that has written so many rows already. */
+    /** Sizes row groups as if the attempt had already written that many rows. Used for size estimates. */
     void assumeEarlierRows(long rows) {
         files.assumeEarlierRows(rows);
     }
 
-    /** Halves the rows until each side fits a stage or is a single row. */
-    private void write(RowPairs piece, int from, int to, int minRunRows) {
-        SideRows left = SideRows.listed(new Selection(piece.left(), piece.leftRows(), from, to), minRunRows);
-        SideRows right = SideRows.listed(new Selection(piece.right(), piece.rightRows(), from, to), minRunRows);
+    /** Writes pairs, halving the range until each side fits in a buffer or is a single row. */
+    private void write(RowPairs output, int from, int to, int minRunRows) {
+        SideRows left = SideRows.listed(new Selection(output.left(), output.leftRows(), from, to), minRunRows);
+        SideRows right = SideRows.listed(new Selection(output.right(), output.rightRows(), from, to), minRunRows);
         int rows = to - from;
         if (rows <= limits.minGroupRows() && fits(LEFT, left) && fits(RIGHT, right)) {
             pairs.add(left, right, rows);
         } else {
-            write(piece, from, from + rows / 2, MIN_FAT_RUN_ROWS);
-            write(piece, from + rows / 2, to, MIN_FAT_RUN_ROWS);
+            write(output, from, from + rows / 2, MIN_WIDE_RUN_ROWS);
+            write(output, from + rows / 2, to, MIN_WIDE_RUN_ROWS);
         }
     }
 
-    private boolean fits(Side side, SideRows slice) {
-        return slice.selection().rows() == 1 || pairs.stage(side).bytesOf(slice.selection()) <= limits.stageBytes();
+    private boolean fits(Side side, SideRows sideRows) {
+        return sideRows.selection().rows() == 1
+                || pairs.buffer(side).bytesOf(sideRows.selection()) <= limits.bufferBytes();
     }
 
-    private RowGroupWriter rowGroupWriter(Function<Side, SideBuffer> stage) {
+    private RowGroupWriter rowGroupWriter(Function<Side, SideBuffer> buffer) {
         return new RowGroupWriter(
-                new SideWriter(stage.apply(LEFT), pageEncoder, limits.sharedChunk()),
-                new SideWriter(stage.apply(RIGHT), pageEncoder, limits.sharedChunk()),
+                new SideWriter(buffer.apply(LEFT), pageEncoder, limits.sharedChunk()),
+                new SideWriter(buffer.apply(RIGHT), pageEncoder, limits.sharedChunk()),
                 limits,
                 files);
     }

@@ -3,8 +3,8 @@ package io.evenjoin.storage.parquet;
 import io.evenjoin.core.batch.Words;
 
 /**
- * Parquet's hybrid of run-length and bit-packed runs, for levels, dictionary ids and booleans. What one call writes
- * ends on a byte and holds no filler, so its bytes can simply be copied to repeat its values.
+ * Parquet's hybrid of RLE and bit packing, for levels, dictionary ids and booleans. Each call's output ends on a byte
+ * boundary and has no filler values, so copying its bytes repeats its values.
  */
 final class RleBitPackingEncoder {
     private static final int GROUP = 8;
@@ -25,7 +25,7 @@ final class RleBitPackingEncoder {
         return Integer.SIZE - Integer.numberOfLeadingZeros(maxValue | 1);
     }
 
-    /** Writes {@code values[from .. from + count)}, so many times over. */
+    /** Writes {@code values[from .. from + count)}, {@code repeats} times. */
     void write(int[] values, int from, int count, int repeats) {
         int to = from + count;
         if (count > 0 && endOfRun(values, from, to) == to) {
@@ -70,7 +70,8 @@ final class RleBitPackingEncoder {
         return end <= to && values[start] == values[end - 1] && endOfRun(values, start, end) == end;
     }
 
-    private static int endOfRun(int[] values, int start, int to) {
+    /** The index after the run of equal values that begins at {@code start}. */
+    static int endOfRun(int[] values, int start, int to) {
         int end = start;
         while (end < to && values[end] == values[start]) {
             end++;
@@ -89,7 +90,7 @@ final class RleBitPackingEncoder {
         }
     }
 
-    /** A whole group fits one word. */
+    /** Packs values of up to 8 bits, for which a whole group fits in one word. */
     private void packNarrow(int[] values, int from, int to, int start) {
         byte[] target = out.array();
         for (int group = from, at = start; group < to; group += GROUP, at += bitWidth) {

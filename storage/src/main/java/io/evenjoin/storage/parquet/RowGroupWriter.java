@@ -2,13 +2,15 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Side;
 
-/** Collects slices of the result into row groups: they are staged, each full stage is encoded, each full group written. */
+/**
+ * Collects result rows into row groups. It buffers the rows, encodes each full buffer, and writes each full row group.
+ */
 final class RowGroupWriter {
     private final SideWriter left;
     private final SideWriter right;
     private final WriterLimits limits;
     private final ResultFiles files;
-    private long stagedRows;
+    private long bufferedRows;
     private long encodedRows;
 
     RowGroupWriter(SideWriter left, SideWriter right, WriterLimits limits, ResultFiles files) {
@@ -18,39 +20,39 @@ final class RowGroupWriter {
         this.files = files;
     }
 
-    SideBuffer stage(Side side) {
-        return side.of(left, right).stage();
+    SideBuffer buffer(Side side) {
+        return side.of(left, right).buffer();
     }
 
-    /** Adds the two sides of so many rows, no more than a row group may have. */
-    void add(SideRows leftSlice, SideRows rightSlice, int rows) {
-        if (encodedRows + stagedRows + rows > files.groupRows()) {
+    /** Adds the two sides of some result rows, which must be no more than a row group may have. */
+    void add(SideRows leftRows, SideRows rightRows, int rows) {
+        if (encodedRows + bufferedRows + rows > files.groupRows()) {
             flush();
         }
-        left.stage().add(leftSlice);
-        right.stage().add(rightSlice);
-        stagedRows += rows;
-        if (left.stage().heldBytes() + right.stage().heldBytes() >= limits.stageBytes()) {
-            encodeStage();
+        left.buffer().add(leftRows);
+        right.buffer().add(rightRows);
+        bufferedRows += rows;
+        if (left.buffer().heldBytes() + right.buffer().heldBytes() >= limits.bufferBytes()) {
+            encodeBuffer();
         }
     }
 
     void flush() {
-        encodeStage();
+        encodeBuffer();
         writeGroup();
     }
 
-    private void encodeStage() {
-        if (stagedRows == 0) {
+    private void encodeBuffer() {
+        if (bufferedRows == 0) {
             return;
         }
-        if (!left.suitsStage() || !right.suitsStage()) {
+        if (!left.acceptsBuffer() || !right.acceptsBuffer()) {
             writeGroup();
         }
-        left.encodeStage();
-        right.encodeStage();
-        encodedRows += stagedRows;
-        stagedRows = 0;
+        left.encodeBuffer();
+        right.encodeBuffer();
+        encodedRows += bufferedRows;
+        bufferedRows = 0;
         if (left.encodedBytes() + right.encodedBytes() >= limits.groupBytes()) {
             writeGroup();
         }

@@ -27,7 +27,10 @@ record Selection(Batch batch, int[] positions, int from, int to) {
         return true;
     }
 
-    /** Padding counts as the empty range at row 0, with no branch: a misprediction would stall the cache misses. */
+    /**
+     * The bytes of these rows in a column. Padding counts as the empty range at row 0, which needs no branch: a
+     * misprediction would keep the cache misses from overlapping.
+     */
     long bytesIn(BytesColumn column) {
         int[] offsets = column.offsets();
         long bytes = 0;

@@ -5,9 +5,11 @@ import java.io.Serializable;
 import java.util.function.ObjIntConsumer;
 import org.apache.parquet.io.api.RecordConsumer;
 
-/** Takes apart the values of a field that only the maker of the batches understands, such as a nested one. */
+/**
+ * Shreds a field whose encoding in a column only its producer knows, such as a nested field, into Parquet's columns.
+ */
 @FunctionalInterface
 public interface Shredder extends Serializable {
-    /** Returns what writes a column's value at a row, never a null, as a whole message with that one field. */
+    /** Returns a function that writes a column's non-null value at a row, as a whole message with that one field. */
     ObjIntConsumer<Column> writingTo(RecordConsumer consumer);
 }

@@ -8,23 +8,25 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.schema.MessageType;
 
-/** One side's share of some result rows, copied out of their batches and waiting to be encoded. */
+/** One side's columns of some result rows, copied out of their batches and waiting to be encoded. */
 final class SideBuffer {
-    /** What a staged entry takes beside a binary's own bytes: a level, and a number or a length and an offset. */
+    /**
+     * The bytes of a buffered entry without a binary's content: a level, and either a number or a length and an offset.
+     */
     private static final int ENTRY_BYTES = 12;
 
-    /** Roughly what a span takes, together with its stretch in the leaf being encoded. */
-    private static final int SPAN_BYTES = 64;
+    /** Roughly the bytes of a {@link RepeatedRows}, and of its {@link RepeatedEntries} in the leaf being encoded. */
+    private static final int RANGE_BYTES = 64;
 
-    /** Stands in for the columns of a side that is all padding, whose batch need not have any. */
+    /** Replaces the columns of a side that is all padding, whose batch may have none. */
     private static final Column NO_COLUMN = new LongColumn(new long[0], null);
 
-    private record Field(int column, FieldBuffer stage) {}
+    private record Field(int column, FieldBuffer buffer) {}
 
     private final List<Field> fields = new ArrayList<>();
     private final List<LeafBuffer> leaves = new ArrayList<>();
     private final List<Integer> leafOrdinals = new ArrayList<>();
-    private final List<RepeatedRows> spans = new ArrayList<>();
+    private final List<RepeatedRows> rowRanges = new ArrayList<>();
     private final DefinitionLevels rows = new DefinitionLevels();
 
     SideBuffer(Side side, MessageType schema, List<ResultField> resultFields) {
@@ -32,12 +34,12 @@ final class SideBuffer {
         int ordinal = 0;
         for (int i = 0; i < resultFields.size(); i++) {
             ResultField field = resultFields.get(i);
-            MessageType alone = new MessageType(schema.getName(), schema.getType(i));
-            int end = ordinal + alone.getPaths().size();
+            MessageType fieldSchema = new MessageType(schema.getName(), schema.getType(i));
+            int end = ordinal + fieldSchema.getPaths().size();
             if (field.source().side() == side) {
-                FieldBuffer stage = FieldBuffer.of(field, alone, scratch);
-                fields.add(new Field(field.source().index(), stage));
-                leaves.addAll(stage.leaves());
+                FieldBuffer buffer = FieldBuffer.of(field, fieldSchema, scratch);
+                fields.add(new Field(field.source().index(), buffer));
+                leaves.addAll(buffer.leaves());
                 for (int leaf = ordinal; leaf < end; leaf++) {
                     leafOrdinals.add(leaf);
                 }
@@ -50,17 +52,17 @@ final class SideBuffer {
         return leaves;
     }
 
-    /** Where one of {@link #leaves} stands among the leaves of the whole schema. */
+    /** The index of one of {@link #leaves} among the leaf columns of the whole schema. */
     int ordinal(int leaf) {
         return leafOrdinals.get(leaf);
     }
 
-    List<RepeatedRows> spans() {
-        return spans;
+    List<RepeatedRows> rowRanges() {
+        return rowRanges;
     }
 
     long heldBytes() {
-        long bytes = (long) SPAN_BYTES * spans.size();
+        long bytes = (long) RANGE_BYTES * rowRanges.size();
         for (LeafBuffer leaf : leaves) {
             bytes += leaf.heldBytes();
         }
@@ -80,7 +82,7 @@ final class SideBuffer {
         return bytes;
     }
 
-    /** The first of these rows, at least one, that fit in so many bytes. */
+    /** A prefix of these rows that fits in that many bytes, with at least one row. */
     Selection firstWithin(Selection selection, long bytes) {
         Selection first = selection;
         while (first.rows() > 1 && bytesOf(first) > bytes) {
@@ -89,29 +91,29 @@ final class SideBuffer {
         return first;
     }
 
-    void add(SideRows slice) {
-        Selection selection = slice.selection();
+    void add(SideRows sideRows) {
+        Selection selection = sideRows.selection();
         rows.findRows(selection);
         boolean padding = rows.positions().size() == 0;
         for (Field field : fields) {
-            field.stage().add(padding ? NO_COLUMN : selection.batch().column(field.column()), selection, rows);
+            field.buffer().add(padding ? NO_COLUMN : selection.batch().column(field.column()), selection, rows);
         }
-        for (RepeatedRows span : slice.spans()) {
-            addSpan(span);
+        for (RepeatedRows rowRange : sideRows.rowRanges()) {
+            addRange(rowRange);
         }
     }
 
-    private void addSpan(RepeatedRows span) {
-        int last = spans.size() - 1;
-        if (span.repeats() == 1 && last >= 0 && spans.get(last).repeats() == 1) {
-            spans.set(last, new RepeatedRows(spans.get(last).rows() + span.rows(), 1));
+    private void addRange(RepeatedRows rowRange) {
+        int last = rowRanges.size() - 1;
+        if (rowRange.repeats() == 1 && last >= 0 && rowRanges.get(last).repeats() == 1) {
+            rowRanges.set(last, new RepeatedRows(rowRanges.get(last).rows() + rowRange.rows(), 1));
         } else {
-            spans.add(span);
+            rowRanges.add(rowRange);
         }
     }
 
     void clear() {
         leaves.forEach(LeafBuffer::clear);
-        spans.clear();
+        rowRanges.clear();
     }
 }

@@ -1,11 +1,13 @@
 package io.evenjoin.storage.parquet;
 
+import static io.evenjoin.storage.parquet.RleBitPackingEncoder.endOfRun;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** One side of some result rows: the rows to stage, and how they repeat. */
-record SideRows(Selection selection, List<RepeatedRows> spans) {
+/** One side of some result rows: the rows to buffer, and how they repeat. */
+record SideRows(Selection selection, List<RepeatedRows> rowRanges) {
     static SideRows outer(Selection rows, int innerRows) {
         return new SideRows(rows, Collections.nCopies(rows.rows(), new RepeatedRows(1, innerRows)));
     }
@@ -14,7 +16,10 @@ record SideRows(Selection selection, List<RepeatedRows> spans) {
         return new SideRows(rows, List.of(new RepeatedRows(rows.rows(), outerRows)));
     }
 
-    /** Rows listed one by one. A long run of one position, such as padding or a hot key's partner, is staged once. */
+    /**
+     * Rows that are listed one by one. A long run of one position, such as padding or a hot key's match, is buffered
+     * once.
+     */
     static SideRows listed(Selection rows, int minRunRows) {
         int[] positions = rows.positions();
         int to = rows.to();
@@ -22,7 +27,7 @@ record SideRows(Selection selection, List<RepeatedRows> spans) {
             return new SideRows(rows, List.of(new RepeatedRows(rows.rows(), 1)));
         }
         int[] kept = new int[rows.rows()];
-        List<RepeatedRows> spans = new ArrayList<>();
+        List<RepeatedRows> rowRanges = new ArrayList<>();
         int count = 0;
         int start = rows.from();
         while (start < to) {
@@ -31,15 +36,15 @@ record SideRows(Selection selection, List<RepeatedRows> spans) {
             System.arraycopy(positions, start, kept, count, run - start);
             count += run - start;
             if (run > start) {
-                spans.add(new RepeatedRows(run - start, 1));
+                rowRanges.add(new RepeatedRows(run - start, 1));
             }
             if (run < to) {
                 kept[count++] = positions[run];
-                spans.add(new RepeatedRows(1, end - run));
+                rowRanges.add(new RepeatedRows(1, end - run));
             }
             start = end;
         }
-        return new SideRows(new Selection(rows.batch(), kept, 0, count), spans);
+        return new SideRows(new Selection(rows.batch(), kept, 0, count), rowRanges);
     }
 
     /** Where the next long run starts, or {@code to}. */
@@ -51,13 +56,5 @@ record SideRows(Selection selection, List<RepeatedRows> spans) {
             }
         }
         return to;
-    }
-
-    private static int endOfRun(int[] positions, int start, int to) {
-        int end = start;
-        while (end < to && positions[end] == positions[start]) {
-            end++;
-        }
-        return end;
     }
 }

@@ -3,44 +3,44 @@ package io.evenjoin.storage.parquet;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Builds one side's column chunks of one row group after another. */
+/** Builds one side's column chunks, for one row group after another. */
 final class SideWriter {
-    private final SideBuffer stage;
+    private final SideBuffer buffer;
     private final PageEncoder pageEncoder;
-    private final ColumnChunkSpec shape;
+    private final ColumnChunkSpec spec;
     private final List<ColumnChunkWriter> chunks = new ArrayList<>();
 
-    SideWriter(SideBuffer stage, PageEncoder pageEncoder, ColumnChunkSpec shape) {
-        this.stage = stage;
+    SideWriter(SideBuffer buffer, PageEncoder pageEncoder, ColumnChunkSpec spec) {
+        this.buffer = buffer;
         this.pageEncoder = pageEncoder;
-        this.shape = shape;
+        this.spec = spec;
         startChunks();
     }
 
-    SideBuffer stage() {
-        return stage;
+    SideBuffer buffer() {
+        return buffer;
     }
 
-    boolean suitsStage() {
-        return chunks.stream().allMatch(chunk -> chunk.suits(stage.spans()));
+    boolean acceptsBuffer() {
+        return chunks.stream().allMatch(chunk -> chunk.accepts(buffer.rowRanges()));
     }
 
     long encodedBytes() {
         return chunks.stream().mapToLong(ColumnChunkWriter::heldBytes).sum();
     }
 
-    void encodeStage() {
+    void encodeBuffer() {
         for (ColumnChunkWriter chunk : chunks) {
-            chunk.addStage(stage.spans());
+            chunk.addBuffer(buffer.rowRanges());
         }
-        stage.clear();
+        buffer.clear();
     }
 
-    /** Returns the chunks of all that has been encoded. Rows that are only staged go to the next row group. */
+    /** Returns the column chunks of the encoded rows. Rows that are still buffered go to the next row group. */
     List<ColumnChunk> finishChunks() {
         List<ColumnChunk> finished = new ArrayList<>(chunks.size());
         for (int i = 0; i < chunks.size(); i++) {
-            finished.add(chunks.get(i).finish(stage.ordinal(i)));
+            finished.add(chunks.get(i).finish(buffer.ordinal(i)));
         }
         startChunks();
         return finished;
@@ -48,8 +48,8 @@ final class SideWriter {
 
     private void startChunks() {
         chunks.clear();
-        for (LeafBuffer leaf : stage.leaves()) {
-            chunks.add(new ColumnChunkWriter(leaf, pageEncoder, shape));
+        for (LeafBuffer leaf : buffer.leaves()) {
+            chunks.add(new ColumnChunkWriter(leaf, pageEncoder, spec));
         }
     }
 }

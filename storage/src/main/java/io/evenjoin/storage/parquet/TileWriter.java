@@ -8,21 +8,21 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Writes tiles at the cost of their chunks, not of their product. A tile is cut into blocks, each of some rows of its
- * longer side, the inner one, beside some of the other, the outer one.
+ * Writes tiles at a cost that follows the size of their chunks, not of their product. The longer side of a tile is the
+ * inner one, and the other the outer one. The inner rows are cut into strips, and each strip into slices.
  *
  * <pre>
  *                 inner rows
  *            +--------+--------+--+
- *     outer  | block  | block  |  |     A large block is a row group. Its outer columns are a dictionary and one
+ *     outer  | slice  | slice  |  |     A large slice is a row group. Its outer columns are a dictionary and one
  *     rows   +--------+--------+--+     run for each row. Its inner columns are a dictionary and one page of ids,
- *            | block  | block  |  |     written again and again; they serve every block of the same strip.
+ *            | slice  | slice  |  |     written again and again; they serve every slice of the same strip.
  *            +--------+--------+--+
- *              strip             ^----- Small blocks, and small tiles, share row groups.
+ *              strip             ^----- Small slices, and small tiles, share row groups.
  * </pre>
  */
 final class TileWriter {
-    /** Few enough that a page holds many repeats of them, even without a dictionary. */
+    /** The inner rows of a shared slice: so few that a page holds many repeats, even without a dictionary. */
     private static final int SHARED_INNER_ROWS = 1024;
 
     private final SideWriter left;
@@ -51,20 +51,23 @@ final class TileWriter {
         shared.flush();
     }
 
-    /** A square block has the fewest rows to store. This is the nearest odd power of two to its side. */
+    /**
+     * The inner rows of a strip: the odd power of two nearest to the side of a square slice, which stores the fewest
+     * rows.
+     */
     static int stripRows(int groupRows) {
         int log2 = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(groupRows);
         return Math.min(groupRows, 1 << (log2 / 2 | 1));
     }
 
     private void writeStrip(Side innerSide, Selection inner, Selection allOuter) {
-        int blocks = (allOuter.rows() - 1) / (files.groupRows() / inner.rows()) + 1;
-        int blockRows = (allOuter.rows() - 1) / blocks + 1;
+        int slices = (allOuter.rows() - 1) / (files.groupRows() / inner.rows()) + 1;
+        int sliceRows = (allOuter.rows() - 1) / slices + 1;
         Map<Integer, List<ColumnChunk>> innerByRepeats = new HashMap<>();
-        for (Selection outer : cut(innerSide.other(), allOuter, blockRows)) {
+        for (Selection outer : cut(innerSide.other(), allOuter, sliceRows)) {
             int rows = outer.rows() * inner.rows();
             if (rows < limits.minGroupRows() / 2) {
-                share(innerSide, inner, outer);
+                addToSharedGroup(innerSide, inner, outer);
             } else {
                 List<ColumnChunk> innerChunks = innerByRepeats.computeIfAbsent(
                         outer.rows(), repeats -> encode(innerSide, SideRows.inner(inner, repeats)));
@@ -73,20 +76,20 @@ final class TileWriter {
         }
     }
 
-    private List<ColumnChunk> encode(Side side, SideRows slice) {
+    private List<ColumnChunk> encode(Side side, SideRows sideRows) {
         SideWriter writer = side.of(left, right);
-        writer.stage().add(slice);
-        writer.encodeStage();
+        writer.buffer().add(sideRows);
+        writer.encodeBuffer();
         return writer.finishChunks();
     }
 
-    private void share(Side innerSide, Selection allInner, Selection outer) {
+    private void addToSharedGroup(Side innerSide, Selection allInner, Selection outer) {
         for (Selection rest = allInner; rest.rows() > 0; rest = rest.after(Math.min(SHARED_INNER_ROWS, rest.rows()))) {
             Selection inner = rest.first(SHARED_INNER_ROWS);
-            SideRows innerSlice = SideRows.inner(inner, outer.rows());
-            SideRows outerSlice = SideRows.outer(outer, inner.rows());
+            SideRows innerRows = SideRows.inner(inner, outer.rows());
+            SideRows outerRows = SideRows.outer(outer, inner.rows());
             int rows = outer.rows() * inner.rows();
-            shared.add(innerSide.of(innerSlice, outerSlice), innerSide.of(outerSlice, innerSlice), rows);
+            shared.add(innerSide.of(innerRows, outerRows), innerSide.of(outerRows, innerRows), rows);
         }
     }
 
@@ -94,7 +97,7 @@ final class TileWriter {
         List<Selection> parts = new ArrayList<>();
         Selection rest = all;
         while (rest.rows() > 0) {
-            Selection part = shared.stage(side).firstWithin(rest.first(maxRows), limits.blockBytes());
+            Selection part = shared.buffer(side).firstWithin(rest.first(maxRows), limits.sliceBytes());
             parts.add(part);
             rest = rest.after(part.rows());
         }

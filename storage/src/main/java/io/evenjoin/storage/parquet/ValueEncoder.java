@@ -4,17 +4,17 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.parquet.format.Encoding;
 
-/** Encodes the values of one column chunk, one stage after another. */
+/** Encodes the values of one column chunk, one buffer after another. */
 interface ValueEncoder {
     Encoding encoding();
 
-    /** Takes the next stage's values, which the following stretches point into. */
+    /** Takes the next buffer's values, to which the ranges of later calls refer. */
     void load(PlainValues values);
 
-    /** About how many bytes the stretch's values take when they stand once. */
-    long bytes(RepeatedEntries stretch);
+    /** About how many bytes one repeat of the range's values takes. */
+    long bytes(RepeatedEntries range);
 
-    /** Whether a value that repeats takes no further bytes. */
+    /** Whether the encoding has runs, in which repeats of a value take no further bytes. */
     boolean hasRuns();
 
     /** Writes the values of one page. */

@@ -1,18 +1,18 @@
 package io.evenjoin.storage.parquet;
 
 /**
- * How large each unit of the writer may grow.
+ * The size limits of the writer's buffers, pages, row groups and files.
  *
- * @param stageBytes the raw values that are gathered before they are encoded, few enough to stay in the cache
+ * @param bufferBytes the raw values that are buffered before they are encoded, few enough to stay in the CPU cache
  * @param pageBytes a page before compression
- * @param tilePageBytes the same in a tile's own row group, where each further page repeats the cost of the first
+ * @param tilePageBytes the same in a tile's own row group, where each further page costs as much as the first
  * @param groupBytes the compressed pages and the dictionaries of a row group
  * @param minGroupRows the rows that a row group may always have
  * @param maxGroupRows the rows that no row group exceeds
  * @param fileBytes the size after which a file takes no further row group
  */
 record WriterLimits(
-        int stageBytes,
+        int bufferBytes,
         int pageBytes,
         int tilePageBytes,
         int groupBytes,
@@ -24,17 +24,20 @@ record WriterLimits(
     private static final int GROUPS_PER_ATTEMPT = 4;
     private static final int GROUPS_PER_FILE = 4;
     private static final int MIN_GROUP_BYTES = MIB;
-    private static final int TYPICAL_STAGES_PER_GROUP = 32;
+    private static final int TYPICAL_BUFFERS_PER_GROUP = 32;
 
-    /** A wide table gets more memory, or its pages would hold a handful of rows; a reader holds a page a leaf. */
+    /**
+     * The limits for a schema with that many leaf columns. A wide table gets larger buffers, or its pages would hold
+     * only a few rows, and smaller tile pages, because a reader holds one page for each column.
+     */
     static WriterLimits forLeaves(int leaves) {
-        int stageBytes = (int) Math.max(clamp(leaves * 64L * KIB, MIB, 4 * MIB), leaves * 2L * KIB);
+        int bufferBytes = (int) Math.max(clamp(leaves * 64L * KIB, MIB, 4 * MIB), leaves * 2L * KIB);
         int tilePageBytes = clamp(128 * MIB / Math.max(1, leaves), MIB, 8 * MIB);
-        int groupBytes = Math.max(16 * MIB, 4 * stageBytes);
-        return new WriterLimits(stageBytes, MIB, tilePageBytes, groupBytes, 1 << 20, 1 << 26, 512L * MIB);
+        int groupBytes = Math.max(16 * MIB, 4 * bufferBytes);
+        return new WriterLimits(bufferBytes, MIB, tilePageBytes, groupBytes, 1 << 20, 1 << 26, 512L * MIB);
     }
 
-    /** These limits, with smaller row groups as far as that helps to stay within so much memory. */
+    /** These limits, with row groups reduced as far as needed and possible to stay within that much memory. */
     WriterLimits within(long bytes) {
         int half = Math.max(MIN_GROUP_BYTES, groupBytes / 2);
         if (memoryBytes() <= bytes || groupBytes <= MIN_GROUP_BYTES) {
@@ -42,29 +45,29 @@ record WriterLimits(
         }
         int page = Math.min(tilePageBytes, half);
         return new WriterLimits(
-                        Math.min(stageBytes, half / 4), pageBytes, page, half, minGroupRows, maxGroupRows, fileBytes)
+                        Math.min(bufferBytes, half / 4), pageBytes, page, half, minGroupRows, maxGroupRows, fileBytes)
                 .within(bytes);
     }
 
-    /** The raw values of one side of a tile's block. */
-    int blockBytes() {
+    /** The most bytes of raw values on one side of a slice of a tile. */
+    int sliceBytes() {
         return groupBytes / 4;
     }
 
     /**
-     * The most rows of a row group, in an attempt with so many rows so far. Readers divide their work by bytes and row
-     * groups, and a tile has hardly any bytes; so its rows are dealt into several. But the larger a row group, the less
-     * a tile's row costs, so the bound grows with the attempt.
+     * The most rows of a row group, in an attempt that has that many rows so far. Readers divide their work by bytes
+     * and row groups, and a tile has few bytes, so its rows are spread over several row groups. But a larger row group
+     * stores a tile in fewer bytes, so the limit grows with the attempt.
      */
     int groupRows(long attemptRows) {
         return clamp(attemptRows / GROUPS_PER_ATTEMPT, minGroupRows, maxGroupRows);
     }
 
     ColumnChunkSpec sharedChunk() {
-        return new ColumnChunkSpec(TYPICAL_STAGES_PER_GROUP, pageBytes);
+        return new ColumnChunkSpec(TYPICAL_BUFFERS_PER_GROUP, pageBytes);
     }
 
-    ColumnChunkSpec blockChunk() {
+    ColumnChunkSpec sliceChunk() {
         return new ColumnChunkSpec(1, tilePageBytes);
     }
 
@@ -72,9 +75,12 @@ record WriterLimits(
         return (long) GROUPS_PER_FILE * maxGroupRows;
     }
 
-    /** Two row groups, of pairs and of small tiles; and, in arrays that double, their stages, a block and a page. */
+    /**
+     * The writer's memory: a row group each for pairs and small tiles, and twice (as arrays double) their buffers, a
+     * slice and a page.
+     */
     long memoryBytes() {
-        return 2L * groupBytes + 2 * (2L * stageBytes + 2L * blockBytes() + tilePageBytes);
+        return 2L * groupBytes + 2 * (2L * bufferBytes + 2L * sliceBytes() + tilePageBytes);
     }
 
     private static int clamp(long value, int min, int max) {

@@ -17,19 +17,19 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Copies of some rows of both sides, which outlast the piece that they came in. They stand either for their product, or
- * for pairs: the first left row beside the first right row, and so on.
+ * Copies of some rows of both sides, which stay valid after their output batch. They represent either their product, or
+ * pairs: the first left row with the first right row, and so on.
  */
 final class CopiedRows {
     private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES;
 
-    private final Both<List<ColumnType>> shapes;
+    private final Both<List<ColumnType>> types;
     private final Both<BatchBuilder> sides;
     private boolean product;
 
-    CopiedRows(Both<List<ColumnType>> shapes) {
-        this.shapes = shapes;
-        this.sides = shapes.map(ofSide -> new BatchBuilder(ofSide, 0));
+    CopiedRows(Both<List<ColumnType>> types) {
+        this.types = types;
+        this.sides = types.map(ofSide -> new BatchBuilder(ofSide, 0));
     }
 
     void addPairs(Chunk left, Chunk right) {
@@ -42,19 +42,21 @@ final class CopiedRows {
         addPairs(left, right);
     }
 
-    byte[] pack(BatchSerializer packer) {
+    byte[] serialize(BatchSerializer serializer) {
         Both<Batch> batches = sides.map(BatchBuilder::build);
-        Both<byte[]> packed = batches.map(batch -> packer.serialize(batch, 0, batch.rows()));
-        ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + packed.left().length + packed.right().length);
+        Both<byte[]> serialized = batches.map(batch -> serializer.serialize(batch, 0, batch.rows()));
+        ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + serialized.left().length + serialized.right().length);
         bytes.put((byte) (product ? 1 : 0));
         for (Side side : Side.values()) {
-            bytes.putInt(batches.on(side).rows()).putInt(packed.on(side).length).put(packed.on(side));
+            bytes.putInt(batches.on(side).rows())
+                    .putInt(serialized.on(side).length)
+                    .put(serialized.on(side));
         }
         return bytes.array();
     }
 
-    /** The piece is valid until this slab next changes. */
-    OutputBatch unpack(ByteBuffer bytes) {
+    /** Returns the serialised rows as an output batch, which is valid until this object next changes. */
+    OutputBatch deserialize(ByteBuffer bytes) {
         clear(bytes.get() == 1);
         for (Side side : Side.values()) {
             int rows = bytes.getInt();
@@ -62,16 +64,16 @@ final class CopiedRows {
             bytes.get(ofSide);
             sides.on(side).deserialize(ofSide, rows);
         }
-        return piece(sides.left().build(), sides.right().build());
+        return toOutputBatch(sides.left().build(), sides.right().build());
     }
 
-    private OutputBatch piece(Batch left, Batch right) {
+    private OutputBatch toOutputBatch(Batch left, Batch right) {
         int rows = Math.max(left.rows(), right.rows());
         int[] all = IntStream.range(0, rows).toArray();
         if (product && left.rows() > 1 && right.rows() > 1) {
             return new Tile(new Chunk(left, all, 0, left.rows()), new Chunk(right, all, 0, right.rows()));
         }
-        // A product with a single row on one side is no tile, but that row beside each of the others.
+        // A product with a single row on one side is not a tile: that row is paired with each of the others.
         return new RowPairs(
                 left, left.rows() == 1 ? new int[rows] : all, right, right.rows() == 1 ? new int[rows] : all, rows);
     }
@@ -99,7 +101,7 @@ final class CopiedRows {
     }
 
     private void appendNulls(Side side, int rows) {
-        for (int column = 0; column < shapes.on(side).size(); column++) {
+        for (int column = 0; column < types.on(side).size(); column++) {
             for (int row = 0; row < rows; row++) {
                 sides.on(side).column(column).appendNull();
             }

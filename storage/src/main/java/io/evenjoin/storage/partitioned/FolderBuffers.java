@@ -16,11 +16,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Keeps each folder's rows in one local file until they are asked for. Each {@link CopiedRows} begins with a link to its
- * folder's slab before, so that memory holds one number a folder, however many rows there are.
+ * Buffers the rows of all partition folders in one spill file. Each record is one {@link CopiedRows}, and begins with
+ * the offset of its folder's previous record. So memory holds one number for each folder, however many rows there are.
  *
  * <pre>
- *   [none, slab of a] [none, slab of b] [link, slab of a]
+ *   [none, rows of a] [none, rows of b] [link, rows of a]
  *   ^                 ^                 ^ |
  *   +-----------------|-----------------|-+
  *                latest of b       latest of a
@@ -29,40 +29,40 @@ import java.util.function.Consumer;
 public final class FolderBuffers implements AutoCloseable {
     private static final long NO_LINK = -1;
 
-    /** A smaller product costs less as pairs, which share a slab with others. */
+    /** A smaller product costs less as pairs, which share a record with other pairs. */
     private static final int MIN_PRODUCT_PAIRS = 256;
 
-    /** What a column's builder takes while it is still empty. */
+    /** The memory of an empty column builder. */
     private static final int BUILDER_BYTES = 128;
 
-    /** Builders grow by half, and packing makes two more copies. */
+    /** The memory needed for each buffered byte: builders grow by half, and serialising makes two more copies. */
     private static final int COPIES = 4;
 
-    /** With less it would only crawl, so it takes this much even if it was granted nothing. */
+    /** The smallest buffer, which is taken even if no memory was granted. With less, writing would be very slow. */
     private static final long MIN_HELD_BYTES = 16 << 10;
 
-    private final Both<List<ColumnType>> shapes;
+    private final Both<List<ColumnType>> types;
     private final long maxHeldBytes;
     private final SpillFile file;
-    private final BatchSerializer packer = new BatchSerializer();
-    private final CopiedRows passing;
+    private final BatchSerializer serializer = new BatchSerializer();
+    private final CopiedRows scratch;
     private final Map<Integer, CopiedRows> heldPairs = new HashMap<>();
     private final Map<Integer, Long> latestLinks = new HashMap<>();
     private long heldBytes;
 
-    public FolderBuffers(Both<List<ColumnType>> shapes, long memoryBytes, SpillFile.Disk disk) {
-        this.shapes = shapes;
+    public FolderBuffers(Both<List<ColumnType>> types, long memoryBytes, SpillFile.Disk disk) {
+        this.types = types;
         this.maxHeldBytes = Math.max(MIN_HELD_BYTES, memoryBytes / (3 * COPIES));
         this.file = new SpillFile(disk);
-        this.passing = new CopiedRows(shapes);
+        this.scratch = new CopiedRows(types);
     }
 
-    /** What it still takes of its memory while it is read back. */
+    /** The part of its memory that stays in use while the rows are read back. */
     public long replayBytes() {
         return COPIES * maxHeldBytes;
     }
 
-    /** Each left row beside the right row in the same place. */
+    /** Adds pairs: each left row with the right row at the same index. */
     void addPairs(int folder, Chunk left, Chunk right) {
         long bytes = bytesOf(left) + bytesOf(right);
         if (bytes > maxHeldBytes && left.rows() > 1) {
@@ -73,11 +73,11 @@ public final class FolderBuffers implements AutoCloseable {
         if (heldBytes + bytes > maxHeldBytes) {
             flush();
         }
-        heldPairs.computeIfAbsent(folder, first -> newHeldSlab()).addPairs(left, right);
+        heldPairs.computeIfAbsent(folder, first -> newHeldRows()).addPairs(left, right);
         heldBytes += bytes;
     }
 
-    /** Each left row beside every right row. */
+    /** Adds a product: each left row with every right row. */
     void addProduct(int folder, Chunk left, Chunk right) {
         long pairs = (long) left.rows() * right.rows();
         if (pairs < MIN_PRODUCT_PAIRS) {
@@ -89,12 +89,12 @@ public final class FolderBuffers implements AutoCloseable {
             addProduct(folder, left, firstHalf(right));
             addProduct(folder, left, secondHalf(right));
         } else {
-            passing.setProduct(left, right);
-            write(folder, passing);
+            scratch.setProduct(left, right);
+            write(folder, scratch);
         }
     }
 
-    /** Ends the adding, and returns the folders that have rows. */
+    /** Flushes the buffered rows, and returns the folders that have any. No rows may be added afterwards. */
     Set<Integer> seal() {
         flush();
         return latestLinks.keySet();
@@ -104,7 +104,7 @@ public final class FolderBuffers implements AutoCloseable {
         for (long at = latestLinks.get(folder); at != NO_LINK; ) {
             ByteBuffer record = ByteBuffer.wrap(file.read(at));
             at = record.getLong();
-            reader.accept(passing.unpack(record));
+            reader.accept(scratch.deserialize(record));
         }
     }
 
@@ -123,10 +123,9 @@ public final class FolderBuffers implements AutoCloseable {
         addPairs(folder, new Chunk(left.batch(), leftRows, 0, pairs), new Chunk(right.batch(), rightRows, 0, pairs));
     }
 
-    private CopiedRows newHeldSlab() {
-        heldBytes +=
-                (long) BUILDER_BYTES * (shapes.left().size() + shapes.right().size());
-        return new CopiedRows(shapes);
+    private CopiedRows newHeldRows() {
+        heldBytes += (long) BUILDER_BYTES * (types.left().size() + types.right().size());
+        return new CopiedRows(types);
     }
 
     private void flush() {
@@ -135,11 +134,12 @@ public final class FolderBuffers implements AutoCloseable {
         heldBytes = 0;
     }
 
-    private void write(int folder, CopiedRows slab) {
-        byte[] packed = slab.pack(packer);
+    private void write(int folder, CopiedRows rows) {
+        byte[] serialized = rows.serialize(serializer);
         long before = latestLinks.getOrDefault(folder, NO_LINK);
-        ByteBuffer record = ByteBuffer.allocate(Long.BYTES + packed.length);
-        latestLinks.put(folder, file.append(record.putLong(before).put(packed).array()));
+        ByteBuffer record = ByteBuffer.allocate(Long.BYTES + serialized.length);
+        latestLinks.put(
+                folder, file.append(record.putLong(before).put(serialized).array()));
     }
 
     private boolean isTooLarge(Chunk chunk) {
@@ -147,8 +147,8 @@ public final class FolderBuffers implements AutoCloseable {
     }
 
     private long bytesOf(Chunk chunk) {
-        long paddingBytes = (long) Long.BYTES
-                * Math.max(shapes.left().size(), shapes.right().size());
+        long paddingBytes =
+                (long) Long.BYTES * Math.max(types.left().size(), types.right().size());
         long bytes = 0;
         for (int i = chunk.from(); i < chunk.to(); i++) {
             int row = chunk.positions()[i];

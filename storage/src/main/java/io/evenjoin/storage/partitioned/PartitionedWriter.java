@@ -16,25 +16,27 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
- * Writes one attempt's pieces into a folder for each value of the partition columns. Each chunk of a tile is sorted by
- * its own side's values, which cuts the tile into smaller tiles that each belong in one folder; none is expanded.
+ * Writes one task attempt's output into a folder for each value of the partition columns. Each chunk of a tile is
+ * sorted by its own side's partition values. That cuts the tile into smaller tiles that each belong in one folder, and
+ * expands none.
  *
  * <pre>
  *                     site=a          site=b
  *                +---------------+--------------+
  *         day=1  | day=1/site=a  | day=1/site=b |
- *                +---------------+--------------+  --> spool --> one folder at a time --> writer
+ *                +---------------+--------------+  --> spill --> one folder at a time --> writer
  *         day=2  | day=2/site=a  | day=2/site=b |
  *                +---------------+--------------+
  * </pre>
  *
- * A writer takes tens of megabytes, and there may be thousands of folders. So the cut pieces wait in a {@link
- * FolderSpool}, and are written at the end: one writer is open at a time, and a folder gets one file from an attempt.
+ * <p>A Parquet writer takes tens of megabytes, and there may be thousands of folders. So the rows wait in
+ * {@link FolderBuffers} and are written at the end: one writer is open at a time, and an attempt adds one file to a
+ * folder.
  */
-@SuppressWarnings("NonApiType") // A receipt must be serialisable.
+@SuppressWarnings("NonApiType") // A task result must be serialisable.
 public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> {
     private final FolderIndex folders;
-    private final FolderBuffers spool;
+    private final FolderBuffers buffers;
     private final Supplier<OutputSink<ArrayList<DataFile>>> writers;
     private final Runnable stopIfKilled;
     private Optional<OutputSink<ArrayList<DataFile>>> open = Optional.empty();
@@ -42,39 +44,39 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     /** Items {@code [from, to)} of an order by folder. */
     private record Run(int folder, int from, int to) {}
 
-    /** Items {@code 0 .. count)} in the order of their folders, and otherwise as they were. */
+    /** The indexes of some items, stably sorted by folder. */
     private record Sorted(int[] items, List<Run> runs) {}
 
-    /** @param writers name no two files alike, whatever their folders */
+    /** @param writers the writers must give distinct names to all their files, across folders too */
     public PartitionedWriter(
             FolderIndex folders,
-            FolderBuffers spool,
+            FolderBuffers buffers,
             Supplier<OutputSink<ArrayList<DataFile>>> writers,
             Runnable stopIfKilled) {
         this.folders = folders;
-        this.spool = spool;
+        this.buffers = buffers;
         this.writers = writers;
         this.stopIfKilled = stopIfKilled;
     }
 
     @Override
-    public void accept(OutputBatch piece) {
-        if (piece instanceof Tile tile) {
-            cut(tile.left(), tile.right());
+    public void accept(OutputBatch output) {
+        if (output instanceof Tile tile) {
+            partition(tile.left(), tile.right());
         } else {
-            cut((RowPairs) piece);
+            partition((RowPairs) output);
         }
     }
 
     @Override
     public ArrayList<DataFile> finish() {
         ArrayList<DataFile> files = new ArrayList<>();
-        for (int folder : spool.seal()) {
+        for (int folder : buffers.seal()) {
             OutputSink<ArrayList<DataFile>> writer = writers.get();
             open = Optional.of(writer);
-            spool.replay(folder, piece -> {
+            buffers.replay(folder, output -> {
                 stopIfKilled.run();
-                writer.accept(piece);
+                writer.accept(output);
             });
             String path = folders.path(folder);
             writer.finish().forEach(file -> files.add(file.in(path)));
@@ -86,32 +88,32 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
 
     @Override
     public void close() {
-        try (spool) {
+        try (buffers) {
             open.ifPresent(OutputSink::close);
         }
     }
 
-    private void cut(RowPairs pairs) {
+    private void partition(RowPairs pairs) {
         Sorted sorted = sort(
                 pairs.count(),
                 row -> folders.of(pairs.left(), pairs.leftRows()[row], pairs.right(), pairs.rightRows()[row]));
         int[] leftRows = pick(pairs.leftRows(), 0, sorted);
         int[] rightRows = pick(pairs.rightRows(), 0, sorted);
         for (Run run : sorted.runs()) {
-            spool.addPairs(
+            buffers.addPairs(
                     run.folder(),
                     new Chunk(pairs.left(), leftRows, run.from(), run.to()),
                     new Chunk(pairs.right(), rightRows, run.from(), run.to()));
         }
     }
 
-    private void cut(Chunk left, Chunk right) {
+    private void partition(Chunk left, Chunk right) {
         List<Chunk> rightParts = parts(right, row -> folders.of(left.batch(), PADDING, right.batch(), row));
         for (Chunk leftPart : parts(left, row -> folders.of(left.batch(), row, right.batch(), PADDING))) {
             for (Chunk rightPart : rightParts) {
                 stopIfKilled.run();
                 int folder = folders.of(left.batch(), first(leftPart), right.batch(), first(rightPart));
-                spool.addProduct(folder, leftPart, rightPart);
+                buffers.addProduct(folder, leftPart, rightPart);
             }
         }
     }

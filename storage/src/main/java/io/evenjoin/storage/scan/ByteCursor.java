@@ -39,13 +39,13 @@ final class ByteCursor {
 
     /** Moves past some bytes, and returns where they start. */
     int advance(long length) {
-        MalformedFileException.unless(length >= 0 && length <= remaining(), "a page ends in the middle of its values");
+        MalformedFileException.check(length >= 0 && length <= remaining(), "a page ends in the middle of its values");
         int start = position;
         position += (int) length;
         return start;
     }
 
-    /** Moves past some bytes, and returns a copy that outlives this array's content. */
+    /** Moves past some bytes, and returns a copy of them that stays valid when the array is reused. */
     ByteCursor copy(int length) {
         int start = advance(length);
         ByteCursor copy = allocate(length);

@@ -1,6 +1,6 @@
 package io.evenjoin.storage.scan;
 
-/** A range of a byte array, packed into a long. Zero is an empty range, so a null needs no special case. */
+/** A range of a byte array, encoded in a long. Zero is an empty range, so a null needs no special case. */
 final class ByteRange {
     private ByteRange() {}
 
@@ -8,11 +8,11 @@ final class ByteRange {
         return (long) start << Integer.SIZE | length;
     }
 
-    static int start(long span) {
-        return (int) (span >>> Integer.SIZE);
+    static int start(long range) {
+        return (int) (range >>> Integer.SIZE);
     }
 
-    static int length(long span) {
-        return (int) span;
+    static int length(long range) {
+        return (int) range;
     }
 }

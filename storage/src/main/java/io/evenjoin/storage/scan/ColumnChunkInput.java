@@ -4,11 +4,11 @@ import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
 import java.io.InputStream;
 
-/** One column chunk's bytes, fetched in large reads. It is a stream for the sake of the page headers' parser. */
+/** One column chunk's bytes, fetched in large reads. It is a stream because the parser of page headers needs one. */
 @SuppressWarnings("InputStreamSlowMultibyteRead") // Headers are a few bytes long.
 final class ColumnChunkInput extends InputStream {
     private static final int READ_AHEAD_BYTES = 1 << 20;
-    /** After a skipped page, the next is likely to be skipped too, and only its header is wanted. */
+    /** The read-ahead after a skipped page: the next is likely to be skipped too, and only its header is needed. */
     private static final int HEADER_BYTES = 8 << 10;
 
     private InputParquetFile file;
@@ -20,8 +20,9 @@ final class ColumnChunkInput extends InputStream {
     private int limit;
 
     void open(InputParquetFile file, long start, long length) {
-        MalformedFileException.unless(
-                start >= 0 && length >= 0 && length <= file.lengthBytes() - start, "a column lies outside it");
+        MalformedFileException.check(
+                start >= 0 && length >= 0 && length <= file.lengthBytes() - start,
+                "a column chunk lies outside the file");
         this.file = file;
         nextFilePosition = start;
         unfetchedBytes = length;
@@ -36,13 +37,13 @@ final class ColumnChunkInput extends InputStream {
         return buffer[position++] & 0xff;
     }
 
-    /** The next bytes, which are valid until this is used again. */
+    /** Returns the next bytes, which are valid until the next call. */
     ByteCursor take(int length) {
         readAheadBytes = READ_AHEAD_BYTES;
         fetch(length);
         position += length;
         ByteCursor taken = new ByteCursor(buffer, position - length, position);
-        if (buffer.length > PageReader.GIANT_BYTES) {
+        if (buffer.length > PageReader.OVERSIZED_BYTES) {
             seek(position - limit);
             buffer = new byte[0];
         }
@@ -57,7 +58,7 @@ final class ColumnChunkInput extends InputStream {
         return limit - position + unfetchedBytes;
     }
 
-    void pass(int length) {
+    void skip(int length) {
         requireLeft(length);
         if (length <= limit - position) {
             position += length;
@@ -67,7 +68,7 @@ final class ColumnChunkInput extends InputStream {
         }
     }
 
-    /** Drops what is buffered, and moves the place to fetch from. */
+    /** Discards the buffer, and moves the file position. */
     private void seek(int distance) {
         nextFilePosition += distance;
         unfetchedBytes -= distance;
@@ -81,7 +82,7 @@ final class ColumnChunkInput extends InputStream {
         if (buffered < length) {
             int more = (int) Math.min(unfetchedBytes, Math.max(readAheadBytes, length - buffered + HEADER_BYTES));
             int needed = buffered + more + SLACK_BYTES;
-            byte[] target = needed <= buffer.length ? buffer : new byte[PageReader.roomFor(needed)];
+            byte[] target = needed <= buffer.length ? buffer : new byte[PageReader.capacityFor(needed)];
             System.arraycopy(buffer, position, target, 0, buffered);
             file.read(nextFilePosition, target, buffered, more);
             seek(more);
@@ -91,6 +92,6 @@ final class ColumnChunkInput extends InputStream {
     }
 
     private void requireLeft(int length) {
-        MalformedFileException.unless(length >= 0 && length <= remainingBytes(), "a column ends before its rows do");
+        MalformedFileException.check(length >= 0 && length <= remainingBytes(), "a column ends before its rows do");
     }
 }

@@ -3,7 +3,7 @@ package io.evenjoin.storage.scan;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Type;
 
-/** Tells from a footer how large a column chunk is once it is decoded. */
+/** Estimates a column chunk's decoded size from its metadata. */
 final class ColumnChunkSizes {
     private ColumnChunkSizes() {}
 
@@ -18,7 +18,9 @@ final class ColumnChunkSizes {
         return Math.max(chunk.getTotal_uncompressed_size(), chunk.getNum_values() * Integer.BYTES + valueBytes);
     }
 
-    /** A dictionary holds each value once. If the footer says how many it has, every row is taken to have their mean length. */
+    /**
+     * Estimates dictionary-encoded values as the mean length of an entry for each row. Zero without a distinct count.
+     */
     static long byDictionary(ColumnMetaData chunk) {
         if (!chunk.isSetDictionary_page_offset()
                 || !chunk.isSetStatistics()

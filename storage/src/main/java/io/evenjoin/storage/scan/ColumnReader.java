@@ -9,8 +9,8 @@ import io.evenjoin.core.batch.Words;
 import org.apache.parquet.format.RowGroup;
 
 /**
- * Reads one column a window at a time. A window lies within one page and takes a long for each row, however fat its
- * values are. Bytes are copied only when part of it is {@linkplain #take taken}.
+ * Reads one column, a window of rows at a time. A window lies within one page and takes a long for each row, however
+ * wide its values are. Bytes are copied only when part of the window is {@linkplain #take taken}.
  */
 final class ColumnReader {
     private final boolean holdsBytes;
@@ -43,13 +43,13 @@ final class ColumnReader {
                 file,
                 source.element(),
                 group.getColumns().get(source.chunkIndex()).getMeta_data());
-        turnPage(firstRow, rows);
+        nextPage(firstRow, rows);
     }
 
-    /** The most rows that the next window can have, when so many are still wanted from the row group. */
+    /** The most rows that the next window can have, when that many are still wanted from the row group. */
     int nextWindowRows(long rowsWanted) {
         if (leftInPage == 0) {
-            turnPage(0, rowsWanted);
+            nextPage(0, rowsWanted);
         }
         return values.limit(Math.min(leftInPage, window.length));
     }
@@ -65,7 +65,7 @@ final class ColumnReader {
         leftInPage -= rows;
     }
 
-    /** The bytes of the values in the window's rows {@code [from, to)}, unless they are numbers. */
+    /** The bytes of the values in the window's rows {@code [from, to)}. Zero for numbers. */
     long valueBytes(int from, int to) {
         long total = 0;
         for (int row = from; holdsBytes && row < to; row++) {
@@ -74,7 +74,7 @@ final class ColumnReader {
         return total;
     }
 
-    /** The window's rows {@code [from, to)}. Taking them spoils those before. */
+    /** Returns the window's rows {@code [from, to)} as a column. This overwrites the rows before them. */
     Column take(int from, int to) {
         int rows = to - from;
         if (from > 0) {
@@ -86,7 +86,7 @@ final class ColumnReader {
         }
         int needed = Math.toIntExact(valueBytes(0, rows) + SLACK_BYTES);
         if (needed > bytes.length) {
-            bytes = new byte[PageReader.roomFor(needed)];
+            bytes = new byte[PageReader.capacityFor(needed)];
         }
         copyValues(values.bytes(), window, rows, bytes, offsets);
         return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null);
@@ -97,17 +97,17 @@ final class ColumnReader {
         return pages.heldBytes() + windowBytes + bytes.length;
     }
 
-    private void turnPage(long rowsAhead, long rowsWanted) {
+    private void nextPage(long rowsAhead, long rowsWanted) {
         PageReader.Page page = pages.next(rowsAhead);
         levels = page.levels();
         values = conversion.decoder(page.values());
         leftInPage = page.rows();
-        int rowsAfterSkip = (int) (page.rowsPassed() + page.rows() - rowsAhead);
+        int rowsAfterSkip = (int) (page.rowsSkipped() + page.rows() - rowsAhead);
         while (leftInPage > rowsAfterSkip) {
             decode(values.limit(Math.min(leftInPage - rowsAfterSkip, window.length)));
         }
         int rowsKept = (int) Math.min(rowsWanted, leftInPage);
-        if (page.giant() && rowsKept < page.rows()) {
+        if (page.oversized() && rowsKept < page.rows()) {
             values = values.keepOnly(rowsKept);
         }
     }
@@ -121,11 +121,11 @@ final class ColumnReader {
             present += (int) levelWindow[row];
             levelBits |= levelWindow[row];
         }
-        MalformedFileException.unless(levelBits <= 1, "a flat column has a nested level");
+        MalformedFileException.check(levelBits <= 1, "a flat column has a nested level");
         return present;
     }
 
-    /** Moves the values to their rows, from the last, and zeroes the nulls. It has no branch to mispredict. */
+    /** Moves the values to their rows, last first, and zeroes the nulls. The loop has no branch to mispredict. */
     private static void spread(long[] window, int present, long[] levels, int rows) {
         int source = present;
         for (int row = rows - 1; row >= 0; row--) {
@@ -134,13 +134,13 @@ final class ColumnReader {
         }
     }
 
-    private static void copyValues(byte[] source, long[] spans, int rows, byte[] target, int[] offsets) {
+    private static void copyValues(byte[] source, long[] ranges, int rows, byte[] target, int[] offsets) {
         int end = 0;
         for (int row = 0; row < rows; row++) {
-            int start = ByteRange.start(spans[row]);
-            int length = ByteRange.length(spans[row]);
+            int start = ByteRange.start(ranges[row]);
+            int length = ByteRange.length(ranges[row]);
             if (length <= 3 * Long.BYTES) {
-                // What this copies too much, the next value overwrites.
+                // Copies whole words. The next value overwrites the extra bytes.
                 Words.put(target, end, Words.get(source, start));
                 Words.put(target, end + Long.BYTES, Words.get(source, start + Long.BYTES));
                 Words.put(target, end + 2 * Long.BYTES, Words.get(source, start + 2 * Long.BYTES));

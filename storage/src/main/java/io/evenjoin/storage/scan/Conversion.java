@@ -2,7 +2,7 @@ package io.evenjoin.storage.scan;
 
 import io.evenjoin.core.batch.Words;
 
-/** From a decoded value to what a batch holds. */
+/** Converts a decoded Parquet value to the form that a column batch holds. */
 enum Conversion {
     NONE,
     UNSIGNED_INT,
@@ -45,16 +45,16 @@ enum Conversion {
         return (julianDay - JULIAN_DAY_OF_1970) * MICROS_PER_DAY + Words.get(bytes, at) / 1000;
     }
 
-    private static long bigEndian(byte[] bytes, long span) {
-        MalformedFileException.unless(ByteRange.length(span) <= Long.BYTES, "a decimal has more digits than its type");
-        return Long.reverseBytes(Words.get(bytes, ByteRange.start(span)))
-                >> (Long.SIZE - Byte.SIZE * ByteRange.length(span));
+    private static long bigEndian(byte[] bytes, long range) {
+        MalformedFileException.check(ByteRange.length(range) <= Long.BYTES, "a decimal has more digits than its type");
+        return Long.reverseBytes(Words.get(bytes, ByteRange.start(range)))
+                >> (Long.SIZE - Byte.SIZE * ByteRange.length(range));
     }
 
-    private static long shortest(byte[] bytes, long span) {
-        MalformedFileException.unless(ByteRange.length(span) > 0, "a decimal has no bytes");
-        int start = ByteRange.start(span);
-        int end = start + ByteRange.length(span);
+    private static long shortest(byte[] bytes, long range) {
+        MalformedFileException.check(ByteRange.length(range) > 0, "a decimal has no bytes");
+        int start = ByteRange.start(range);
+        int end = start + ByteRange.length(range);
         while (end - start > 1 && bytes[start] == bytes[start + 1] >> 7) {
             start++;
         }

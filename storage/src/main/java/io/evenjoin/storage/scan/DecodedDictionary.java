@@ -2,12 +2,12 @@ package io.evenjoin.storage.scan;
 
 import org.apache.parquet.format.SchemaElement;
 
-/** A column chunk's distinct values: numbers, or spans of the bytes. */
+/** A column chunk's dictionary page. Each entry is a number, or a {@link ByteRange} of {@code bytes}. */
 record DecodedDictionary(long[] entries, byte[] bytes) {
     static final DecodedDictionary NONE = new DecodedDictionary(new long[0], new byte[0]);
 
     static DecodedDictionary read(SchemaElement column, ByteCursor page, int count) {
-        MalformedFileException.unless(
+        MalformedFileException.check(
                 count <= (long) page.remaining() * Byte.SIZE, "a dictionary is shorter than its header says");
         long[] entries = new long[count];
         new PlainDecoder(column, page).read(entries, count);

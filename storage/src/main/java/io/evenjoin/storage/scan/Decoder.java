@@ -4,7 +4,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
-/** One page's values that are not null, in order. */
+/** Decodes one page's non-null values, in order. */
 interface Decoder {
     static Decoder of(
             Encoding encoding, SchemaElement column, ByteCursor page, int rows, DecodedDictionary dictionary) {
@@ -21,10 +21,10 @@ interface Decoder {
         };
     }
 
-    /** Fills the start of the array with numbers, or with spans of {@link #bytes()}. */
+    /** Fills the start of the array with numbers, or with a {@link ByteRange} of {@link #bytes()} for each value. */
     void read(long[] values, int count);
 
-    /** What the spans of the latest {@link #read} point into. */
+    /** The array to which the byte ranges of the latest {@link #read} refer. */
     default byte[] bytes() {
         throw new MalformedFileException("a column of bytes is encoded as numbers");
     }
@@ -34,7 +34,7 @@ interface Decoder {
         return count;
     }
 
-    /** A decoder for no more than the next values, which may let go of the rest of the page. */
+    /** Returns a decoder for only the next {@code count} values, so that the rest of the page can be freed. */
     default Decoder keepOnly(int count) {
         return this;
     }

@@ -9,7 +9,7 @@ import org.apache.parquet.hadoop.CodecFactory;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.xerial.snappy.Snappy;
 
-/** One task's codecs. The two common ones work from array to array, with no stream in between. */
+/** Decompresses one task's pages. Zstd and Snappy work from array to array, with no stream in between. */
 final class Decompressor implements AutoCloseable {
     private final Configuration hadoop;
     private ZstdDecompressCtx zstd;
@@ -19,13 +19,15 @@ final class Decompressor implements AutoCloseable {
         this.hadoop = hadoop;
     }
 
-    /** Spark ships no code for these. Its own reader will find the user's, or say that there is none. */
+    /**
+     * Whether Spark ships without this codec. Such files go to Spark's reader, which finds the user's codec or fails.
+     */
     static boolean needsPlugIn(CompressionCodec codec) {
         return codec == CompressionCodec.LZO || codec == CompressionCodec.BROTLI;
     }
 
-    /** The most that so many bytes can stand for, given each format's best ratio. */
-    static long mostBytes(CompressionCodec codec, long compressedBytes) {
+    /** The largest possible uncompressed size, given each codec's best ratio. */
+    static long maxBytes(CompressionCodec codec, long compressedBytes) {
         return switch (codec) {
             case UNCOMPRESSED -> compressedBytes;
             case SNAPPY, LZ4, LZ4_RAW -> compressedBytes * 256;
@@ -38,14 +40,14 @@ final class Decompressor implements AutoCloseable {
         CompressionCodec codec =
                 stated == CompressionCodec.LZ4 && !isFramed(source.fork(), length) ? CompressionCodec.LZ4_RAW : stated;
         // Hadoop's framing starts with two lengths, and its code allocates whatever the second says.
-        MalformedFileException.unless(
+        MalformedFileException.check(
                 codec != CompressionCodec.LZ4 || length == 0 || firstBlockFits(source.fork()),
                 "a page is not framed as its codec requires");
         try {
             int actual = length == 0
                     ? 0
                     : decompress(codec, source.bytes(), source.position(), source.remaining(), target, length);
-            MalformedFileException.unless(actual == length, "a page is not as long as its header says");
+            MalformedFileException.check(actual == length, "a page is not as long as its header says");
         } catch (IOException failure) {
             throw new MalformedFileException("a page cannot be decompressed", failure);
         }
@@ -75,8 +77,9 @@ final class Decompressor implements AutoCloseable {
     }
 
     /**
-     * Under the name LZ4, fastparquet and early Arrow write bare blocks, and parquet-java puts Hadoop's frame around them.
-     * A frame starts with the length of some of the page. A bare block's first byte is at least 16, which would make that 256 MiB.
+     * Whether an LZ4 page has Hadoop's framing, as parquet-java writes it. Fastparquet and early Arrow write raw LZ4
+     * blocks under the same codec name. The framing starts with a length of at most the page's. A raw block's first
+     * byte is at least 16, which would make that length 256 MiB.
      */
     private static boolean isFramed(ByteCursor page, int length) {
         return page.remaining() >= 2 * Integer.BYTES

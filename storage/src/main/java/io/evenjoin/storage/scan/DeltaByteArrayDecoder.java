@@ -4,9 +4,12 @@ import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
 import java.util.Arrays;
 
-/** Each value as the length of the prefix that it shares with the one before, and the rest of its bytes. */
+/**
+ * Decodes DELTA_BYTE_ARRAY: for each value, the length of the prefix that it shares with the previous one, and its
+ * suffix.
+ */
 final class DeltaByteArrayDecoder implements Decoder {
-    /** A small page can stand for many copies of one huge prefix. */
+    /** Bounds one read, because a small page can expand to many copies of a very long prefix. */
     private static final int MAX_PREFIX_BYTES_AT_ONCE = 16 << 20;
 
     private final DeltaDecoder prefixLengths;
@@ -27,7 +30,7 @@ final class DeltaByteArrayDecoder implements Decoder {
         for (int i = 0; i < count; i++) {
             int prefix = (int) prefixLengths.next();
             long suffix = suffixes.next();
-            MalformedFileException.unless(
+            MalformedFileException.check(
                     prefix <= ByteRange.length(previous), "a prefix is longer than the value before it");
             int length = prefix + ByteRange.length(suffix);
             if (end + length + SLACK_BYTES > bytes.length) {

@@ -3,11 +3,11 @@ package io.evenjoin.storage.scan;
 import io.evenjoin.core.batch.Words;
 
 /**
- * Numbers as the differences between neighbours.
+ * Decodes DELTA_BINARY_PACKED, which stores numbers as the differences between neighbours.
  *
  * <pre>
  *   header:  values in a block, miniblocks in a block, values in all, first value
- *   block:   least difference, a width for each miniblock, the miniblocks' packed (difference - least difference)
+ *   block:   min delta, a bit width for each miniblock, the miniblocks' bit-packed (delta - min delta)
  * </pre>
  */
 final class DeltaDecoder implements Decoder {
@@ -18,20 +18,20 @@ final class DeltaDecoder implements Decoder {
     private final int total;
     private int valuesRead;
     private long value;
-    private long leastDelta;
+    private long minDelta;
     private int widthsAt;
     private int miniblocksLeft;
     private int leftInMiniblock;
     private int widthBits;
     private long nextBit;
 
-    /** Sums wrap around in the column's own number of bits. */
+    /** @param valueBits the width of the column's type, at which sums wrap around */
     DeltaDecoder(ByteCursor input, int valueBits) {
         this.input = input;
         unusedBits = Long.SIZE - valueBits;
         int blockValues = Math.toIntExact(input.readVarint());
         miniblocks = Math.toIntExact(input.readVarint());
-        MalformedFileException.unless(miniblocks > 0 && blockValues >= miniblocks, "a block of differences is empty");
+        MalformedFileException.check(miniblocks > 0 && blockValues >= miniblocks, "a block of deltas is empty");
         miniblockValues = blockValues / miniblocks;
         total = Math.toIntExact(input.readVarint());
         value = input.readZigZag();
@@ -54,7 +54,9 @@ final class DeltaDecoder implements Decoder {
         }
     }
 
-    /** Reads all that is left, up to a page's rows: a few bytes can claim billions of values. */
+    /**
+     * The largest remaining value. Reads no more than a page's rows, because a few bytes can claim billions of values.
+     */
     long largest(int rows) {
         long largest = 0;
         while (valuesRead < Math.min(total, rows)) {
@@ -64,12 +66,12 @@ final class DeltaDecoder implements Decoder {
     }
 
     long next() {
-        MalformedFileException.unless(valuesRead < total, "a page has too few differences");
+        MalformedFileException.check(valuesRead < total, "a page has too few deltas");
         if (valuesRead > 0) {
             if (leftInMiniblock == 0) {
                 startMiniblock(total - valuesRead);
             }
-            value += leastDelta + nextPacked();
+            value += minDelta + nextPacked();
             leftInMiniblock--;
         }
         valuesRead++;
@@ -78,12 +80,12 @@ final class DeltaDecoder implements Decoder {
 
     private void startMiniblock(long valuesLeft) {
         if (miniblocksLeft == 0) {
-            leastDelta = input.readZigZag();
+            minDelta = input.readZigZag();
             widthsAt = input.advance(miniblocks);
             miniblocksLeft = miniblocks;
         }
         widthBits = input.bytes()[widthsAt + miniblocks - miniblocksLeft--];
-        MalformedFileException.unless(widthBits >= 0 && widthBits <= Long.SIZE, "differences are wider than 64 bits");
+        MalformedFileException.check(widthBits >= 0 && widthBits <= Long.SIZE, "deltas are wider than 64 bits");
         // Some writers leave out the padding of a page's last miniblock.
         long usedBytes = (Math.min(valuesLeft, miniblockValues) * widthBits + 7) / Byte.SIZE;
         long paddedBytes = (long) miniblockValues * widthBits / Byte.SIZE;

@@ -1,6 +1,6 @@
 package io.evenjoin.storage.scan;
 
-/** All values' lengths as differences, then all their bytes. */
+/** Decodes DELTA_LENGTH_BYTE_ARRAY: all values' lengths, delta-encoded, and then all their bytes. */
 final class DeltaLengthDecoder implements Decoder {
     private final DeltaDecoder lengths;
     private final ByteCursor page;

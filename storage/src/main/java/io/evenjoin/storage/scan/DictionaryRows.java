@@ -11,11 +11,11 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 
 /**
- * Measures the rows of a chunk whose dictionary has long values. Its pages hold only their numbers, and so say nothing of
- * which rows are the wide ones. This decodes the chunk on the driver, so it has a limit for all of a table's chunks together.
+ * Measures the row widths of a column chunk whose dictionary has long values. Its pages hold only ids, and so do not
+ * show which rows are wide. This decodes the chunk on the driver, so all of a table's chunks share one limit of bytes.
  */
 public final class DictionaryRows {
-    /** Shorter values cannot make a few rows much heavier than the rest. */
+    /** Shorter values cannot make a few rows much wider than the rest. */
     private static final int MIN_MEAN_LENGTH = 128;
 
     private static final int WINDOW_ROWS = 256;
@@ -23,13 +23,13 @@ public final class DictionaryRows {
     private final AtomicLong bytesLeft;
     private final Configuration hadoop;
 
-    /** @param maxBytes the most that it may decompress */
+    /** @param maxBytes the most bytes to decompress */
     public DictionaryRows(long maxBytes, Configuration hadoop) {
         bytesLeft = new AtomicLong(maxBytes);
         this.hadoop = hadoop;
     }
 
-    /** The size of each few rows, or nothing if the chunk is not of that kind or the limit is reached. */
+    /** The size of each window of rows. Empty if the chunk has no such dictionary, or the limit is reached. */
     List<Volume> sizes(InputParquetFile file, Footer footer, RowGroup group, ColumnMetaData chunk) {
         if (ColumnChunkSizes.byDictionary(chunk) < MIN_MEAN_LENGTH * group.getNum_rows()
                 || bytesLeft.addAndGet(-chunk.getTotal_uncompressed_size()) < 0) {

@@ -22,10 +22,10 @@ import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
-/** What a file says about itself. */
+/** A Parquet file's footer, checked for consistency. */
 public final class Footer {
     private final FileMetaData metadata;
-    private final Map<String, List<Field>> fieldsByFoldedName = new HashMap<>();
+    private final Map<String, List<Field>> fieldsByLowerCaseName = new HashMap<>();
 
     /** A top-level field, and the index of its first column chunk in each row group. */
     private record Field(SchemaElement element, int chunkIndex) {}
@@ -35,20 +35,20 @@ public final class Footer {
 
     Footer(FileMetaData metadata) {
         this.metadata = metadata;
-        MalformedFileException.unless(
+        MalformedFileException.check(
                 metadata.getRow_groups().stream().allMatch(group -> group.getNum_rows() >= 0),
                 "a row group has a negative number of rows");
         // Some old writers leave the total at 0.
         long rows = Arrays.stream(rowGroupRows()).reduce(0, Math::addExact);
-        MalformedFileException.unless(
+        MalformedFileException.check(
                 metadata.getNum_rows() == rows || metadata.getNum_rows() == 0,
                 "its row groups do not add up to its rows");
         int leaves = 0;
         int descendantsLeft = 0;
         for (SchemaElement element : metadata.getSchema().subList(1, metadata.getSchemaSize())) {
             if (descendantsLeft == 0) {
-                fieldsByFoldedName
-                        .computeIfAbsent(fold(element.getName()), unused -> new ArrayList<>())
+                fieldsByLowerCaseName
+                        .computeIfAbsent(lowerCase(element.getName()), unused -> new ArrayList<>())
                         .add(new Field(element, leaves));
             } else {
                 descendantsLeft--;
@@ -73,25 +73,25 @@ public final class Footer {
     }
 
     static Stream<ColumnChunk> chunks(RowGroup group, Collection<String> names) {
-        Set<String> folded = names.stream().map(Footer::fold).collect(toSet());
+        Set<String> lowerCaseNames = names.stream().map(Footer::lowerCase).collect(toSet());
         return group.getColumns().stream()
                 .filter(ColumnChunk::isSetMeta_data)
                 .filter(chunk -> chunk.getMeta_data().getPath_in_schema().stream()
                         .limit(1)
-                        .map(Footer::fold)
-                        .anyMatch(folded::contains));
+                        .map(Footer::lowerCase)
+                        .anyMatch(lowerCaseNames::contains));
     }
 
     /** Whether its top-level fields have exactly these names. */
     public boolean hasFields(Set<String> names) {
-        return fieldsByFoldedName.values().stream()
+        return fieldsByLowerCaseName.values().stream()
                 .flatMap(List::stream)
                 .map(field -> field.element().getName())
                 .collect(toSet())
                 .equals(names);
     }
 
-    /** The writer's value for a key. */
+    /** A value of the file's key-value metadata. */
     public Optional<String> property(String key) {
         List<KeyValue> properties = metadata.isSetKey_value_metadata() ? metadata.getKey_value_metadata() : List.of();
         return properties.stream()
@@ -101,7 +101,7 @@ public final class Footer {
     }
 
     /** Whether fastparquet compressed it with LZ4, in a way that parquet-java cannot read. */
-    boolean hasBareLz4() {
+    boolean hasRawLz4() {
         return String.valueOf(metadata.getCreated_by()).startsWith("fastparquet")
                 && rowGroups().stream()
                         .flatMap(group -> group.getColumns().stream())
@@ -115,32 +115,37 @@ public final class Footer {
                 .isPresent();
     }
 
-    /** As parquet-java works them out: given a range of bytes, it reads the row groups whose middles lie in it. */
-    LongSummaryStatistics rowGroupMidpoints(RowRange slice) {
-        LongSummaryStatistics middles = new LongSummaryStatistics();
+    /**
+     * The byte midpoints of the row groups that hold a row range, computed as parquet-java does. Given a byte range,
+     * that reader selects the row groups whose midpoints lie in it.
+     */
+    LongSummaryStatistics rowGroupMidpoints(RowRange range) {
+        LongSummaryStatistics midpoints = new LongSummaryStatistics();
         long firstRow = 0;
         for (RowGroup group : rowGroups()) {
             if (group.getNum_rows() > 0
-                    && firstRow < slice.toRow()
-                    && firstRow + group.getNum_rows() > slice.fromRow()) {
-                middles.accept(middleOf(group));
+                    && firstRow < range.toRow()
+                    && firstRow + group.getNum_rows() > range.fromRow()) {
+                midpoints.accept(midpointOf(group));
             }
             firstRow += group.getNum_rows();
         }
-        return middles;
+        return midpoints;
     }
 
     List<RowGroup> rowGroups() {
         return metadata.getRow_groups();
     }
 
-    /** Names that differ only in case are left to a reader that knows the session's rules. */
+    /**
+     * Finds a column in the file. Empty if several names differ only in case: Spark's reader knows the session's rules.
+     */
     Optional<Source> source(ScanColumn column) {
-        List<Field> namesakes = fieldsByFoldedName.getOrDefault(fold(column.name()), List.of());
-        if (namesakes.size() != 1) {
+        List<Field> matches = fieldsByLowerCaseName.getOrDefault(lowerCase(column.name()), List.of());
+        if (matches.size() != 1) {
             return Optional.empty();
         }
-        SchemaElement element = namesakes.get(0).element();
+        SchemaElement element = matches.get(0).element();
         if (!element.getName().equals(column.name())
                 || !element.isSetType()
                 || !element.isSetRepetition_type()
@@ -148,7 +153,7 @@ public final class Footer {
             return Optional.empty();
         }
         return column.conversionFrom(element)
-                .map(conversion -> new Source(element, namesakes.get(0).chunkIndex(), conversion));
+                .map(conversion -> new Source(element, matches.get(0).chunkIndex(), conversion));
     }
 
     private static boolean isReadable(RowGroup group, Source source) {
@@ -161,17 +166,17 @@ public final class Footer {
                 .equals(List.of(source.element().getName()))) {
             return false;
         }
-        MalformedFileException.unless(
+        MalformedFileException.check(
                 chunk.getMeta_data().getType() == source.element().getType(), "its footer's types disagree");
         // The footer has no checksum, and a count that is too small would drop rows unnoticed.
-        MalformedFileException.unless(
+        MalformedFileException.check(
                 chunk.getMeta_data().getNum_values() == group.getNum_rows(), "its footer's counts disagree");
         // An encoding newer than the library is parsed as null.
         return !Decompressor.needsPlugIn(chunk.getMeta_data().getCodec())
                 && !chunk.getMeta_data().getEncodings().contains(null);
     }
 
-    private static long middleOf(RowGroup group) {
+    private static long midpointOf(RowGroup group) {
         ColumnMetaData first = group.getColumns().get(0).getMeta_data();
         long start = first.isSetDictionary_page_offset()
                 ? Math.min(first.getDictionary_page_offset(), first.getData_page_offset())
@@ -184,7 +189,7 @@ public final class Footer {
         return start + bytes / 2;
     }
 
-    private static String fold(String name) {
+    private static String lowerCase(String name) {
         return name.toLowerCase(Locale.ROOT);
     }
 }

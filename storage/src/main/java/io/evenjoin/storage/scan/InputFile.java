@@ -7,7 +7,7 @@ import java.net.URI;
 /**
  * A Parquet file, with the length that it had when its folder was listed.
  *
- * @param version the only one that may be read, or null for a file that never changes
+ * @param version the only version that may be read, or null for a file that never changes
  */
 public record InputFile(URI path, long lengthBytes, FileVersion version) implements Serializable {
     public InputFile(URI path, long lengthBytes) {

@@ -22,8 +22,8 @@ import org.apache.hadoop.fs.Path;
 import org.apache.parquet.format.FileMetaData;
 
 /**
- * An open input file. A failure to get its bytes is an {@link UncheckedIOException}, and may pass if tried again. Any
- * other failure means that the bytes are wrong.
+ * An open Parquet input file. A failed read is an {@link UncheckedIOException}, and may succeed on a retry. Any other
+ * failure means that the file's content is wrong.
  */
 public final class InputParquetFile implements AutoCloseable {
     private static final String MAGIC = "PAR1";
@@ -46,32 +46,35 @@ public final class InputParquetFile implements AutoCloseable {
         }
     }
 
-    /** Asks something of a file's footer. There is no answer if the footer is encrypted. */
+    /** Opens a file and applies a function to its footer. Empty if the footer is encrypted. */
     public static <T> Optional<T> inspect(
-            InputFile file, Configuration hadoop, Function<Footer, Optional<T>> question) {
-        return inspect(file, hadoop, (open, footer) -> question.apply(footer));
+            InputFile file, Configuration hadoop, Function<Footer, Optional<T>> function) {
+        return inspect(file, hadoop, (open, footer) -> function.apply(footer));
     }
 
     static <T> Optional<T> inspect(
-            InputFile file, Configuration hadoop, BiFunction<InputParquetFile, Footer, Optional<T>> question) {
+            InputFile file, Configuration hadoop, BiFunction<InputParquetFile, Footer, Optional<T>> function) {
         try (InputParquetFile open = new InputParquetFile(file, hadoop)) {
             try {
-                return open.footer().flatMap(footer -> question.apply(open, footer));
+                return open.footer().flatMap(footer -> function.apply(open, footer));
             } catch (RuntimeException failure) {
                 throw open.explain(failure);
             }
         }
     }
 
-    /** The positions by which another reader is asked for the row groups that hold a slice. */
-    public static LongSummaryStatistics rowGroupMidpoints(RowRange slice, Configuration hadoop) {
-        return inspect(slice.file(), hadoop, footer -> Optional.of(footer.rowGroupMidpoints(slice)))
+    /** The byte positions by which Spark's reader selects the row groups that hold a row range. */
+    public static LongSummaryStatistics rowGroupMidpoints(RowRange range, Configuration hadoop) {
+        return inspect(range.file(), hadoop, footer -> Optional.of(footer.rowGroupMidpoints(range)))
                 .orElseThrow();
     }
 
-    /** After Spark's reader has failed on a file: throws if that is no fault of the file's. */
+    /**
+     * Called after Spark's reader has failed on a file. Throws a clear error if the file is valid but Spark cannot read
+     * it.
+     */
     public static void explainFailureOfSpark(InputFile file, Configuration hadoop) {
-        if (inspect(file, hadoop, footer -> Optional.of(footer.hasBareLz4())).orElse(false)) {
+        if (inspect(file, hadoop, footer -> Optional.of(footer.hasRawLz4())).orElse(false)) {
             throw new EvenJoinException(
                     ErrorCode.UNREADABLE_COLUMN,
                     file.path()
@@ -80,10 +83,10 @@ public final class InputParquetFile implements AutoCloseable {
         }
     }
 
-    /** The version is checked with the file open, or another could take its name in between. */
+    /** Reads the footer. The version is checked after opening, or another file could take the name in between. */
     Optional<Footer> footer() {
         requireUnchanged();
-        MalformedFileException.unless(
+        MalformedFileException.check(
                 file.lengthBytes() >= MAGIC.length() + TAIL_BYTES, "it is too short to be Parquet");
         ByteCursor tail = ByteCursor.allocate(TAIL_BYTES);
         read(file.lengthBytes() - TAIL_BYTES, tail.bytes(), 0, TAIL_BYTES);
@@ -92,8 +95,8 @@ public final class InputParquetFile implements AutoCloseable {
         if (magic.equals(ENCRYPTED_MAGIC)) {
             return Optional.empty();
         }
-        MalformedFileException.unless(magic.equals(MAGIC), "it does not end as Parquet files do");
-        MalformedFileException.unless(
+        MalformedFileException.check(magic.equals(MAGIC), "it does not end as Parquet files do");
+        MalformedFileException.check(
                 length > 0 && length <= file.lengthBytes() - TAIL_BYTES, "its footer is longer than it is");
         byte[] footer = new byte[length];
         read(file.lengthBytes() - TAIL_BYTES - length, footer, 0, length);
@@ -143,7 +146,7 @@ public final class InputParquetFile implements AutoCloseable {
         }
         if (failure instanceof FileNotFoundException) {
             requireUnchanged();
-            // Java says this of a file that is there too, as when the process has too many open.
+            // Java also throws this for a file that exists, such as when the process has too many open files.
             return file.version() == null ? changed(failure) : new UncheckedIOException(failure);
         }
         return new UncheckedIOException(failure);

@@ -1,6 +1,6 @@
 package io.evenjoin.storage.scan;
 
-/** A file breaks the format. {@link InputParquetFile#explain} turns this into the user's error. */
+/** A file violates the Parquet format. {@link InputParquetFile#explain} turns this into an error for the user. */
 final class MalformedFileException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -12,7 +12,7 @@ final class MalformedFileException extends RuntimeException {
         super(problem, cause);
     }
 
-    static void unless(boolean condition, String problem) {
+    static void check(boolean condition, String problem) {
         if (!condition) {
             throw new MalformedFileException(problem);
         }

@@ -16,10 +16,10 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
 
-/** The data pages of one column, a chunk at a time, in buffers that are used again for the next page. */
+/** Reads the pages of one column, a column chunk at a time. Its buffers are reused for the next page. */
 final class PageReader {
-    /** No buffer larger than this is kept: some writers make pages of 100 MB, and a table may have many columns. */
-    static final int GIANT_BYTES = 8 << 20;
+    /** Larger buffers are not reused: some writers make pages of 100 MB, and a table may have many columns. */
+    static final int OVERSIZED_BYTES = 8 << 20;
 
     private final Decompressor decompressor;
     private final ColumnChunkInput input = new ColumnChunkInput();
@@ -28,20 +28,20 @@ final class PageReader {
     private DecodedDictionary dictionary;
     private long rowsLeft;
     private byte[] buffer = new byte[0];
-    private int giantPageBytes;
+    private int oversizedPageBytes;
 
     /**
-     * @param rowsPassed the rows of the pages before this one that were not read
+     * @param rowsSkipped the rows of the pages before this one that were not read
      * @param levels 1 for each value and 0 for each null, or {@code null} in a column that allows no nulls
      */
-    record Page(long rowsPassed, int rows, RleBitPackingDecoder levels, Decoder values, boolean giant) {}
+    record Page(long rowsSkipped, int rows, RleBitPackingDecoder levels, Decoder values, boolean oversized) {}
 
     PageReader(Decompressor decompressor) {
         this.decompressor = decompressor;
     }
 
-    static int roomFor(int bytes) {
-        return bytes > GIANT_BYTES ? bytes : Math.min(GIANT_BYTES, bytes + bytes / 8);
+    static int capacityFor(int bytes) {
+        return bytes > OVERSIZED_BYTES ? bytes : Math.min(OVERSIZED_BYTES, bytes + bytes / 8);
     }
 
     void open(InputParquetFile file, SchemaElement column, ColumnMetaData chunk) {
@@ -57,26 +57,28 @@ final class PageReader {
                 chunk.getTotal_compressed_size());
     }
 
-    /** Returns the page that holds the row this many rows ahead. Those before it are not even fetched. */
+    /**
+     * Returns the page that holds the row this many rows ahead. The pages before it are skipped without being fetched.
+     */
     Page next(long rowsAhead) {
-        long rowsPassed = 0;
+        long rowsSkipped = 0;
         while (true) {
             PageHeader header = nextHeader();
             int rows = takeRows(header);
             if (header.getType() == PageType.DICTIONARY_PAGE) {
                 readDictionary(header);
-            } else if (rowsPassed + rows <= rowsAhead) {
-                input.pass(header.getCompressed_page_size());
-                rowsPassed += rows;
+            } else if (rowsSkipped + rows <= rowsAhead) {
+                input.skip(header.getCompressed_page_size());
+                rowsSkipped += rows;
             } else {
                 return header.getType() == PageType.DATA_PAGE
-                        ? version1(header, rowsPassed)
-                        : version2(header, rowsPassed);
+                        ? version1(header, rowsSkipped)
+                        : version2(header, rowsSkipped);
             }
         }
     }
 
-    /** Passes over the rest of the chunk, and tells the rows and the uncompressed size of each data page. */
+    /** Skips the rest of the column chunk, and returns the rows and uncompressed size of each data page. */
     List<Volume> sizes() {
         List<Volume> sizes = new ArrayList<>();
         while (rowsLeft > 0) {
@@ -85,7 +87,7 @@ final class PageReader {
             if (rows > 0) {
                 sizes.add(new Volume(rows, header.getUncompressed_page_size()));
             }
-            input.pass(header.getCompressed_page_size());
+            input.skip(header.getCompressed_page_size());
         }
         return sizes;
     }
@@ -94,7 +96,7 @@ final class PageReader {
     long heldBytes() {
         return input.heldBytes()
                 + buffer.length
-                + giantPageBytes
+                + oversizedPageBytes
                 + dictionary.bytes().length
                 + (long) Long.BYTES * dictionary.entries().length;
     }
@@ -102,18 +104,18 @@ final class PageReader {
     private PageHeader nextHeader() {
         PageHeader header = Thrift.read(new PageHeader(), input, input.remainingBytes(), "a page's header");
         int length = header.getUncompressed_page_size();
-        long mostBytes = Math.min(
+        long maxBytes = Math.min(
                 chunk.getTotal_uncompressed_size(),
-                Decompressor.mostBytes(chunk.getCodec(), header.getCompressed_page_size()));
-        MalformedFileException.unless(
-                length >= 0 && length <= Math.max(GIANT_BYTES, mostBytes), "a page is larger than it can be");
+                Decompressor.maxBytes(chunk.getCodec(), header.getCompressed_page_size()));
+        MalformedFileException.check(
+                length >= 0 && length <= Math.max(OVERSIZED_BYTES, maxBytes), "a page is larger than it can be");
         return header;
     }
 
     private int takeRows(PageHeader header) {
         int rows = rows(header);
         // No checksum covers a header, and a count that is too large would shift all later values to other rows.
-        MalformedFileException.unless(rows >= 0 && rows <= rowsLeft, "its pages and its footer count different rows");
+        MalformedFileException.check(rows >= 0 && rows <= rowsLeft, "its pages and its footer count different rows");
         rowsLeft -= rows;
         return rows;
     }
@@ -133,18 +135,21 @@ final class PageReader {
                 column, page, header.getDictionary_page_header().getNum_values());
     }
 
-    /** The levels are compressed together with the values, and start with their length. */
-    private Page version1(PageHeader header, long rowsPassed) {
+    /**
+     * Reads a version 1 data page, whose levels are compressed together with the values and start with their length.
+     */
+    private Page version1(PageHeader header, long rowsSkipped) {
         DataPageHeader data = header.getData_page_header();
         ByteCursor page = decompress(chunk.getCodec(), body(header), header.getUncompressed_page_size());
-        MalformedFileException.unless(
-                !allowsNulls() || data.getDefinition_level_encoding() == Encoding.RLE, "its levels are not runs");
+        MalformedFileException.check(
+                !allowsNulls() || data.getDefinition_level_encoding() == Encoding.RLE,
+                "its definition levels are not RLE-encoded");
         ByteCursor levels = page.copy(allowsNulls() ? page.readInt() : 0);
-        return page(header, rowsPassed, levels, data.getEncoding(), page);
+        return page(header, rowsSkipped, levels, data.getEncoding(), page);
     }
 
-    /** The levels come first, uncompressed. */
-    private Page version2(PageHeader header, long rowsPassed) {
+    /** Reads a version 2 data page, whose levels come first and are not compressed. */
+    private Page version2(PageHeader header, long rowsSkipped) {
         DataPageHeaderV2 data = header.getData_page_header_v2();
         ByteCursor body = body(header);
         body.advance(data.getRepetition_levels_byte_length());
@@ -152,19 +157,19 @@ final class PageReader {
         int length = header.getUncompressed_page_size() - data.getRepetition_levels_byte_length() - levels.remaining();
         ByteCursor values =
                 decompress(data.isIs_compressed() ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED, body, length);
-        return page(header, rowsPassed, levels, data.getEncoding(), values);
+        return page(header, rowsSkipped, levels, data.getEncoding(), values);
     }
 
-    private Page page(PageHeader header, long rowsPassed, ByteCursor levels, Encoding encoding, ByteCursor values) {
+    private Page page(PageHeader header, long rowsSkipped, ByteCursor levels, Encoding encoding, ByteCursor values) {
         return new Page(
-                rowsPassed,
+                rowsSkipped,
                 rows(header),
                 allowsNulls() ? new RleBitPackingDecoder(levels, 1) : null,
                 // A page of nothing but nulls may leave out even its encoding's header.
                 values.remaining() == 0
                         ? new PlainDecoder(column, values)
                         : Decoder.of(encoding, column, values, rows(header), dictionary),
-                values.bytes().length > GIANT_BYTES);
+                values.bytes().length > OVERSIZED_BYTES);
     }
 
     private ByteCursor body(PageHeader header) {
@@ -172,16 +177,15 @@ final class PageReader {
         if (header.isSetCrc()) {
             CRC32 crc = new CRC32();
             crc.update(body.bytes(), body.position(), body.remaining());
-            MalformedFileException.unless(
-                    (int) crc.getValue() == header.getCrc(), "a page does not match its checksum");
+            MalformedFileException.check((int) crc.getValue() == header.getCrc(), "a page does not match its checksum");
         }
         return body;
     }
 
     private ByteCursor decompress(CompressionCodec codec, ByteCursor source, int length) {
-        byte[] target = length + SLACK_BYTES <= buffer.length ? buffer : new byte[roomFor(length + SLACK_BYTES)];
-        giantPageBytes = target.length > GIANT_BYTES ? target.length : 0;
-        if (giantPageBytes == 0) {
+        byte[] target = length + SLACK_BYTES <= buffer.length ? buffer : new byte[capacityFor(length + SLACK_BYTES)];
+        oversizedPageBytes = target.length > OVERSIZED_BYTES ? target.length : 0;
+        if (oversizedPageBytes == 0) {
             buffer = target;
         }
         decompressor.decompress(codec, source, target, length);

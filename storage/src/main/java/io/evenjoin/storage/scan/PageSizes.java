@@ -16,8 +16,8 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Type;
 
 /**
- * Finds where the bytes lie inside a row group that is too large for one task. A footer has only their sum, and the wide
- * rows may all be at one end. Few row groups can be that large, so few pages are looked at.
+ * Finds how the bytes are distributed within a row group that is too large for one task. The footer has only their sum,
+ * and the wide rows may all be at one end. Few row groups are that large, so few pages are inspected.
  *
  * <pre>
  *   row group    [                                              ]
@@ -30,7 +30,7 @@ public final class PageSizes {
     private final DictionaryRows dictionaries;
     private final Collection<String> fields;
     private final long minBytes;
-    /** By the file's row number, how the width of the rows changes there. */
+    /** For each row number at which the row width changes, the change in bytes. */
     private final NavigableMap<Long, Double> steps = new TreeMap<>();
 
     private PageSizes(
@@ -46,7 +46,7 @@ public final class PageSizes {
         this.minBytes = minBytes;
     }
 
-    /** The same file, with its row groups divided at the pages of each column that has at least so many bytes in one. */
+    /** Divides a file's row groups at the pages of each column chunk that has at least {@code minBytes}. */
     public static FileRows refine(
             FileRows rows,
             Collection<String> fields,
@@ -82,7 +82,7 @@ public final class PageSizes {
         return refined;
     }
 
-    /** What the pages do not explain, as a dictionary's values, is taken to be spread evenly. */
+    /** Adds a row group. Bytes that its pages do not account for are assumed to be spread evenly. */
     private void add(long start, RowGroup group) {
         double unexplained = 0;
         for (ColumnChunk chunk : Footer.chunks(group, fields).toList()) {
@@ -111,7 +111,10 @@ public final class PageSizes {
         }
     }
 
-    /** An index is one read, and knows the size of values from a dictionary too. Headers count rows only in a flat column. */
+    /**
+     * The sizes of a column chunk's pages. The offset index is preferred: it is one read, and has the decoded size of
+     * dictionary-encoded values. Page headers give row counts only for a flat column.
+     */
     private List<Volume> pages(ColumnChunk chunk, long rows) {
         List<Volume> indexed = indexedPages(chunk, rows);
         if (!indexed.isEmpty() || chunk.getMeta_data().getNum_values() != rows) {

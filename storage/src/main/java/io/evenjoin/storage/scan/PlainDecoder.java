@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Words;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
-/** Values one after another: little-endian numbers, bits, or bytes with a fixed or a leading length. */
+/** Decodes PLAIN: little-endian numbers, bits, or byte arrays of a fixed length or each after its length. */
 final class PlainDecoder implements Decoder {
     private static final int INT96_BYTES = 12;
 
@@ -17,7 +17,7 @@ final class PlainDecoder implements Decoder {
         this.page = page;
     }
 
-    /** A page that holds all values' first bytes, then all their second bytes, and so on. */
+    /** Decodes BYTE_STREAM_SPLIT, which holds all values' first bytes, then all their second bytes, and so on. */
     static PlainDecoder ofByteStreams(SchemaElement column, ByteCursor streams) {
         int width = widthBytes(column);
         int count = streams.remaining() / width;
@@ -37,8 +37,8 @@ final class PlainDecoder implements Decoder {
             case BOOLEAN -> readBits(values, count);
             case INT32, FLOAT -> readInts(page.bytes(), page.advance((long) count * Integer.BYTES), values, count);
             case INT64, DOUBLE -> readLongs(page.bytes(), page.advance((long) count * Long.BYTES), values, count);
-            case INT96, FIXED_LEN_BYTE_ARRAY -> readFixedSpans(values, count);
-            case BYTE_ARRAY -> readSpans(values, count);
+            case INT96, FIXED_LEN_BYTE_ARRAY -> readFixedRanges(values, count);
+            case BYTE_ARRAY -> readRanges(values, count);
         }
     }
 
@@ -60,7 +60,7 @@ final class PlainDecoder implements Decoder {
     }
 
     private void readBits(long[] values, int count) {
-        MalformedFileException.unless(
+        MalformedFileException.check(
                 bitsRead + count <= (long) page.remaining() * Byte.SIZE, "a page has too few booleans");
         RleBitPackingDecoder.unpack(page.bytes(), (long) page.position() * Byte.SIZE + bitsRead, 1, values, 0, count);
         bitsRead += count;
@@ -78,7 +78,7 @@ final class PlainDecoder implements Decoder {
         }
     }
 
-    private void readFixedSpans(long[] values, int count) {
+    private void readFixedRanges(long[] values, int count) {
         int width = widthBytes(column);
         int start = page.advance((long) count * width);
         for (int i = 0; i < count; i++) {
@@ -86,7 +86,7 @@ final class PlainDecoder implements Decoder {
         }
     }
 
-    private void readSpans(long[] values, int count) {
+    private void readRanges(long[] values, int count) {
         byte[] bytes = page.bytes();
         int at = page.position();
         int lengthBits = 0;
@@ -97,7 +97,7 @@ final class PlainDecoder implements Decoder {
             at += length;
             lengthBits |= length;
         }
-        MalformedFileException.unless(lengthBits >= 0, "a value has a negative length");
+        MalformedFileException.check(lengthBits >= 0, "a value has a negative length");
         page.advance(at - page.position());
     }
 

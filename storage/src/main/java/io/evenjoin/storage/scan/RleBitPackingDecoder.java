@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Words;
 import java.util.Arrays;
 
 /**
- * Parquet's hybrid of run lengths and bit packing, for levels, dictionary indexes and booleans. Each run starts with a
+ * Decodes Parquet's hybrid of RLE and bit packing, for levels, dictionary ids and booleans. Each run starts with a
  * varint:
  *
  * <pre>
@@ -21,7 +21,7 @@ final class RleBitPackingDecoder implements Decoder {
     private long nextBit;
 
     RleBitPackingDecoder(ByteCursor input, int widthBits) {
-        MalformedFileException.unless(widthBits <= Integer.SIZE, "packed values are wider than 32 bits");
+        MalformedFileException.check(widthBits <= Integer.SIZE, "packed values are wider than 32 bits");
         this.input = input;
         this.widthBits = widthBits;
     }

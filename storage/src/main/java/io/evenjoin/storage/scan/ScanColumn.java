@@ -45,24 +45,27 @@ public record ScanColumn(String name, Kind kind, int precision, int scale) imple
         return kind == Kind.STRING || kind == Kind.BINARY || precision > MAX_LONG_DIGITS;
     }
 
-    /** How to get this type from a file's column. Empty for all but the plain cases, which leave no doubt. */
+    /**
+     * The conversion from a file's column to this type. Empty unless it is unambiguous; Spark's reader takes the rest.
+     */
     Optional<Conversion> conversionFrom(SchemaElement stored) {
         return switch (kind) {
-            case BOOLEAN -> asStoredIf(isBare(stored, Type.BOOLEAN));
+            case BOOLEAN -> asStoredIf(isUnannotated(stored, Type.BOOLEAN));
             case TINYINT -> asStoredIf(is(stored, Type.INT32, INT_8));
             case SMALLINT -> asStoredIf(is(stored, Type.INT32, INT_8, UINT_8, INT_16));
             case INT -> asStoredIf(fitsInt(stored));
             case BIGINT ->
                 is(stored, Type.INT32, UINT_32)
                         ? Optional.of(Conversion.UNSIGNED_INT)
-                        : asStoredIf(fitsInt(stored) || isBare(stored, Type.INT64) || is(stored, Type.INT64, INT_64));
-            case FLOAT -> asStoredIf(isBare(stored, Type.FLOAT));
-            case DOUBLE -> asStoredIf(isBare(stored, Type.DOUBLE));
+                        : asStoredIf(
+                                fitsInt(stored) || isUnannotated(stored, Type.INT64) || is(stored, Type.INT64, INT_64));
+            case FLOAT -> asStoredIf(isUnannotated(stored, Type.FLOAT));
+            case DOUBLE -> asStoredIf(isUnannotated(stored, Type.DOUBLE));
             case DECIMAL -> decimalFrom(stored);
             case DATE -> asStoredIf(is(stored, Type.INT32, ConvertedType.DATE));
             case TIMESTAMP, TIMESTAMP_NTZ -> timestampFrom(stored);
             case STRING -> asStoredIf(isText(stored));
-            case BINARY -> asStoredIf(isText(stored) || isBare(stored, Type.FIXED_LEN_BYTE_ARRAY));
+            case BINARY -> asStoredIf(isText(stored) || isUnannotated(stored, Type.FIXED_LEN_BYTE_ARRAY));
         };
     }
 
@@ -85,7 +88,7 @@ public record ScanColumn(String name, Kind kind, int precision, int scale) imple
 
     private Optional<Conversion> timestampFrom(SchemaElement stored) {
         boolean wantsInstant = kind == Kind.TIMESTAMP;
-        if (isBare(stored, Type.INT96) && wantsInstant) {
+        if (isUnannotated(stored, Type.INT96) && wantsInstant) {
             return Optional.of(Conversion.INT96_TO_MICROS);
         }
         if (stored.getType() != Type.INT64
@@ -103,20 +106,20 @@ public record ScanColumn(String name, Kind kind, int precision, int scale) imple
     }
 
     private static boolean fitsInt(SchemaElement stored) {
-        return isBare(stored, Type.INT32) || is(stored, Type.INT32, INT_8, UINT_8, INT_16, UINT_16, INT_32);
+        return isUnannotated(stored, Type.INT32) || is(stored, Type.INT32, INT_8, UINT_8, INT_16, UINT_16, INT_32);
     }
 
     private static boolean isText(SchemaElement stored) {
-        return isBare(stored, Type.BYTE_ARRAY)
+        return isUnannotated(stored, Type.BYTE_ARRAY)
                 || is(stored, Type.BYTE_ARRAY, ConvertedType.UTF8, ConvertedType.ENUM, ConvertedType.JSON);
     }
 
-    private static boolean isBare(SchemaElement stored, Type type) {
+    private static boolean isUnannotated(SchemaElement stored, Type type) {
         return stored.getType() == type && !stored.isSetConverted_type() && !stored.isSetLogicalType();
     }
 
-    private static boolean is(SchemaElement stored, Type type, ConvertedType... meanings) {
-        return stored.getType() == type && Arrays.asList(meanings).contains(stored.getConverted_type());
+    private static boolean is(SchemaElement stored, Type type, ConvertedType... annotations) {
+        return stored.getType() == type && Arrays.asList(annotations).contains(stored.getConverted_type());
     }
 
     private static Optional<Conversion> asStoredIf(boolean condition) {

@@ -7,15 +7,16 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import org.apache.commons.lang3.Validate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.RowGroup;
 
 /**
- * One task's rows, in order. Each batch is valid until the next is asked for. Where batches end depends on the files and
- * the limits alone, so a rerun gets the same ones.
+ * Reads one task's rows in order, as column batches. Each batch is valid until the next is requested. Batch boundaries
+ * depend only on the files and the limits, so a rerun gets the same batches.
  */
 public final class SplitReader implements Iterator<Batch>, AutoCloseable {
-    private final Iterator<RowRange> slices;
+    private final Iterator<RowRange> ranges;
     private final List<ScanColumn> columns;
     private final Limits limits;
     private final Configuration hadoop;
@@ -27,16 +28,17 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     private List<Footer.Source> sources;
     private Iterator<RowGroup> groups;
     private long rowsToSkip;
-    private long leftInSlice;
+    private long leftInRange;
     private long leftInGroup;
     private int windowRows;
     private int takenRows;
 
-    /** A batch has at most so many rows and, unless it has only one, at most so many bytes of strings and binaries. */
+    /** A batch's limit of rows, and of bytes in strings and binaries. A batch of one row may exceed the latter. */
     public record Limits(int rows, long bytes) implements Serializable {}
 
-    public SplitReader(List<RowRange> slices, List<ScanColumn> columns, Limits limits, Configuration hadoop) {
-        this.slices = slices.iterator();
+    public SplitReader(List<RowRange> ranges, List<ScanColumn> columns, Limits limits, Configuration hadoop) {
+        Validate.isTrue(limits.rows() > 0, "A batch needs room for a row: %s", limits);
+        this.ranges = ranges.iterator();
         this.columns = columns;
         this.limits = limits;
         this.hadoop = hadoop;
@@ -44,7 +46,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         readers = columns.stream()
                 .map(column -> new ColumnReader(column, limits.rows(), decompressor))
                 .toList();
-        leftInSplit = slices.stream().mapToLong(RowRange::rows).sum();
+        leftInSplit = ranges.stream().mapToLong(RowRange::rows).sum();
     }
 
     @Override
@@ -63,7 +65,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
             throw new NoSuchElementException();
         }
         if (takenRows == windowRows) {
-            explaining(this::decodeWindow);
+            withFileErrors(this::decodeWindow);
         }
         int rows = windowRows - takenRows;
         while (rows > 1 && valueBytes(takenRows, takenRows + rows) > limits.bytes()) {
@@ -75,18 +77,18 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     /** @param rows at most what {@link #nextRows} has just said */
     public Batch next(int rows) {
         Column[] taken = new Column[readers.size()];
-        explaining(() -> Arrays.setAll(taken, i -> readers.get(i).take(takenRows, takenRows + rows)));
+        withFileErrors(() -> Arrays.setAll(taken, i -> readers.get(i).take(takenRows, takenRows + rows)));
         takenRows += rows;
         leftInSplit -= rows;
         return new Batch(rows, List.of(taken));
     }
 
-    /** The memory that it holds, which follows the sizes of the file's pages and dictionaries. */
+    /** The memory in use, which depends on the sizes of the file's pages and dictionaries. */
     public long heldBytes() {
         return readers.stream().mapToLong(ColumnReader::heldBytes).sum();
     }
 
-    private void explaining(Runnable step) {
+    private void withFileErrors(Runnable step) {
         try {
             step.run();
         } catch (RuntimeException failure) {
@@ -118,34 +120,34 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     }
 
     private void openGroup() {
-        while (leftInSlice == 0) {
-            openSlice(slices.next());
+        while (leftInRange == 0) {
+            openRange(ranges.next());
         }
         RowGroup group = groups.next();
         while (group.getNum_rows() <= rowsToSkip) {
             rowsToSkip -= group.getNum_rows();
             group = groups.next();
         }
-        leftInGroup = Math.min(leftInSlice, group.getNum_rows() - rowsToSkip);
+        leftInGroup = Math.min(leftInRange, group.getNum_rows() - rowsToSkip);
         for (int i = 0; i < readers.size(); i++) {
             readers.get(i).open(file, sources.get(i), group, rowsToSkip, leftInGroup);
         }
-        leftInSlice -= leftInGroup;
+        leftInRange -= leftInGroup;
         rowsToSkip = 0;
     }
 
-    private void openSlice(RowRange slice) {
+    private void openRange(RowRange range) {
         closeFile();
-        file = new InputParquetFile(slice.file(), hadoop);
+        file = new InputParquetFile(range.file(), hadoop);
         Footer footer = file.footer()
-                .filter(found -> Arrays.stream(found.rowGroupRows()).sum() == slice.fileRows())
+                .filter(found -> Arrays.stream(found.rowGroupRows()).sum() == range.fileRows())
                 .orElseThrow(() -> file.changed(null));
         sources = columns.stream()
                 .map(column -> footer.source(column).orElseThrow(() -> file.changed(null)))
                 .toList();
         groups = footer.rowGroups().iterator();
-        rowsToSkip = slice.fromRow();
-        leftInSlice = slice.rows();
+        rowsToSkip = range.fromRow();
+        leftInRange = range.rows();
     }
 
     private void closeFile() {

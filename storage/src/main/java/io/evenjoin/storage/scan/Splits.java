@@ -8,9 +8,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Cuts a table into tasks of equal numbers of rows, however its files and row groups are sized. Where rows are much wider
- * than the others, each weighs as several, and there are more tasks. Starting inside a row group costs a page of each
- * column, so a cut moves to the edge of one if that is near.
+ * Divides a table into tasks with equal numbers of rows, whatever the sizes of its files and row groups. A row that is
+ * much wider than average counts as several, which adds tasks. Starting inside a row group costs a page of each column,
+ * so a boundary moves to the edge of a row group if that is near.
  *
  * <pre>
  *   files        [ a                              ][b][ c              ]
@@ -19,26 +19,26 @@ import java.util.stream.LongStream;
  * </pre>
  */
 public final class Splits {
-    /** A cut moves by at most a task's rows divided by this. */
-    private static final int NEAR = 16;
+    /** A boundary moves by at most a task's rows divided by this. */
+    private static final int MAX_SHIFT_DIVISOR = 16;
 
-    /** Rows up to this many times the table's mean width weigh as one, since footers tell widths only roughly. */
+    /** Rows up to this multiple of the mean width count as one, because footers give widths only roughly. */
     private static final double ORDINARY_WIDTH = 1.25;
 
     private Splits() {}
 
     /** @param rowGroupBytes the size of the wanted columns as batches */
     public record FileRows(InputFile file, long[] rowGroupRows, long[] rowGroupBytes) implements Serializable {
-        /** Of a file whose rows are taken to be all alike. */
+        /** For a file whose rows are assumed to be equally wide. */
         public FileRows(InputFile file, long[] rowGroupRows) {
             this(file, rowGroupRows, new long[rowGroupRows.length]);
         }
 
-        public double bytes(RowRange slice) {
+        public double bytes(RowRange range) {
             double bytes = 0;
             long start = 0;
             for (int group = 0; group < rowGroupRows.length; start += rowGroupRows[group++]) {
-                long rows = Math.min(start + rowGroupRows[group], slice.toRow()) - Math.max(start, slice.fromRow());
+                long rows = Math.min(start + rowGroupRows[group], range.toRow()) - Math.max(start, range.fromRow());
                 bytes += rows > 0 ? (double) rowGroupBytes[group] * (double) rows / (double) rowGroupRows[group] : 0;
             }
             return bytes;
@@ -49,29 +49,29 @@ public final class Splits {
         }
     }
 
-    /** Each task's slices. There are fewer tasks only if there are fewer rows. */
+    /** Returns each task's row ranges. There are fewer tasks than asked for only if there are fewer rows. */
     public static List<List<RowRange>> even(List<FileRows> files, int tasks) {
         List<List<RowRange>> splits = new ArrayList<>();
         int fileIndex = 0;
         long fileStart = 0;
         long position = 0;
         for (long end : cuts(files, tasks)) {
-            List<RowRange> slices = new ArrayList<>();
+            List<RowRange> ranges = new ArrayList<>();
             while (position < end) {
                 FileRows file = files.get(fileIndex);
                 long fileEnd = fileStart + file.rows();
-                long sliceEnd = Math.min(end, fileEnd);
-                if (sliceEnd > position) {
-                    slices.add(
-                            new RowRange(file.file(), fileEnd - fileStart, position - fileStart, sliceEnd - fileStart));
+                long rangeEnd = Math.min(end, fileEnd);
+                if (rangeEnd > position) {
+                    ranges.add(
+                            new RowRange(file.file(), fileEnd - fileStart, position - fileStart, rangeEnd - fileStart));
                 }
-                position = sliceEnd;
+                position = rangeEnd;
                 if (position == fileEnd) {
                     fileIndex++;
                     fileStart = fileEnd;
                 }
             }
-            splits.add(slices);
+            splits.add(ranges);
         }
         return splits;
     }
@@ -95,15 +95,17 @@ public final class Splits {
         long weight = weights[rows.length];
         long count = Math.min(allRows, Math.round((double) tasks * (double) weight / (double) Math.max(1, allRows)));
         return LongStream.rangeClosed(1, count)
-                .map(task ->
-                        nearEdge(weights, weight / count * task + weight % count * task / count, weight / count / NEAR))
+                .map(task -> nearEdge(
+                        weights,
+                        weight / count * task + weight % count * task / count,
+                        weight / count / MAX_SHIFT_DIVISOR))
                 .map(cut -> rowAt(cut, weights, edges))
                 .filter(row -> row > 0)
                 .distinct()
                 .toArray();
     }
 
-    /** The sum of the sizes before each, then of them all. */
+    /** The prefix sums of the sizes, from zero to their total. */
     private static long[] edges(long[] sizes) {
         long[] edges = new long[sizes.length + 1];
         for (int group = 0; group < sizes.length; group++) {

@@ -11,7 +11,7 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 final class Thrift {
     private Thrift() {}
 
-    /** No string or list in the structure can be longer than the bytes that are there to hold it. */
+    /** Parses a structure, and rejects any string or list in it that claims to be longer than the available bytes. */
     static <T extends TBase<?, ?>> T read(T structure, InputStream input, long availableBytes, String what) {
         TConfiguration limits = new TConfiguration();
         limits.setMaxMessageSize((int) Math.min(availableBytes, TConfiguration.DEFAULT_MAX_MESSAGE_SIZE));

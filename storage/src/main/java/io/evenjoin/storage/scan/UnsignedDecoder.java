@@ -4,7 +4,7 @@ import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
 import io.evenjoin.core.batch.Words;
 
-/** Unsigned 64-bit numbers as the decimals that Spark takes them for: a zero byte for the sign, then big-endian. */
+/** Decodes unsigned 64-bit numbers as decimals, as Spark does: a zero byte for the sign, then the big-endian value. */
 final class UnsignedDecoder implements Decoder {
     private static final int WIDTH = 1 + Long.BYTES;
 

@@ -9,7 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Does something to many files at once, since each mostly waits for a disk or the network. */
+/** Applies a function to many files in parallel, for work that mostly waits for a disk or the network. */
 public final class Concurrently {
     private static final int THREADS = 16;
 
@@ -20,7 +20,11 @@ public final class Concurrently {
     private Concurrently() {}
 
     public static <F, T> List<T> map(List<F> files, FileTask<F, T> task) throws IOException {
-        ExecutorService threads = Executors.newFixedThreadPool(THREADS, DaemonThreads.named("evenjoin-files"));
+        return map(files, THREADS, task);
+    }
+
+    public static <F, T> List<T> map(List<F> files, int parallelism, FileTask<F, T> task) throws IOException {
+        ExecutorService threads = Executors.newFixedThreadPool(parallelism, DaemonThreads.named("evenjoin-files"));
         try {
             List<T> results = new ArrayList<>();
             for (Future<T> result : files.stream()

@@ -3,11 +3,11 @@ package io.evenjoin.storage.store;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.LoggerFactory;
 
-/** Threads that may be stuck on a disk or a network, and must not keep the process alive. */
+/** Creates threads for work that may hang on a disk or the network, and must not keep the process alive. */
 public final class DaemonThreads {
     private DaemonThreads() {}
 
-    /** For something whose content no longer matters. */
+    /** Closes a resource whose content is no longer needed, without waiting and ignoring failures. */
     public static void closeInBackground(AutoCloseable abandoned) {
         Runnable close = () -> {
             try {

@@ -8,11 +8,11 @@ import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
-/** A local or HDFS folder whose files are as durable as a result's, for a commit that is not a rename. */
+/** A local or HDFS folder whose files are forced to disk like a result's. Commits to Iceberg tables use it. */
 public record DurableFolder(Store store) {
     private static final Set<String> SCHEMES = Set.of(Location.LOCAL, "hdfs");
 
-    /** Empty on other file systems, where durability is the store's own business. */
+    /** Returns empty for other file systems, such as object stores, which make files durable themselves. */
     public static Optional<DurableFolder> at(Path folder, Configuration hadoop) throws IOException {
         Path path = Location.of(folder, hadoop).path();
         return SCHEMES.contains(path.toUri().getScheme())
@@ -24,7 +24,7 @@ public record DurableFolder(Store store) {
         store.makeRoot();
     }
 
-    /** Once the stream is closed, the file and its name survive a power loss. */
+    /** Creates a file. Once the stream is closed, the file and its name survive a power loss. */
     public OutputStream create(String name) throws IOException {
         return new FilterOutputStream(store.create(name)) {
             @Override

@@ -7,39 +7,39 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataOutputStream;
 
 /**
- * An HDFS file each of whose blocks is forced to disk on enough machines, or else the write fails.
+ * Writes an HDFS file, and fails unless each of its HDFS blocks is forced to disk on enough data nodes.
  *
- * <p>HDFS forces nothing unless asked, and carries on quietly when a pipeline shrinks to one machine. The name node
- * would then make more copies, but those are not forced. So the writer counts, at the end of every block, the machines
- * that have confirmed a sync.
+ * <p>HDFS forces nothing unless asked, and continues silently when a write pipeline shrinks to one data node. The name
+ * node then adds replicas, but those are not forced. So at the end of every HDFS block, this stream counts the data
+ * nodes that have confirmed a sync.
  */
 final class ForcedBlockStream extends OutputStream {
-    private static final long FEWEST_BLOCKS_IN_FREE_SPACE = 512;
-    private static final long SMALLEST_BLOCK_BYTES = 8 << 20;
+    private static final long MIN_BLOCKS_IN_FREE_SPACE = 512;
+    private static final long MIN_BLOCK_BYTES = 8 << 20;
 
     private final Path file;
     private final HdfsDataOutputStream out;
     private final long blockBytes;
-    private final int requiredCopies;
+    private final int requiredReplicas;
     private boolean closed;
 
-    private ForcedBlockStream(Path file, HdfsDataOutputStream out, long blockBytes, int requiredCopies) {
+    private ForcedBlockStream(Path file, HdfsDataOutputStream out, long blockBytes, int requiredReplicas) {
         this.file = file;
         this.out = out;
         this.blockBytes = blockBytes;
-        this.requiredCopies = requiredCopies;
+        this.requiredReplicas = requiredReplicas;
     }
 
-    static OutputStream create(DistributedFileSystem hdfs, Path file, int requiredCopies) throws IOException {
+    static OutputStream create(DistributedFileSystem hdfs, Path file, int requiredReplicas) throws IOException {
         long blockBytes = blockBytes(hdfs, file);
         HdfsDataOutputStream out = (HdfsDataOutputStream) hdfs.createFile(file)
                 .overwrite(false)
                 .replicate() // An erasure-coded file cannot be synced.
-                .replication((short) Math.max(hdfs.getDefaultReplication(file), requiredCopies))
+                .replication((short) Math.max(hdfs.getDefaultReplication(file), requiredReplicas))
                 .blockSize(blockBytes)
                 .syncBlock()
                 .build();
-        return new ForcedBlockStream(file, out, blockBytes, requiredCopies);
+        return new ForcedBlockStream(file, out, blockBytes, requiredReplicas);
     }
 
     @Override
@@ -47,7 +47,10 @@ final class ForcedBlockStream extends OutputStream {
         write(new byte[] {(byte) oneByte}, 0, 1);
     }
 
-    /** The pipeline is gone once a block is full, so it is counted one byte before. That byte is forced as well. */
+    /**
+     * Counts the pipeline one byte before each HDFS block ends, because it closes with the block. HDFS forces that last
+     * byte as well.
+     */
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
         for (int done = 0; done < length; ) {
@@ -79,19 +82,19 @@ final class ForcedBlockStream extends OutputStream {
     }
 
     /**
-     * A data node reserves a whole block for each open file, also for those of killed tasks, until they time out. On
-     * small disks a dozen of them would leave no room for the reruns.
+     * The HDFS block size for a new file. A data node reserves a whole block for each open file, including those of
+     * killed tasks until they time out. On small disks, a dozen full-size blocks would leave no room for the reruns.
      */
     private static long blockBytes(DistributedFileSystem hdfs, Path file) throws IOException {
-        long share = Long.highestOneBit(hdfs.getStatus().getRemaining() / FEWEST_BLOCKS_IN_FREE_SPACE);
-        return Math.min(hdfs.getDefaultBlockSize(file), Math.max(share, SMALLEST_BLOCK_BYTES));
+        long share = Long.highestOneBit(hdfs.getStatus().getRemaining() / MIN_BLOCKS_IN_FREE_SPACE);
+        return Math.min(hdfs.getDefaultBlockSize(file), Math.max(share, MIN_BLOCK_BYTES));
     }
 
     private void forceAndCount() throws IOException {
         out.hsync();
-        int copies = out.getCurrentBlockReplication();
-        if (copies < requiredCopies) {
-            throw ReplicaCheck.tooFew(file, copies, requiredCopies);
+        int replicas = out.getCurrentBlockReplication();
+        if (replicas < requiredReplicas) {
+            throw ReplicaCheck.tooFew(file, replicas, requiredReplicas);
         }
     }
 }

@@ -6,32 +6,37 @@ import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /**
- * How much fits into HDFS. A name node counts the disks that have reported since it started, and does not know of the
- * others. So too low a figure is believed only once it has held for a while, and for longer if copies are missing.
+ * Measures the free space of HDFS. A name node counts only the data nodes that have reported since it started. So a
+ * figure that is too low is accepted only after it has held for a while, and for longer if replicas are missing.
  */
-record FreeSpace(DistributedFileSystem hdfs, int copies) {
-    /** A data node tries a name node that refuses it every second. An empty one leaves no other sign that it is missing. */
-    private static final Duration RECONNECTING = Duration.ofSeconds(2);
-    /** After a power loss nothing refuses it, and it first waits out a call. One that takes longer than this is dead. */
-    private static final Duration RETURNING = Duration.ofSeconds(30);
+record FreeSpace(DistributedFileSystem hdfs, int replicas) {
+    /**
+     * The wait for data nodes to reconnect, which they try every second. An empty one leaves no other sign of absence.
+     */
+    private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(2);
+    /**
+     * The wait when replicas are missing. After the name node's power loss, a data node's pending call must time out
+     * first.
+     */
+    private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(30);
 
-    /** As {@link Store#freeBytes}. */
+    /** See {@link Store#freeBytes}. */
     long bytes(long wantedBytes) throws IOException {
-        Polling returning = new Polling(RETURNING);
-        Polling reconnecting = new Polling(RECONNECTING);
+        Polling restart = new Polling(RESTART_TIMEOUT);
+        Polling reconnect = new Polling(RECONNECT_TIMEOUT);
         while (true) {
             FsStatus disks = hdfs.getStatus();
-            long freeBytes = disks.getRemaining() / copies;
+            long freeBytes = disks.getRemaining() / replicas;
             if (freeBytes >= wantedBytes) {
                 return freeBytes;
             }
             boolean starting = disks.getCapacity() == 0 || hdfs.isInSafeMode();
             if (starting || hdfs.getLowRedundancyBlocksCount() > 0) {
-                if (!returning.pause()) {
+                if (!restart.pause()) {
                     return starting ? Long.MAX_VALUE : freeBytes;
                 }
-                reconnecting = new Polling(RECONNECTING);
-            } else if (!reconnecting.pause()) {
+                reconnect = new Polling(RECONNECT_TIMEOUT);
+            } else if (!reconnect.pause()) {
                 return freeBytes;
             }
         }

@@ -13,9 +13,9 @@ import org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException;
 import org.apache.hadoop.ipc.RemoteException;
 
 /**
- * An empty file held open for writing. The HDFS client renews that by itself, and the name node lets it lapse after a
- * minute's silence, by its own clock. The file also names its process, so a job on the same machine neither waits a
- * minute for the dead nor mistakes the paused for them.
+ * A job's lease on HDFS: an empty file that is held open for writing. The HDFS client renews it, and the name node lets
+ * it expire after a minute without a renewal, by its own clock. The file also records the holder's process id, so a job
+ * on the same machine sees a dead holder at once, and never takes a paused one for dead.
  */
 final class HdfsLease {
     private static final String HOLDER = "user.evenjoin.holder";
@@ -31,7 +31,7 @@ final class HdfsLease {
                         file, HOLDER, (machine.get() + ProcessHandle.current().pid()).getBytes(UTF_8));
             }
         } catch (RemoteException attributesAreOff) {
-            // The lease still lapses.
+            // Without extended attributes, the lease still expires.
         } catch (IOException e) {
             lease.close();
             throw e;
@@ -65,7 +65,7 @@ final class HdfsLease {
         }
     }
 
-    /** The name node lets a second writer in only when the first has fallen silent. */
+    /** Probes the lease with an append, which the name node allows only after the holder has stopped renewing. */
     private static boolean isRenewed(DistributedFileSystem hdfs, Path file) throws IOException {
         try {
             hdfs.append(file).close();
@@ -81,7 +81,7 @@ final class HdfsLease {
         }
     }
 
-    /** Names the space in which process ids mean what they mean here. Only Linux tells. */
+    /** Identifies this machine and process id namespace. Empty except on Linux. */
     private static Optional<String> machine() {
         java.nio.file.Path proc = java.nio.file.Path.of("/proc");
         try {

@@ -18,16 +18,19 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
-/** HDFS. A flat commit makes a dozen calls to the name node, and two more per thousand files; a partitioned one, one a file. */
+/**
+ * The {@link Store} for HDFS. A flat commit makes a dozen calls to the name node, and two more per thousand files. A
+ * partitioned commit makes one for each file.
+ */
 final class HdfsStore implements Store {
     private final DistributedFileSystem hdfs;
     private final Path root;
-    private final ReplicaCheck copies;
+    private final ReplicaCheck replicas;
 
-    private HdfsStore(DistributedFileSystem hdfs, Path root, ReplicaCheck copies) {
+    private HdfsStore(DistributedFileSystem hdfs, Path root, ReplicaCheck replicas) {
         this.hdfs = hdfs;
         this.root = root;
-        this.copies = copies;
+        this.replicas = replicas;
     }
 
     static Store at(URI root, Configuration hadoop) throws IOException {
@@ -53,7 +56,7 @@ final class HdfsStore implements Store {
 
     @Override
     public long freeBytes(long wantedBytes) throws IOException {
-        return new FreeSpace(hdfs, copies.required()).bytes(wantedBytes);
+        return new FreeSpace(hdfs, replicas.required()).bytes(wantedBytes);
     }
 
     @Override
@@ -91,10 +94,12 @@ final class HdfsStore implements Store {
 
     @Override
     public OutputStream create(String file) throws IOException {
-        return ForcedBlockStream.create(hdfs, resolve(file), copies.required());
+        return ForcedBlockStream.create(hdfs, resolve(file), replicas.required());
     }
 
-    /** The two-argument rename would move the source into an existing target, and call that a success. */
+    /**
+     * Uses the rename with options: the plain one would move the source into an existing target, and report success.
+     */
     @Override
     public boolean rename(String from, String to) throws IOException {
         try {
@@ -105,7 +110,7 @@ final class HdfsStore implements Store {
         }
     }
 
-    /** The name node resolves a path and creates the file under one lock, so one rename shuts every task out. */
+    /** One rename shuts out all tasks, because the name node resolves a path and creates the file under one lock. */
     @Override
     public void gather(String from, Set<String> names, String to) throws IOException {
         hdfs.rename(resolve(from), resolve(to), Options.Rename.NONE);
@@ -119,12 +124,12 @@ final class HdfsStore implements Store {
     @Override
     public List<Entry> listDurable(String folder) throws IOException {
         int prefixChars = new Path(resolve(folder), "_").toUri().getPath().length() - 1;
-        return copies.ensure(resolve(folder)).stream()
+        return replicas.ensure(resolve(folder)).stream()
                 .map(file -> new Entry(file.getPath().toUri().getPath().substring(prefixChars), false, file.getLen()))
                 .toList();
     }
 
-    /** The name node forces its edit log before it answers any call. */
+    /** Does nothing: the name node forces its edit log before it replies to any call. */
     @Override
     public void force(String folder) {}
 
@@ -137,8 +142,8 @@ final class HdfsStore implements Store {
     public void deleteIfEmpty(String folder) throws IOException {
         try {
             hdfs.delete(resolve(folder), false);
-        } catch (PathIsNotEmptyDirectoryException kept) {
-            // As asked.
+        } catch (PathIsNotEmptyDirectoryException notEmpty) {
+            // A folder that is not empty stays.
         }
     }
 

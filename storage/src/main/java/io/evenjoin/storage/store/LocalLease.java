@@ -12,9 +12,12 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 
-/** A locked file. The kernel keeps the lock through any pause, and drops it the moment that the process dies. */
+/**
+ * A job's lease on a local disk: a locked file. The kernel keeps the lock during a pause, and releases it when the
+ * process dies.
+ */
 final class LocalLease implements Closeable {
-    /** A process loses its lock when it closes any channel to the file, so it must never probe a lease of its own. */
+    /** This process's own leases. It must never probe one, because closing any channel to a file releases its lock. */
     private static final Set<Path> HELD = new HashSet<>();
 
     private final Path file;
@@ -30,7 +33,7 @@ final class LocalLease implements Closeable {
             FileChannel channel = FileChannel.open(file, CREATE, WRITE);
             try {
                 channel.lock();
-                // Another job may have reaped the file in the instant before the lock.
+                // Another job may have deleted the file just before it was locked.
                 if (Files.exists(file)) {
                     HELD.add(file);
                     return new LocalLease(file, channel);
@@ -58,7 +61,7 @@ final class LocalLease implements Closeable {
         }
     }
 
-    /** True in a driver, and never in an executor that is a process of its own. */
+    /** Whether this process holds a lease. True in a driver, and false in an executor that is a separate process. */
     static synchronized boolean anyHeld() {
         return !HELD.isEmpty();
     }

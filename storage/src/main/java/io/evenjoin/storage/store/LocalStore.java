@@ -23,8 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * A local or mounted disk. It bypasses Hadoop's local file system, whose {@code hsync} does not reach the disk and
- * whose rename falls back to copying.
+ * The {@link Store} for a local or mounted disk. It bypasses Hadoop's local file system, whose {@code hsync} does not
+ * reach the disk and whose rename falls back to copying.
  */
 final class LocalStore implements Store {
     private final Path root;
@@ -65,7 +65,7 @@ final class LocalStore implements Store {
         return Files.getFileStore(existing).getUsableSpace();
     }
 
-    /** Looks through no link, so that one named like a dead job's folder cannot lead the sweep to others' files. */
+    /** Follows no symbolic link, so that one named like a dead job's folder cannot lead the clean-up to other files. */
     @Override
     public boolean exists(String path) throws IOException {
         boolean behindLink =
@@ -117,7 +117,10 @@ final class LocalStore implements Store {
         }
     }
 
-    /** File by file: a task that has already looked the folder up could still create in it under any new name. */
+    /**
+     * Moves the files one by one: a task that has already resolved the folder could still create files in it after a
+     * rename.
+     */
     @Override
     public void gather(String from, Set<String> names, String to) throws IOException {
         makeFolder(to);
@@ -157,8 +160,8 @@ final class LocalStore implements Store {
     public void deleteIfEmpty(String folder) throws IOException {
         try {
             Files.deleteIfExists(root.resolve(folder));
-        } catch (DirectoryNotEmptyException kept) {
-            // As asked.
+        } catch (DirectoryNotEmptyException notEmpty) {
+            // A folder that is not empty stays.
         }
     }
 
@@ -186,7 +189,7 @@ final class LocalStore implements Store {
         }
     }
 
-    /** Follows no link, and does not mind another job that deletes the same tree. */
+    /** Deletes a tree. Follows no symbolic link, and tolerates another job that deletes the same tree. */
     private static void delete(Path path) throws IOException {
         if (Files.isDirectory(path, NOFOLLOW_LINKS)) {
             for (String name : namesIn(path).orElse(List.of())) {

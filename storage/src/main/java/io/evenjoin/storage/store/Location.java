@@ -11,7 +11,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
-/** A path in a form in which two names for one place compare equal: absolute, and with local links resolved. */
+/** A canonical path: absolute, and with local symbolic links resolved, so that two names for one place are equal. */
 public record Location(Path path) {
     static final String LOCAL = "file";
 
@@ -32,8 +32,8 @@ public record Location(Path path) {
     }
 
     /**
-     * Whether the other is this or lies below it. HDFS authorities are not compared, since one name node goes by many
-     * names: a needless refusal is cheaper than an overwritten input.
+     * Whether the other location is this one or lies below it. HDFS authorities are not compared, because one name node
+     * may have many names, and a needless refusal is better than an overwritten input.
      */
     public boolean contains(Location other) {
         return scheme().equals(other.scheme()) && local(other.path).startsWith(local(path));

@@ -3,18 +3,18 @@ package io.evenjoin.storage.store;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 
-/** A bounded wait for something that can only be polled: quick at first, then once a second. */
+/** Polls with exponential back-off, from 5 ms to 1 s, until a timeout. */
 public final class Polling {
-    private static final long LONGEST_PAUSE_MILLIS = 1000;
+    private static final long MAX_PAUSE_MILLIS = 1000;
 
     private final long deadlineNanos;
     private long pauseMillis = 5;
 
-    public Polling(Duration limit) {
-        deadlineNanos = System.nanoTime() + limit.toNanos();
+    public Polling(Duration timeout) {
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
 
-    /** False, at once, when the patience has run out. */
+    /** Sleeps until the next poll. Returns false, without sleeping, once the timeout has passed. */
     public boolean pause() throws InterruptedIOException {
         if (System.nanoTime() - deadlineNanos >= 0) {
             return false;
@@ -25,7 +25,7 @@ public final class Polling {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         }
-        pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+        pauseMillis = Math.min(2 * pauseMillis, MAX_PAUSE_MILLIS);
         return true;
     }
 }

@@ -26,42 +26,45 @@ import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
 /**
- * The last check before an HDFS commit: every block is still on enough data nodes that are alive. The name node lists a
- * dead one for up to ten minutes, and only then makes new copies; so a file that is short of them is written again.
+ * The last check before a commit on HDFS: every HDFS block must still have enough replicas on live data nodes. The name
+ * node lists a dead data node for up to ten minutes before it adds replicas, so under-replicated files are written
+ * again.
  */
 public final class ReplicaCheck {
-    /** The Hadoop setting that lowers the promise, for an HDFS of one data node. */
+    /** The Hadoop setting for the required number of replicas. An HDFS of one data node needs 1. */
     public static final String SETTING = "evenjoin.commit.copies";
 
-    /** Finds {@link #tooFew} among causes that have come from an executor. */
+    /** Matches the message of {@link #tooFew}, to recognise it among an executor's exceptions. */
     public static final Pattern TOO_FEW = Pattern.compile("data nodes that a commit needs");
 
-    private static final int PROMISED = 2;
+    private static final int DEFAULT_REPLICAS = 2;
     private static final int MISSED_HEARTBEATS = 4;
-    /** A data node reports a new block a moment after its writer has finished. */
-    private static final Duration REPORTING_TIME = Duration.ofSeconds(2);
-    /** Beyond this, all the workers redo the job sooner than the driver alone copies the files. */
-    private static final long MOST_REWRITTEN_BYTES = 4L << 30;
+    /**
+     * How long to wait for data nodes to report new HDFS blocks, which they do shortly after the writer has finished.
+     */
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+    /** Above this size, running the job again on all workers is faster than copying the files on the driver. */
+    private static final long MAX_REWRITTEN_BYTES = 4L << 30;
 
     private final DistributedFileSystem hdfs;
     private final int required;
     private final long deadAfterMillis;
 
-    /** A file, and the fewest live copies that any of its blocks has. */
-    private record Counted(FileStatus file, long copies) {}
+    /** A file, and the lowest number of live replicas among its HDFS blocks. */
+    private record FileReplicas(FileStatus file, long replicas) {}
 
     ReplicaCheck(DistributedFileSystem hdfs, Configuration hadoop) {
         this.hdfs = hdfs;
-        this.required = Math.max(1, hadoop.getInt(SETTING, PROMISED));
+        this.required = Math.max(1, hadoop.getInt(SETTING, DEFAULT_REPLICAS));
         this.deadAfterMillis = MISSED_HEARTBEATS
                 * hadoop.getTimeDuration("dfs.heartbeat.interval", 3, TimeUnit.SECONDS, TimeUnit.MILLISECONDS);
     }
 
-    static EvenJoinException tooFew(Path file, long copies, int required) {
+    static EvenJoinException tooFew(Path file, long replicas, int required) {
         return new EvenJoinException(
                 ErrorCode.TOO_FEW_MACHINES,
                 "A block of %s is on %d of the %d data nodes that a commit needs."
-                        .formatted(file.getName(), copies, required),
+                        .formatted(file.getName(), replicas, required),
                 "Start more data nodes or free their disks. If HDFS has only one, pass --conf spark.hadoop.%s=1."
                         .formatted(SETTING));
     }
@@ -70,60 +73,66 @@ public final class ReplicaCheck {
         return required;
     }
 
-    /** Lists the files in and below the folder once all their blocks have enough copies. */
+    /** Lists the folder's files recursively, once all have enough replicas. Throws if that cannot be achieved. */
     List<FileStatus> ensure(Path folder) throws IOException {
-        List<Counted> files = awaitReports(folder);
-        List<Counted> weak = weak(files);
-        if (!weak.isEmpty()
-                && weak.stream().allMatch(file -> file.copies() > 0)
-                && weak.stream().mapToLong(file -> file.file().getLen()).sum() <= MOST_REWRITTEN_BYTES) {
-            rewrite(weak);
+        List<FileReplicas> files = awaitReports(folder);
+        List<FileReplicas> underReplicated = underReplicated(files);
+        if (!underReplicated.isEmpty()
+                && underReplicated.stream().allMatch(file -> file.replicas() > 0)
+                && underReplicated.stream()
+                                .mapToLong(file -> file.file().getLen())
+                                .sum()
+                        <= MAX_REWRITTEN_BYTES) {
+            rewrite(underReplicated);
             files = awaitReports(folder);
-            weak = weak(files);
+            underReplicated = underReplicated(files);
         }
-        if (!weak.isEmpty()) {
-            throw tooFew(weak.get(0).file().getPath(), weak.get(0).copies(), required);
+        if (!underReplicated.isEmpty()) {
+            throw tooFew(
+                    underReplicated.get(0).file().getPath(),
+                    underReplicated.get(0).replicas(),
+                    required);
         }
-        return files.stream().map(Counted::file).toList();
+        return files.stream().map(FileReplicas::file).toList();
     }
 
-    private List<Counted> weak(List<Counted> files) {
-        return files.stream().filter(file -> file.copies() < required).toList();
+    private List<FileReplicas> underReplicated(List<FileReplicas> files) {
+        return files.stream().filter(file -> file.replicas() < required).toList();
     }
 
-    private List<Counted> awaitReports(Path folder) throws IOException {
-        Polling patience = new Polling(REPORTING_TIME);
-        List<Counted> files = count(folder);
-        while (!weak(files).isEmpty() && patience.pause()) {
+    private List<FileReplicas> awaitReports(Path folder) throws IOException {
+        Polling polling = new Polling(REPORT_TIMEOUT);
+        List<FileReplicas> files = count(folder);
+        while (!underReplicated(files).isEmpty() && polling.pause()) {
             files = count(folder);
         }
         return files;
     }
 
-    private List<Counted> count(Path folder) throws IOException {
+    private List<FileReplicas> count(Path folder) throws IOException {
         List<LocatedFileStatus> files = new ArrayList<>();
         for (RemoteIterator<LocatedFileStatus> listing = hdfs.listFiles(folder, true); listing.hasNext(); ) {
             files.add(listing.next());
         }
-        // The manifest has just been written, so the latest heartbeat here tells the time on the name node's clock.
+        // The manifest has just been written, so the latest heartbeat gives the time on the name node's clock.
         long nowMillis = files.stream()
                 .flatMap(ReplicaCheck::blocksOf)
                 .flatMap(block -> Stream.of(block.getLocations()))
                 .mapToLong(DatanodeInfo::getLastUpdateMonotonic)
                 .max()
                 .orElse(0);
-        // A long listing comes in pages, each newer than the last; so each data node's latest heartbeat counts.
+        // A long listing arrives in pages of different ages, so each data node's latest heartbeat counts.
         Set<DatanodeInfo> alive = files.stream()
                 .flatMap(ReplicaCheck::blocksOf)
                 .flatMap(block -> Stream.<DatanodeInfo>of(block.getLocations()))
                 .filter(node -> nowMillis - node.getLastUpdateMonotonic() <= deadAfterMillis)
                 .collect(Collectors.toSet());
         return files.stream()
-                .map(file -> new Counted(file, fewestCopies(file, alive)))
+                .map(file -> new FileReplicas(file, minReplicas(file, alive)))
                 .toList();
     }
 
-    private long fewestCopies(LocatedFileStatus file, Set<DatanodeInfo> alive) {
+    private long minReplicas(LocatedFileStatus file, Set<DatanodeInfo> alive) {
         return blocksOf(file)
                 .mapToLong(block -> block.isCorrupt()
                         ? 0
@@ -134,7 +143,7 @@ public final class ReplicaCheck {
                 .orElse(required);
     }
 
-    private void rewrite(List<Counted> files) throws IOException {
+    private void rewrite(List<FileReplicas> files) throws IOException {
         try {
             files.parallelStream().forEach(file -> rewrite(file.file().getPath()));
         } catch (UncheckedIOException e) {

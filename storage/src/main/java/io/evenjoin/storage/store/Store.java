@@ -12,8 +12,8 @@ import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * All that the commit needs of a file system. A store is rooted at the folder that holds the output folder, and paths
- * are relative to it.
+ * The file system operations that a commit needs. A store is rooted at the parent of the output folder, and paths are
+ * relative to that root.
  */
 public interface Store {
     record Entry(String name, boolean folder, long bytes) {
@@ -22,7 +22,7 @@ public interface Store {
         }
     }
 
-    /** Hadoop's settings are slow to load, and so are asked for only on HDFS. */
+    /** Opens a store. The Hadoop configuration is slow to load, so it is requested only for HDFS. */
     static Store at(URI root, Supplier<Configuration> hadoop) throws IOException {
         return isLocal(root) ? new LocalStore(Path.of(root.getPath())) : HdfsStore.at(root, hadoop.get());
     }
@@ -40,31 +40,33 @@ public interface Store {
     List<String> names() throws IOException;
 
     /**
-     * How many more bytes of files fit, their copies allowed for. The root need not exist.
+     * How many more bytes of files fit, allowing for replication. The root need not exist.
      *
-     * @param wantedBytes an answer below this is certain, and may take half a minute; any other may be too low
+     * @param wantedBytes a result below this has been confirmed, which may take 30 s; any other result may be too low
      */
     long freeBytes(long wantedBytes) throws IOException;
 
     boolean exists(String path) throws IOException;
 
-    /** Empty if there is no such folder. */
+    /** Lists a folder. Empty if it does not exist. */
     Optional<List<Entry>> list(String folder) throws IOException;
 
     Optional<byte[]> read(String file) throws IOException;
 
     void makeFolder(String folder) throws IOException;
 
-    /** Never makes a folder, so that a task which outlives its job cannot bring the job's folder back. */
+    /** Creates a file but never its folder, so that a zombie task cannot recreate its job's staging directory. */
     OutputStream create(String file) throws IOException;
 
-    /** One atomic step that replaces no data. False if the source is missing or the target is taken. */
+    /** Renames atomically, and replaces no data. Returns false if the source is missing or the target exists. */
     boolean rename(String from, String to) throws IOException;
 
-    /** Makes a new folder of the named files alone, where no task can add to them. */
+    /** Moves just the named files to a new folder, in which no task can create files. */
     void gather(String from, Set<String> names, String to) throws IOException;
 
-    /** Lists the closed files in a folder and below it, by paths from there, once all would survive a power loss. */
+    /**
+     * Waits until a folder's closed files would survive a power loss, and lists them recursively, with relative paths.
+     */
     List<Entry> listDurable(String folder) throws IOException;
 
     /** Makes the folder's entries survive a power loss. The root is "". */
@@ -73,12 +75,12 @@ public interface Store {
     /** Deletes a whole tree, if it exists. */
     void delete(String path) throws IOException;
 
-    /** One atomic step, which leaves a folder that holds anything as it is. */
+    /** Deletes a folder atomically if it is empty, and otherwise does nothing. */
     void deleteIfEmpty(String folder) throws IOException;
 
-    /** Creates a file that shows this job to be alive, until it is closed or the process dies. */
+    /** Takes a lease: a file that shows this job to be alive, until it is closed or the process dies. */
     Closeable lease(String file) throws IOException;
 
-    /** Deletes a lease that nobody holds. False if it is held. */
+    /** Deletes a lease unless a live job holds it. Returns whether the lease is gone. */
     boolean deleteIfExpired(String lease) throws IOException;
 }

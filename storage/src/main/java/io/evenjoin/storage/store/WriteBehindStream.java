@@ -19,16 +19,16 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A local file that other threads force to disk while its task computes. Left alone, the kernel would sit on gigabytes
- * of dirty pages, and the disk would only start when the processors had finished.
+ * Writes a local file, and forces it to disk in background threads while the task computes. Otherwise the kernel would
+ * hold gigabytes of dirty pages, and the disk would start only when the CPUs had finished.
  *
  * <pre>
  *   task    write write write write write close | next task ...     | commit: awaitForced
  *   disk          force ------ force ------ force --------- done
  * </pre>
  *
- * In the driver's process not even {@link #close} waits, since the commit will. Elsewhere it must: the kernel reports a
- * failed write-back only once, and the commit would never hear of it.
+ * <p>In the driver's process, {@link #close} does not wait for the disk, because the commit will. In other processes it
+ * must: the kernel reports a failed write-back only once, so the commit would never see the error.
  */
 final class WriteBehindStream extends OutputStream {
     private static final int BUFFER_BYTES = 256 << 10;
@@ -131,7 +131,7 @@ final class WriteBehindStream extends OutputStream {
         }
     }
 
-    /** Chained, so that one failure fails all that follow. */
+    /** Queues a force after the previous one, so that one failure fails all later ones. */
     private CompletableFuture<Void> thenForce() {
         return forcing.thenRunAsync(() -> unchecked(() -> channel.force(false)), DISK);
     }

@@ -1,11 +1,12 @@
 /**
- * The file systems that a result can be committed to, each behind the few durable and atomic steps of a {@link
- * io.evenjoin.storage.store.Store}. The commit's protocol, in {@code storage.commit}, knows neither of them.
+ * The file systems that a result can be committed to: a local disk and HDFS. Start at
+ * {@link io.evenjoin.storage.store.Store}, the durable and atomic operations on which {@code storage.commit} builds its
+ * protocol.
  *
  * <pre>
- *                 a file reaches the disk by       a job shows that it lives by
- *   LocalStore    WriteBehindStream                LocalLease
- *   HdfsStore     ForcedBlockStream and ReplicaCheck     HdfsLease
+ *                 forces files to disk with          a job's lease is a
+ *   LocalStore    WriteBehindStream                  LocalLease
+ *   HdfsStore     ForcedBlockStream, ReplicaCheck    HdfsLease
  * </pre>
  */
 package io.evenjoin.storage.store;

@@ -14,15 +14,17 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 
 /**
- * Tells one content of a file from the next without reading it. Length and modification time alone do not, since
- * {@code cp -p}, {@code rsync} and a rename all keep them.
+ * Identifies one content of a file without reading it. Length and modification time are not enough, because
+ * {@code cp -p}, {@code rsync} and a rename all keep them. The change time of a local file also moves on a
+ * {@code chmod} or a new hard link; journal/input-versions.md says why those count as changes.
  *
  * @param identity a local file's inode and change time, an HDFS file's id, or an object's etag; else empty
- * @param mounts for a local file, whose view of the disks this is: a worker may have its own copy at the same path
+ * @param mounts for a local file, the boot and mount namespace in which the version was taken: a worker may have its
+ *     own copy at the same path
  */
 public record FileVersion(long lengthBytes, long modifiedMillis, String identity, String mounts)
         implements Serializable {
-    /** Of a file that is not there. It matches no version, not even itself. */
+    /** The version of a file that does not exist. {@link #require} fails on it, even against itself. */
     public static final FileVersion MISSING = new FileVersion(-1, 0, "", "");
 
     public static FileVersion of(Path file, Configuration hadoop) throws IOException {
@@ -35,7 +37,7 @@ public record FileVersion(long lengthBytes, long modifiedMillis, String identity
         }
     }
 
-    /** An object store gives the time in milliseconds in a listing, and in seconds otherwise. */
+    /** An object store's times are cut to seconds, because only its listings give milliseconds. */
     static FileVersion of(FileStatus file) {
         if (file instanceof EtagSource object && object.getEtag() != null) {
             return new FileVersion(file.getLen(), wholeSeconds(file.getModificationTime()), object.getEtag(), "");

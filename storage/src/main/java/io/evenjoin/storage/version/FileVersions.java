@@ -19,7 +19,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 
 /**
- * The versions that some files had at one time. A job takes them once, and compares them twice:
+ * The versions of some files at one time. A job takes them once, and compares them at two points:
  *
  * <pre>
  *   list --> take versions --> open a file --> compare its version --> ... --> compare all --> commit
@@ -30,13 +30,13 @@ import org.apache.hadoop.fs.Path;
 public record FileVersions(Map<Path, FileVersion> byPath) implements Serializable {
     public static final FileVersions NONE = new FileVersions(Map.of());
 
-    /** No more than these are asked for one by one, since their folder may hold any number of others. */
+    /** Up to this many files of a folder are looked up one by one, because the folder may hold many others. */
     private static final int FEW_FILES = 2;
 
-    /** A local listing is a call for each file anyway, so a large folder is shared among the threads. */
+    /** Local files need one call each anyway, so they are spread over this many groups, whatever their folders. */
     private static final int LOCAL_GROUPS = 64;
 
-    /** Lists each folder once, and many at a time. */
+    /** Takes the files' current versions. Lists each folder once, and many folders in parallel. */
     public static FileVersions of(Collection<Path> files, Configuration hadoop) {
         Map<Object, List<Path>> groups = files.stream()
                 .collect(groupingBy(
@@ -51,7 +51,7 @@ public record FileVersions(Map<Path, FileVersion> byPath) implements Serializabl
         return new FileVersions(versions);
     }
 
-    /** A file that has changed since the listing counts as missing: the version that was listed is. */
+    /** The versions of listed files. A file that has changed since the listing gets {@link FileVersion#MISSING}. */
     public static FileVersions asListed(Collection<FileStatus> listing, Configuration hadoop) {
         FileVersions now = of(listing.stream().map(FileStatus::getPath).toList(), hadoop);
         listing.stream()
@@ -64,7 +64,9 @@ public record FileVersions(Map<Path, FileVersion> byPath) implements Serializabl
         return Optional.ofNullable(byPath.get(file));
     }
 
-    /** The same on every machine that shares the file, and after a restart. */
+    /**
+     * Describes a file for a digest. The text is the same on every machine that shares the file, and after a restart.
+     */
     public String describe(FileStatus file) {
         String identity = find(file.getPath()).map(FileVersion::identity).orElse("");
         return file.getPath() + "\0" + file.getLen() + "\0" + file.getModificationTime() + "\0" + identity + "\0";
@@ -86,7 +88,7 @@ public record FileVersions(Map<Path, FileVersion> byPath) implements Serializabl
     private static Map<String, FileVersion> ofFolder(Path folder, Configuration hadoop) throws IOException {
         try {
             return Stream.of(folder.getFileSystem(hadoop).listStatus(folder))
-                    .collect(toMap(file -> file.getPath().getName(), FileVersion::of, (file, namesake) -> file));
+                    .collect(toMap(file -> file.getPath().getName(), FileVersion::of, (file, duplicate) -> file));
         } catch (FileNotFoundException gone) {
             return Map.of();
         }

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
-/** The versions of local files. Hadoop's status of one has neither its inode nor its change time. */
+/** Takes the versions of local files. Hadoop's {@code FileStatus} has neither the inode nor the change time. */
 final class LocalVersions {
-    /** Equal in two processes that see the same file at every path: on Linux, one boot and one mount namespace. */
+    /** Identifies this process's view of the disks: on Linux, the boot and the mount namespace. */
     static final String MOUNTS = mounts();
 
     private static final String ATTRIBUTES =
@@ -19,7 +19,7 @@ final class LocalVersions {
                     ? "unix:size,lastModifiedTime,ino,ctime,dev"
                     : "size,lastModifiedTime";
 
-    /** FUSE and SMB may number a file anew whenever the kernel has forgotten it. */
+    /** File systems that may give a file a new inode number once the kernel has dropped it from its cache. */
     private static final Pattern UNSTABLE_INODES = Pattern.compile("fuse.*|cifs|smb.*");
 
     private static final Map<Object, Boolean> KEEPS_INODES_BY_DEVICE = new ConcurrentHashMap<>();
@@ -30,7 +30,7 @@ final class LocalVersions {
         return "file".equals(file.toUri().getScheme());
     }
 
-    /** Follows links. The device's number is left out, because a restart may change it. */
+    /** Follows symbolic links. The device number is left out, because a restart may change it. */
     static FileVersion of(org.apache.hadoop.fs.Path file) throws IOException {
         Path path = Path.of(file.toUri().getPath());
         Map<String, Object> found = Files.readAttributes(path, ATTRIBUTES);

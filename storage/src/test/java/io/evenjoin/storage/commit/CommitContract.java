@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of the commit, on every file system that it supports. {@link CommitFaultContract} adds the faults. */
 abstract class CommitContract extends PartitionContract {
-    CommitFixture site;
+    CommitFixture fixture;
 
     static void assertFails(ErrorCode code, String message, ThrowingCallable call) {
         assertThatThrownBy(call)
@@ -36,18 +36,18 @@ abstract class CommitContract extends PartitionContract {
     }
 
     @BeforeEach
-    void makeSite() {
-        site = newSite();
+    void createFixture() {
+        fixture = newFixture();
     }
 
     @Test
-    void commitsTheWinnersAloneAndLeavesNothingElse() throws IOException {
-        Committed committed = site.run("first", KEEP);
+    void commitsOnlyTheWinningAttemptsFiles() throws IOException {
+        Committed committed = fixture.run("first", KEEP);
 
         assertThat(committed.alreadyThere()).isFalse();
-        assertThat(site.read()).isEqualTo("first");
-        assertThat(site.names()).containsExactly("out");
-        assertThat(Manifest.read(site.hadoop(), site.out())).isEqualTo(committed.manifest());
+        assertThat(fixture.read()).isEqualTo("first");
+        assertThat(fixture.names()).containsExactly("out");
+        assertThat(Manifest.read(fixture.hadoop(), fixture.out())).isEqualTo(committed.manifest());
     }
 
     @Test
@@ -55,8 +55,8 @@ abstract class CommitContract extends PartitionContract {
         byte[] bytes = new byte[20 << 20];
         Random random = new Random(1);
         random.nextBytes(bytes);
-        try (FolderCommit commit = site.begin("big", KEEP)) {
-            var file = commit.staging().filesOf("a").create();
+        try (FolderCommit commit = fixture.begin("big", KEEP)) {
+            var file = commit.staging().filesOf(FileKind.PLAIN, "a").create();
             try (OutputStream stream = file.stream()) {
                 stream.write(bytes[0]);
                 for (int done = 1, step; done < bytes.length; done += step) {
@@ -65,7 +65,7 @@ abstract class CommitContract extends PartitionContract {
                 }
             }
             commit.publish(List.of(new DataFile(file.name(), 1, bytes.length)), CommitFixture.report(1), step -> {});
-            try (var in = site.files().open(new Path(site.out(), file.name()))) {
+            try (var in = fixture.files().open(new Path(fixture.out(), file.name()))) {
                 assertThat(in.readAllBytes()).isEqualTo(bytes);
             }
         }
@@ -73,75 +73,74 @@ abstract class CommitContract extends PartitionContract {
 
     @Test
     void aRepeatSucceedsWithoutWork() {
-        Manifest first = site.run("first", KEEP).manifest();
+        Manifest first = fixture.run("first", KEEP).manifest();
 
-        assertThat(site.destination().begin(CommitFixture.job("first"), KEEP)).isEqualTo(new Committed(first, true));
+        assertThat(fixture.output().begin(CommitFixture.job("first"), KEEP)).isEqualTo(new Committed(first, true));
     }
 
     @Test
-    void otherOptionsOrInputsAreNoRepeat() {
-        site.run("first", KEEP);
+    void otherOptionsOrInputsAreAnotherJob() {
+        fixture.run("first", KEEP);
         JobDescription job = CommitFixture.job("first");
         JobDescription changed =
                 new JobDescription(job.left(), new InputDescription("clicks", 1, 1, "another digest"), job.options());
 
-        assertFails(ErrorCode.OUTPUT_EXISTS, "other options", () -> site.run("second", KEEP));
-        assertFails(ErrorCode.OUTPUT_EXISTS, "clicks", () -> site.destination().begin(changed, KEEP));
+        assertFails(ErrorCode.OUTPUT_EXISTS, "other options", () -> fixture.run("second", KEEP));
+        assertFails(ErrorCode.OUTPUT_EXISTS, "clicks", () -> fixture.output().begin(changed, KEEP));
     }
 
     @Test
-    void aDamagedResultIsNoRepeat() throws IOException {
-        String file = site.run("first", KEEP).manifest().files().get(0).name();
-        site.put("out/" + file, "cut");
+    void aDamagedResultDoesNotCountAsCommitted() throws IOException {
+        String file = fixture.run("first", KEEP).manifest().files().get(0).name();
+        fixture.put("out/" + file, "cut");
 
-        assertFails(ErrorCode.OUTPUT_EXISTS, "other files than its manifest", () -> site.run("first", KEEP));
-        assertThat(site.run("first", OVERWRITE).alreadyThere()).isFalse();
-        assertThat(site.read()).isEqualTo("first");
+        assertFails(ErrorCode.OUTPUT_EXISTS, "other files than its manifest", () -> fixture.run("first", KEEP));
+        assertThat(fixture.run("first", OVERWRITE).alreadyThere()).isFalse();
+        assertThat(fixture.read()).isEqualTo("first");
     }
 
     @Test
     void overwritesAnotherProgramsParquetFolderOnlyWhenAsked() throws IOException {
-        site.put("out/part-0.snappy.parquet", "theirs");
-        site.put("out/.part-0.snappy.parquet.crc", "");
-        site.put("out/" + Manifest.FILE_NAME, "not ours");
+        fixture.put("out/part-0.snappy.parquet", "theirs");
+        fixture.put("out/.part-0.snappy.parquet.crc", "");
+        fixture.put("out/" + Manifest.FILE_NAME, "not ours");
 
-        assertFails(ErrorCode.OUTPUT_EXISTS, "--overwrite", () -> site.run("first", KEEP));
-        site.run("first", OVERWRITE);
-        assertThat(site.read()).isEqualTo("first");
-        assertThat(site.names()).containsExactly("out");
+        assertFails(ErrorCode.OUTPUT_EXISTS, "--overwrite", () -> fixture.run("first", KEEP));
+        fixture.run("first", OVERWRITE);
+        assertThat(fixture.read()).isEqualTo("first");
+        assertThat(fixture.names()).containsExactly("out");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"out", "out/thesis.tex", "out/.profile", "out/table.parquet/a.parquet", "out/_logs/a"})
     void neverOverwritesAnythingElse(String file) throws IOException {
-        site.put(file, "precious");
+        fixture.put(file, "precious");
 
-        assertFails(ErrorCode.OUTPUT_EXISTS, "/out ", () -> site.run("first", OVERWRITE));
-        assertThat(site.text(file)).isEqualTo("precious");
-        assertThat(site.names()).containsExactly("out");
+        assertFails(ErrorCode.OUTPUT_EXISTS, "/out ", () -> fixture.run("first", OVERWRITE));
+        assertThat(fixture.text(file)).isEqualTo("precious");
+        assertThat(fixture.names()).containsExactly("out");
     }
 
     @Test
     void refusesAnOutputThatOverlapsAnInput() {
-        for (Path input : List.of(site.out(), site.root(), new Path(site.out(), "day=1/a.parquet"))) {
-            assertFails(
-                    ErrorCode.BAD_OPTION, "overlaps", () -> site.destination().requireNoOverlap(List.of(input)));
+        for (Path input : List.of(fixture.out(), fixture.root(), new Path(fixture.out(), "day=1/a.parquet"))) {
+            assertFails(ErrorCode.BAD_OPTION, "overlaps", () -> fixture.output().requireNoOverlap(List.of(input)));
         }
-        site.destination().requireNoOverlap(List.of(new Path(site.root(), "outer"), new Path("s3a://bucket/")));
+        fixture.output().requireNoOverlap(List.of(new Path(fixture.root(), "outer"), new Path("s3a://bucket/")));
     }
 
     @Test
     void refusesAnOutputBelowAFile() throws IOException {
-        site.put("file", "precious");
-        CommitFixture below = new CommitFixture(site.hadoop(), new Path(site.root(), "file"));
+        fixture.put("file", "precious");
+        CommitFixture below = new CommitFixture(fixture.hadoop(), new Path(fixture.root(), "file"));
 
         assertFails(ErrorCode.BAD_OPTION, "file/out", () -> below.run("first", KEEP));
     }
 
     @Test
     void commitsNothingUnlessRowsAndBytesReconcile() throws IOException {
-        try (FolderCommit commit = site.begin("first", KEEP)) {
-            DataFile file = site.write(commit, "a", "first");
+        try (FolderCommit commit = fixture.begin("first", KEEP)) {
+            DataFile file = fixture.write(commit, "a", "first");
             DataFile longer = new DataFile(file.name(), 1, file.bytes() + 1);
 
             assertFails(
@@ -153,32 +152,32 @@ abstract class CommitContract extends PartitionContract {
                     "sizes",
                     () -> commit.publish(List.of(longer), CommitFixture.report(1), s -> {}));
         }
-        assertThat(site.names()).isEmpty();
+        assertThat(fixture.names()).isEmpty();
     }
 
     @Test
     void aZombieAddsNothingDuringTheCommitOrAfterIt() throws IOException {
         FileSource zombie;
         OutputStream halfWritten;
-        try (FolderCommit commit = site.begin("first", KEEP)) {
-            zombie = commit.staging().filesOf("zombie");
+        try (FolderCommit commit = fixture.begin("first", KEEP)) {
+            zombie = commit.staging().filesOf(FileKind.PLAIN, "zombie");
             halfWritten = zombie.create().stream();
-            List<DataFile> winners = List.of(site.write(commit, "a", "first"), site.write(commit, "b", "first"));
+            List<DataFile> winners = List.of(fixture.write(commit, "a", "first"), fixture.write(commit, "b", "first"));
             commit.publish(winners, CommitFixture.report(2), step -> tryToWrite(() -> zombie.create().stream()));
         }
         tryToWrite(() -> halfWritten);
 
         assertThatIOException().isThrownBy(zombie::create);
-        assertThat(site.read()).isEqualTo("first");
-        assertThat(site.names()).containsExactly("out");
+        assertThat(fixture.read()).isEqualTo("first");
+        assertThat(fixture.names()).containsExactly("out");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"STAGED", "CHECKED", "SET_ASIDE"})
     void aJobThatIsStoppedKeepsTheOldResult(CommitStep stop) throws IOException {
-        site.run("old", KEEP);
-        try (FolderCommit commit = site.begin("new", OVERWRITE)) {
-            List<DataFile> files = List.of(site.write(commit, "a", "new"));
+        fixture.run("old", KEEP);
+        try (FolderCommit commit = fixture.begin("new", OVERWRITE)) {
+            List<DataFile> files = List.of(fixture.write(commit, "a", "new"));
 
             assertFails(
                     ErrorCode.INTERRUPTED,
@@ -191,25 +190,26 @@ abstract class CommitContract extends PartitionContract {
                     }));
         }
         assertThat(Thread.interrupted()).isTrue();
-        assertThat(site.read()).isEqualTo("old");
-        assertThat(site.names()).containsExactly("out");
+        assertThat(fixture.read()).isEqualTo("old");
+        assertThat(fixture.names()).containsExactly("out");
     }
 
     @Test
-    void anotherProcessesStagingIsRemovedWhenItDiesAndNoSooner() throws Exception {
+    void anotherProcessKeepsItsStagingDirectoryUntilItDies() throws Exception {
         String java = ProcessHandle.current().info().command().orElseThrow();
         String classPath = System.getProperty("java.class.path");
-        String sibling = new Path(site.root(), "last-night").toString();
+        String sibling = new Path(fixture.root(), "last-night").toString();
         Process other = new ProcessBuilder(java, "-cp", classPath, IdleJob.class.getName(), sibling).start();
         try {
             String staging = other.inputReader(UTF_8).readLine();
-            site.run("first", KEEP);
-            assertThat(site.files().exists(new Path(site.root(), staging))).isTrue();
+            fixture.run("first", KEEP);
+            assertThat(fixture.files().exists(new Path(fixture.root(), staging)))
+                    .isTrue();
         } finally {
             other.destroyForcibly().waitFor();
         }
-        site.run("first", KEEP);
-        assertThat(site.names()).containsExactly("out");
+        fixture.run("first", KEEP);
+        assertThat(fixture.names()).containsExactly("out");
     }
 
     private static void tryToWrite(Callable<OutputStream> file) {

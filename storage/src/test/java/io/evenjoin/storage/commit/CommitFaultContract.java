@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Crashes, errors and rivals at each call that a job makes to its file system. */
+/** Injects a crash, an error or a concurrent writer at each call that a job makes to its file system. */
 abstract class CommitFaultContract {
     private enum Outcome {
         COMMITTED,
@@ -37,41 +37,45 @@ abstract class CommitFaultContract {
         CRASHED
     }
 
-    /** An empty site whose root does not exist yet. */
-    abstract CommitFixture newSite();
+    /** Creates a fixture whose root does not exist yet. */
+    abstract CommitFixture newFixture();
 
     @ParameterizedTest
     @CsvSource({
         "CRASH, KEEP", "CRASH, OVERWRITE", "DISK_FULL, KEEP", "DISK_FULL, OVERWRITE",
-        "ANSWER_LOST, KEEP", "ANSWER_LOST, OVERWRITE", "CONTACT_LOST, KEEP", "CONTACT_LOST, OVERWRITE"
+        "REPLY_LOST, KEEP", "REPLY_LOST, OVERWRITE", "CONTACT_LOST, KEEP", "CONTACT_LOST, OVERWRITE"
     })
     void theOutcomeIsTrueAndTheSameCommandSettlesIt(Fault fault, IfExists ifExists) throws IOException {
         Set<String> seen = new HashSet<>();
         for (int call = 0; ; call++) {
-            CommitFixture site = siteFor(ifExists);
-            String before = site.read();
-            FaultInjector wire = FaultInjector.failing(call, fault);
-            Outcome outcome = run(site, wire, "new", ifExists);
-            if (!wire.tripped()) {
+            CommitFixture fixture = fixtureFor(ifExists);
+            String before = fixture.read();
+            FaultInjector injector = FaultInjector.failing(call, fault);
+            Outcome outcome = run(fixture, injector, "new", ifExists);
+            if (!injector.triggered()) {
                 break;
             }
-            assertThat(site.read()).isIn(before, "new", NOTHING);
-            String settled = settle(site);
+            assertThat(fixture.read()).isIn(before, "new", NOTHING);
+            String recovered = recover(fixture);
             switch (outcome) {
-                case COMMITTED -> assertThat(settled).as("%s", wire.calls()).isEqualTo("new");
-                case NOT_COMMITTED -> assertThat(settled).as("%s", wire.calls()).isEqualTo(before);
+                case COMMITTED ->
+                    assertThat(recovered).as("%s", injector.calls()).isEqualTo("new");
+                case NOT_COMMITTED ->
+                    assertThat(recovered).as("%s", injector.calls()).isEqualTo(before);
                 case UNKNOWN, CRASHED ->
-                    assertThat(settled).as("%s", wire.calls()).isIn(before, "new");
+                    assertThat(recovered).as("%s", injector.calls()).isIn(before, "new");
             }
-            seen.add(settled);
-            site.run("new", ifExists);
-            assertThat(site.read()).isEqualTo("new");
-            assertThat(site.names()).containsExactly("out");
+            seen.add(recovered);
+            fixture.run("new", ifExists);
+            assertThat(fixture.read()).isEqualTo("new");
+            assertThat(fixture.names()).containsExactly("out");
         }
         assertThat(seen).as("faults before and after the commit").hasSize(2);
     }
 
-    /** Each call that changes anything times out, and takes effect at each later call of this job or of the next sweep. */
+    /**
+     * Each call that changes anything times out, and takes effect at each later call of this job or of the clean-up.
+     */
     @ParameterizedTest
     @EnumSource
     void aDelayedCallLosesNothingWheneverItArrives(IfExists ifExists) throws IOException {
@@ -86,24 +90,24 @@ abstract class CommitFaultContract {
         }
     }
 
-    /** A pattern. Each takes seconds on HDFS. */
+    /** A pattern for the calls to delay. The default matches few, because each takes seconds on HDFS. */
     String delayedCalls() {
         return "rename.*/result, out]";
     }
 
     /** False if the call arrived after all others. */
     private boolean delay(IfExists ifExists, int call, int arrival) throws IOException {
-        CommitFixture site = siteFor(ifExists);
-        String before = site.read();
+        CommitFixture fixture = fixtureFor(ifExists);
+        String before = fixture.read();
         FaultInjector delayed = FaultInjector.failing(call, Fault.DELAYED);
         FaultInjector clock = FaultInjector.pausing(arrival, delayed::arrive);
-        FolderOutput faulty = site.destination().through(delayed::around).through(clock::around);
-        Outcome outcome = outcome(catchThrowable(() -> site.run(faulty, "new", ifExists)));
+        FolderOutput faulty = fixture.output().withStore(delayed::around).withStore(clock::around);
+        Outcome outcome = outcome(catchThrowable(() -> fixture.run(faulty, "new", ifExists)));
         delayed.dropLeases();
-        new DeadJobCleaner(clock.around(site.destination().store())).settle("out");
+        new DeadJobCleaner(clock.around(fixture.output().store())).recover("out");
         delayed.arrive();
 
-        assertThat(site.read())
+        assertThat(fixture.read())
                 .as("call %d arrived before call %d of %s", call, arrival, clock.calls())
                 .isIn(
                         switch (outcome) {
@@ -111,20 +115,20 @@ abstract class CommitFaultContract {
                             case NOT_COMMITTED -> List.of(before);
                             case UNKNOWN, CRASHED -> List.of(before, "new");
                         });
-        return clock.tripped();
+        return clock.triggered();
     }
 
     /**
-     * A sweeper takes a job for dead before that has a folder, and is paused. The job sets the old result aside and dies,
-     * and a second sweeper dies after fencing it.
+     * A cleaner takes a job for dead before the job has a folder, and is paused. The job sets the old result aside and
+     * dies, and a second cleaner dies after fencing it.
      */
     @Test
-    void aPausedSweeperThrowsAwayNothingThatItHasNotSeen() throws IOException {
+    void aPausedCleanerDeletesNothingThatItHasNotRolledBack() throws IOException {
         for (int call = 0; ; call++) {
-            CommitFixture site = siteFor(OVERWRITE);
-            Store store = site.destination().store();
+            CommitFixture fixture = fixtureFor(OVERWRITE);
+            Store store = fixture.output().store();
             JobFolder job = JobFolder.forNewJob(store, "out");
-            FaultInjector wire = FaultInjector.pausing(
+            FaultInjector injector = FaultInjector.pausing(
                     call,
                     () -> assertThatCode(() -> {
                                 store.makeFolder(job.staging());
@@ -134,54 +138,56 @@ abstract class CommitFaultContract {
                                 job.fence();
                             })
                             .doesNotThrowAnyException());
-            new JobFolder(wire.around(store), "out", job.jobId()).remove();
+            new JobFolder(injector.around(store), "out", job.jobId()).remove();
 
-            assertThat(settle(site)).as("%s", wire.calls()).isEqualTo("old");
-            if (!wire.tripped()) {
+            assertThat(recover(fixture)).as("%s", injector.calls()).isEqualTo("old");
+            if (!injector.triggered()) {
                 break;
             }
         }
     }
 
-    /** Before the job can look, it is taken for dead and its result is overwritten. Readers may have seen that. */
+    /**
+     * Before the job can check, it is taken for dead and its result is overwritten. Readers may have seen that result.
+     */
     @Test
     void aJobThatCannotTellWhetherItCommittedSaysSo() throws IOException {
         int publish = indexOfCall("rename.*/result, out]");
-        CommitFixture site = siteFor(OVERWRITE);
-        FaultInjector lost = FaultInjector.failing(publish, Fault.ANSWER_LOST);
+        CommitFixture fixture = fixtureFor(OVERWRITE);
+        FaultInjector lost = FaultInjector.failing(publish, Fault.REPLY_LOST);
         FaultInjector pause = FaultInjector.pausing(publish + 1, () -> {
-            takeForDead(site, lost);
-            site.run("later", OVERWRITE);
+            takeForDead(fixture, lost);
+            fixture.run("later", OVERWRITE);
         });
-        FolderOutput faulty = site.destination().through(lost::around).through(pause::around);
+        FolderOutput faulty = fixture.output().withStore(lost::around).withStore(pause::around);
 
-        assertThat(outcome(catchThrowable(() -> site.run(faulty, "new", OVERWRITE))))
+        assertThat(outcome(catchThrowable(() -> fixture.run(faulty, "new", OVERWRITE))))
                 .isEqualTo(Outcome.UNKNOWN);
-        assertThat(site.read()).isEqualTo("later");
+        assertThat(fixture.read()).isEqualTo("later");
     }
 
     @Test
     void nothingIsCleanedUpAfterAnUnknownOutcome() throws IOException {
         int publish = indexOfCall("rename.*/result, out]");
-        CommitFixture site = siteFor(OVERWRITE);
-        FaultInjector wire = FaultInjector.failing(publish + 1, Fault.DISK_FULL);
+        CommitFixture fixture = fixtureFor(OVERWRITE);
+        FaultInjector injector = FaultInjector.failing(publish + 1, Fault.DISK_FULL);
 
-        assertThat(run(site, wire, "new", OVERWRITE)).isEqualTo(Outcome.UNKNOWN);
-        assertThat(wire.calls()).hasSize(publish + 2);
+        assertThat(run(fixture, injector, "new", OVERWRITE)).isEqualTo(Outcome.UNKNOWN);
+        assertThat(injector.calls()).hasSize(publish + 2);
     }
 
     @Test
-    void aCrashWhileSettlingACrashLosesNothingEither() throws IOException {
+    void aCrashDuringRecoveryLosesNothing() throws IOException {
         int publish = indexOfCall("rename.*/result, out]");
         for (int call = 0; ; call++) {
-            CommitFixture site = siteFor(OVERWRITE);
-            run(site, FaultInjector.failing(publish, Fault.CRASH), "new", OVERWRITE);
-            assertThat(site.read()).isEqualTo(NOTHING);
-            FaultInjector wire = FaultInjector.failing(call, Fault.CRASH);
-            run(site, wire, "old", KEEP);
+            CommitFixture fixture = fixtureFor(OVERWRITE);
+            run(fixture, FaultInjector.failing(publish, Fault.CRASH), "new", OVERWRITE);
+            assertThat(fixture.read()).isEqualTo(NOTHING);
+            FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
+            run(fixture, injector, "old", KEEP);
 
-            assertThat(settle(site)).as("%s", wire.calls()).isEqualTo("old");
-            if (!wire.tripped()) {
+            assertThat(recover(fixture)).as("%s", injector.calls()).isEqualTo("old");
+            if (!injector.triggered()) {
                 break;
             }
         }
@@ -192,64 +198,66 @@ abstract class CommitFaultContract {
     void ofTwoRacingJobsOneWinsWhereverTheOtherIsPaused(IfExists ifExists) throws IOException {
         Set<String> winners = new HashSet<>();
         for (int call = 0; ; call++) {
-            CommitFixture site = siteFor(ifExists);
+            CommitFixture fixture = fixtureFor(ifExists);
             List<Outcome> outcomes = new ArrayList<>();
-            FolderCommit rival = site.begin("rival", ifExists);
-            FaultInjector wire = FaultInjector.pausing(call, () -> outcomes.add(finish(site, rival)));
-            outcomes.add(run(site, wire, "new", ifExists));
-            if (!wire.tripped()) {
-                rival.close();
+            FolderCommit concurrent = fixture.begin("concurrent", ifExists);
+            FaultInjector injector = FaultInjector.pausing(call, () -> outcomes.add(finish(fixture, concurrent)));
+            outcomes.add(run(fixture, injector, "new", ifExists));
+            if (!injector.triggered()) {
+                concurrent.close();
                 break;
             }
-            if (call < wire.calls().indexOf("makeRoot")) {
-                // No race: the rival had committed before this job first looked.
+            if (call < injector.calls().indexOf("makeRoot")) {
+                // No race: the other job had committed before this one first checked the output.
                 assertThat(outcomes).containsExactly(Outcome.COMMITTED, Outcome.COMMITTED);
-                assertThat(site.read()).isEqualTo("new");
+                assertThat(fixture.read()).isEqualTo("new");
                 continue;
             }
             assertThat(outcomes)
-                    .as("%s", wire.calls())
+                    .as("%s", injector.calls())
                     .containsExactlyInAnyOrder(Outcome.COMMITTED, Outcome.NOT_COMMITTED);
-            assertThat(site.read()).isEqualTo(outcomes.get(0) == Outcome.COMMITTED ? "rival" : "new");
-            assertThat(site.names()).containsExactly("out");
-            winners.add(site.read());
+            assertThat(fixture.read()).isEqualTo(outcomes.get(0) == Outcome.COMMITTED ? "concurrent" : "new");
+            assertThat(fixture.names()).containsExactly("out");
+            winners.add(fixture.read());
         }
         assertThat(winners).hasSize(2);
     }
 
-    /** Even for a moment: a reader would find nothing, and a third job would take the gap for its turn. */
+    /** Not even for a moment: a reader would find nothing, and a third job could publish in the swap window. */
     @Test
-    void aJobThatSawTheOldResultNeverMovesItsRivals() throws IOException {
+    void aJobThatSawTheOldResultNeverMovesAConcurrentWritersResult() throws IOException {
         int setAside = indexOfCall("rename\\[out, .*");
-        CommitFixture site = siteFor(OVERWRITE);
-        FaultInjector wire = FaultInjector.pausing(setAside, () -> site.run("rival", OVERWRITE));
+        CommitFixture fixture = fixtureFor(OVERWRITE);
+        FaultInjector injector = FaultInjector.pausing(setAside, () -> fixture.run("concurrent", OVERWRITE));
 
-        assertThat(run(site, wire, "new", OVERWRITE)).isEqualTo(Outcome.NOT_COMMITTED);
-        assertThat(wire.calls().get(setAside)).startsWith("rename[out, ");
-        assertThat(wire.calls()).as("nothing had to be put back").noneMatch(call -> call.endsWith("/previous, out]"));
-        assertThat(site.read()).isEqualTo("rival");
+        assertThat(run(fixture, injector, "new", OVERWRITE)).isEqualTo(Outcome.NOT_COMMITTED);
+        assertThat(injector.calls().get(setAside)).startsWith("rename[out, ");
+        assertThat(injector.calls())
+                .as("nothing had to be put back")
+                .noneMatch(call -> call.endsWith("/previous, out]"));
+        assertThat(fixture.read()).isEqualTo("concurrent");
     }
 
-    /** While a job pauses, a rival commits, and a third job sets the rival's result aside and dies. */
+    /** While a job is paused, a second commits, and a third sets the second's result aside and dies. */
     @ParameterizedTest
     @EnumSource
-    void aJobThatHasLostPutsNothingIntoALaterJobsGap(IfExists ifExists) throws IOException {
+    void aJobThatHasLostPublishesNothingInALaterJobsSwapWindow(IfExists ifExists) throws IOException {
         int raced = 0;
         for (int call = indexOfCall("makeRoot"); ; call++) {
-            CommitFixture site = siteFor(ifExists);
-            List<Outcome> rivals = new ArrayList<>();
-            FolderCommit rival = site.begin("rival", ifExists);
-            FaultInjector wire = FaultInjector.pausing(call, () -> {
-                rivals.add(finish(site, rival));
-                dieInTheGap(site);
+            CommitFixture fixture = fixtureFor(ifExists);
+            List<Outcome> concurrentOutcomes = new ArrayList<>();
+            FolderCommit concurrent = fixture.begin("concurrent", ifExists);
+            FaultInjector injector = FaultInjector.pausing(call, () -> {
+                concurrentOutcomes.add(finish(fixture, concurrent));
+                dieInTheSwapWindow(fixture);
             });
-            Outcome outcome = run(site, wire, "new", ifExists);
-            if (!rivals.equals(List.of(Outcome.COMMITTED))) {
-                rival.close();
+            Outcome outcome = run(fixture, injector, "new", ifExists);
+            if (!concurrentOutcomes.equals(List.of(Outcome.COMMITTED))) {
+                concurrent.close();
                 break;
             }
-            assertThat(outcome).as("%s", wire.calls()).isEqualTo(Outcome.NOT_COMMITTED);
-            assertThat(settle(site)).as("%s", wire.calls()).isEqualTo("rival");
+            assertThat(outcome).as("%s", injector.calls()).isEqualTo(Outcome.NOT_COMMITTED);
+            assertThat(recover(fixture)).as("%s", injector.calls()).isEqualTo("concurrent");
             raced++;
         }
         assertThat(raced).isGreaterThan(10);
@@ -258,14 +266,14 @@ abstract class CommitFaultContract {
     @Test
     void aPausedJobThatIsTakenForDeadCanDoNoHarmWhenItWakes() throws IOException {
         for (int call = 0; ; call++) {
-            CommitFixture site = siteFor(OVERWRITE);
-            List<FaultInjector> wire = new ArrayList<>();
-            wire.add(FaultInjector.pausing(call, () -> takeForDead(site, wire.get(0))));
-            Outcome outcome = run(site, wire.get(0), "new", OVERWRITE);
+            CommitFixture fixture = fixtureFor(OVERWRITE);
+            List<FaultInjector> injector = new ArrayList<>();
+            injector.add(FaultInjector.pausing(call, () -> takeForDead(fixture, injector.get(0))));
+            Outcome outcome = run(fixture, injector.get(0), "new", OVERWRITE);
 
-            assertThat(site.read()).isEqualTo(outcome == Outcome.COMMITTED ? "new" : "old");
-            assertThat(site.names()).containsExactly("out");
-            if (!wire.get(0).tripped()) {
+            assertThat(fixture.read()).isEqualTo(outcome == Outcome.COMMITTED ? "new" : "old");
+            assertThat(fixture.names()).containsExactly("out");
+            if (!injector.get(0).triggered()) {
                 break;
             }
         }
@@ -274,16 +282,18 @@ abstract class CommitFaultContract {
     @ParameterizedTest
     @EnumSource
     void ofManyRunsOfOneJobAtOnceOneCommitsAndAllSucceed(IfExists ifExists) {
-        CommitFixture site = siteFor(ifExists);
-        List<FolderCommit> runs = atOnce(Collections.nCopies(6, "new"), word -> site.begin(word, ifExists));
+        CommitFixture fixture = fixtureFor(ifExists);
+        List<FolderCommit> runs = atOnce(Collections.nCopies(6, "new"), word -> fixture.begin(word, ifExists));
         List<Committed> results = atOnce(runs, commit -> {
             try (commit) {
-                return site.finish(commit, "new");
+                return fixture.finish(commit, "new");
             }
         });
 
         assertThat(results).filteredOn(result -> !result.alreadyThere()).hasSize(1);
-        assertThat(results).extracting(Committed::manifest).containsOnly(Manifest.read(site.hadoop(), site.out()));
+        assertThat(results)
+                .extracting(Committed::manifest)
+                .containsOnly(Manifest.read(fixture.hadoop(), fixture.out()));
     }
 
     @Test
@@ -302,18 +312,18 @@ abstract class CommitFaultContract {
         return started.stream().map(CompletableFuture::join).toList();
     }
 
-    private CommitFixture siteFor(IfExists ifExists) {
-        CommitFixture site = newSite();
+    private CommitFixture fixtureFor(IfExists ifExists) {
+        CommitFixture fixture = newFixture();
         if (ifExists == OVERWRITE) {
-            site.run("old", KEEP);
+            fixture.run("old", KEEP);
         }
-        return site;
+        return fixture;
     }
 
     private List<String> callsOf(IfExists ifExists) throws IOException {
-        FaultInjector wire = FaultInjector.none();
-        run(siteFor(ifExists), wire, "new", ifExists);
-        return wire.calls();
+        FaultInjector injector = FaultInjector.none();
+        run(fixtureFor(ifExists), injector, "new", ifExists);
+        return injector.calls();
     }
 
     private int indexOfCall(String pattern) throws IOException {
@@ -324,45 +334,51 @@ abstract class CommitFaultContract {
                 .orElseThrow();
     }
 
-    /** What a reader sees once the next job, whatever it is, has looked at the folder. */
-    private static String settle(CommitFixture site) throws IOException {
-        new DeadJobCleaner(site.destination().store()).settle("out");
-        return site.read();
+    /** What a reader sees after the next job has cleaned up. */
+    private static String recover(CommitFixture fixture) throws IOException {
+        new DeadJobCleaner(fixture.output().store()).recover("out");
+        return fixture.read();
     }
 
-    private static void takeForDead(CommitFixture site, FaultInjector wire) {
+    private static void takeForDead(CommitFixture fixture, FaultInjector injector) {
         try {
-            wire.dropLeases();
-            settle(site);
+            injector.dropLeases();
+            recover(fixture);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static void dieInTheGap(CommitFixture site) {
-        FaultInjector wire = FaultInjector.none();
-        FolderCommit commit =
-                (FolderCommit) site.destination().through(wire::around).begin(CommitFixture.job("third"), OVERWRITE);
-        List<DataFile> files = List.of(site.write(commit, "a", "third"));
+    private static void dieInTheSwapWindow(CommitFixture fixture) {
+        FaultInjector injector = FaultInjector.none();
+        FolderCommit commit = (FolderCommit)
+                fixture.output().withStore(injector::around).begin(CommitFixture.job("third"), OVERWRITE);
+        failAfterSettingAside(fixture, commit);
+        assertThatCode(injector::dropLeases).doesNotThrowAnyException();
+    }
+
+    /** Stops an overwrite between its two renames. */
+    static void failAfterSettingAside(CommitFixture fixture, FolderCommit commit) {
+        List<DataFile> files = List.of(fixture.write(commit, "a", "third"));
         assertThatThrownBy(() -> commit.publish(files, CommitFixture.report(1), step -> {
                     if (step == CommitStep.SET_ASIDE) {
                         throw new FaultInjector.Crash();
                     }
                 }))
                 .isInstanceOf(FaultInjector.Crash.class);
-        assertThatCode(wire::dropLeases).doesNotThrowAnyException();
     }
 
-    private static Outcome run(CommitFixture site, FaultInjector wire, String word, IfExists ifExists)
+    private static Outcome run(CommitFixture fixture, FaultInjector injector, String word, IfExists ifExists)
             throws IOException {
-        Throwable failure = catchThrowable(() -> site.run(site.destination().through(wire::around), word, ifExists));
-        wire.dropLeases();
+        Throwable failure =
+                catchThrowable(() -> fixture.run(fixture.output().withStore(injector::around), word, ifExists));
+        injector.dropLeases();
         return outcome(failure);
     }
 
-    private static Outcome finish(CommitFixture site, FolderCommit rival) {
-        try (rival) {
-            return outcome(catchThrowable(() -> site.finish(rival, "rival")));
+    private static Outcome finish(CommitFixture fixture, FolderCommit concurrent) {
+        try (concurrent) {
+            return outcome(catchThrowable(() -> fixture.finish(concurrent, "concurrent")));
         }
     }
 
@@ -376,7 +392,7 @@ abstract class CommitFaultContract {
         if (failure instanceof EvenJoinException e && e.code() == ErrorCode.COMMIT_UNKNOWN) {
             return Outcome.UNKNOWN;
         }
-        // The latter is how a toy task fails.
+        // An UncheckedIOException is how the fixture's tasks fail.
         assertThat(failure).isInstanceOfAny(EvenJoinException.class, UncheckedIOException.class);
         return Outcome.NOT_COMMITTED;
     }

@@ -23,8 +23,8 @@ import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 
 /**
- * A folder in which toy jobs commit to "out". A job is known by a word, which each of its two files holds. The site is
- * read through Hadoop's own file systems, and shares no code with the commit.
+ * A folder in which small jobs commit to "out". A job is identified by a word, which each of its two files holds. The
+ * fixture reads through Hadoop's own file systems, and shares no code with the commit.
  */
 record CommitFixture(Configuration hadoop, Path root) {
     static final String NOTHING = "nothing";
@@ -43,24 +43,24 @@ record CommitFixture(Configuration hadoop, Path root) {
         return new Path(root, "out");
     }
 
-    FolderOutput destination() {
+    FolderOutput output() {
         return FolderOutput.of(hadoop, out().toString());
     }
 
     FolderCommit begin(String word, IfExists ifExists) {
-        return (FolderCommit) destination().begin(job(word), ifExists);
+        return (FolderCommit) output().begin(job(word), ifExists);
     }
 
     Committed run(String word, IfExists ifExists) {
-        return run(destination(), word, ifExists);
+        return run(output(), word, ifExists);
     }
 
-    Committed run(FolderOutput destination, String word, IfExists ifExists) {
-        BeginResult admission = destination.begin(job(word), ifExists);
-        if (admission instanceof Committed earlier) {
+    Committed run(FolderOutput output, String word, IfExists ifExists) {
+        BeginResult begun = output.begin(job(word), ifExists);
+        if (begun instanceof Committed earlier) {
             return earlier;
         }
-        try (FolderCommit commit = (FolderCommit) admission) {
+        try (FolderCommit commit = (FolderCommit) begun) {
             return finish(commit, word);
         }
     }
@@ -72,7 +72,7 @@ record CommitFixture(Configuration hadoop, Path root) {
 
     DataFile write(FolderCommit commit, String attempt, String word) {
         try {
-            NewFile file = commit.staging().filesOf(attempt).create();
+            NewFile file = commit.staging().filesOf(FileKind.PLAIN, attempt).create();
             try (OutputStream stream = file.stream()) {
                 stream.write(word.getBytes(UTF_8));
             }

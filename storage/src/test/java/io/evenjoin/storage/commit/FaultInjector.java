@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
-/** Lets something happen at the n-th call that a job makes to its store, so that a test can try every n. */
+/** Injects a fault or a pause at the n-th call that a job makes to its store, so that a test can try every n. */
 final class FaultInjector {
     /** The job's process is gone: no handler of its own can catch this and clean up. */
     static final class Crash extends Error {
@@ -26,7 +26,7 @@ final class FaultInjector {
         /** The call fails, and has no effect. */
         DISK_FULL,
         /** The call has its effect, but seems to fail. */
-        ANSWER_LOST,
+        REPLY_LOST,
         /** Likewise, and all later calls fail. */
         CONTACT_LOST,
         /** The call seems to fail, and has its effect only when it {@link #arrive}s. */
@@ -34,15 +34,15 @@ final class FaultInjector {
         NONE
     }
 
-    private final int fatalCall;
+    private final int faultyCall;
     private final Fault fault;
     private final Runnable meanwhile;
     private final List<String> calls = new ArrayList<>();
     private final List<Closeable> leases = new ArrayList<>();
-    private final List<ThrowingCallable> underWay = new ArrayList<>();
+    private final List<ThrowingCallable> inFlight = new ArrayList<>();
 
-    private FaultInjector(int fatalCall, Fault fault, Runnable meanwhile) {
-        this.fatalCall = fatalCall;
+    private FaultInjector(int faultyCall, Fault fault, Runnable meanwhile) {
+        this.faultyCall = faultyCall;
         this.fault = fault;
         this.meanwhile = meanwhile;
     }
@@ -59,23 +59,23 @@ final class FaultInjector {
         return new FaultInjector(call, Fault.NONE, meanwhile);
     }
 
-    /** Lets a delayed call take effect. Nobody hears whether it succeeds. */
+    /** Lets a delayed call take effect, and discards its result. */
     void arrive() {
-        underWay.forEach(call -> {
+        inFlight.forEach(call -> {
             Throwable unused = catchThrowable(call);
         });
-        underWay.clear();
+        inFlight.clear();
     }
 
-    boolean tripped() {
-        return calls.size() > fatalCall;
+    boolean triggered() {
+        return calls.size() > faultyCall;
     }
 
     List<String> calls() {
         return calls;
     }
 
-    /** As when the job's process ends, or is silent for too long. */
+    /** Releases the job's leases, as when its process ends or stops renewing them. */
     void dropLeases() throws IOException {
         for (Closeable lease : leases) {
             lease.close();
@@ -91,38 +91,38 @@ final class FaultInjector {
     }
 
     private Object call(Store store, Method method, Object[] arguments) throws Throwable {
-        boolean now = calls.size() == fatalCall;
+        boolean now = calls.size() == faultyCall;
         calls.add(method.getName() + (arguments == null ? "" : List.of(arguments)));
         if (now) {
             meanwhile.run();
         }
-        if (fault == Fault.CRASH && tripped()) {
+        if (fault == Fault.CRASH && triggered()) {
             throw new Crash();
         }
         if (fault == Fault.DISK_FULL && now) {
             throw new IOException("No space left on device");
         }
-        if (fault == Fault.CONTACT_LOST && tripped() && !now) {
+        if (fault == Fault.CONTACT_LOST && triggered() && !now) {
             throw new IOException("Connection refused");
         }
         if (fault == Fault.DELAYED && now) {
-            underWay.add(() -> invoke(store, method, arguments));
+            inFlight.add(() -> invoke(store, method, arguments));
             throw new IOException("Timed out");
         }
-        Object answer = invoke(store, method, arguments);
+        Object result = invoke(store, method, arguments);
         if (now && fault != Fault.NONE) {
             throw new IOException("Connection reset");
         }
-        return answer;
+        return result;
     }
 
     private Object invoke(Store store, Method method, Object[] arguments) throws Throwable {
         try {
-            Object answer = method.invoke(store, arguments);
+            Object result = method.invoke(store, arguments);
             if (method.getName().equals("lease")) {
-                leases.add((Closeable) answer);
+                leases.add((Closeable) result);
             }
-            return answer;
+            return result;
         } catch (InvocationTargetException e) {
             throw e.getCause();
         }

@@ -56,16 +56,16 @@ class HdfsCommitTest extends CommitContract {
     }
 
     @Override
-    CommitFixture newSite() {
+    CommitFixture newFixture() {
         return new CommitFixture(hadoop, new Path(cluster.getURI() + "/" + UUID.randomUUID() + "/a b%20c"));
     }
 
     @Test
     void forcesEveryBlockOnEveryDataNode() throws ReflectiveOperationException {
         int blocks = 4;
-        try (FolderCommit commit = site.begin("big", KEEP)) {
+        try (FolderCommit commit = fixture.begin("big", KEEP)) {
             long before = syncs();
-            site.write(commit, "a", "x".repeat(blocks * BLOCK_BYTES));
+            fixture.write(commit, "a", "x".repeat(blocks * BLOCK_BYTES));
 
             // Once to count the pipeline, and once when the block is finished.
             assertThat(syncs() - before).isGreaterThanOrEqualTo(2L * blocks * DATA_NODES);
@@ -76,16 +76,16 @@ class HdfsCommitTest extends CommitContract {
     void aWriteFailsOnTooFewDataNodes() {
         Configuration demanding = new Configuration(hadoop);
         demanding.setInt(ReplicaCheck.SETTING, DATA_NODES + 1);
-        CommitFixture small = new CommitFixture(demanding, site.root());
+        CommitFixture small = new CommitFixture(demanding, fixture.root());
 
         assertFails(ErrorCode.TOO_FEW_MACHINES, "on 3 of the 4 data nodes", () -> small.run("first", KEEP));
     }
 
     @Test
-    void commitsNothingIfCopiesWereLostSinceTheyWereWritten() throws IOException {
+    void commitsNothingIfAllReplicasWereLost() throws IOException {
         DistributedFileSystem hdfs = cluster.getFileSystem();
-        try (FolderCommit commit = site.begin("first", KEEP)) {
-            DataFile file = site.write(commit, "a", "first");
+        try (FolderCommit commit = fixture.begin("first", KEEP)) {
+            DataFile file = fixture.write(commit, "a", "first");
             LocatedBlock block = firstBlock(commit.staging().folder(), file);
             cluster.corruptBlockOnDataNodes(block.getBlock());
             hdfs.getClient().reportBadBlocks(new LocatedBlock[] {block});
@@ -95,35 +95,35 @@ class HdfsCommitTest extends CommitContract {
                     file.name(),
                     () -> commit.publish(List.of(file), CommitFixture.report(1), step -> {}));
         }
-        assertThat(site.names()).isEmpty();
+        assertThat(fixture.names()).isEmpty();
     }
 
     @Test
-    void writesAFileAgainIfItHasOnlyOneCopyLeft() throws IOException {
+    void rewritesAFileThatHasOnlyOneReplicaLeft() throws IOException {
         DistributedFileSystem hdfs = cluster.getFileSystem();
-        try (FolderCommit commit = site.begin("first", KEEP)) {
-            List<DataFile> files = List.of(site.write(commit, "a", "first"), site.write(commit, "b", "first"));
+        try (FolderCommit commit = fixture.begin("first", KEEP)) {
+            List<DataFile> files = List.of(fixture.write(commit, "a", "first"), fixture.write(commit, "b", "first"));
             LocatedBlock block = firstBlock(commit.staging().folder(), files.get(0));
 
             hdfs.setReplication(
                     new Path(
-                            site.root(),
+                            fixture.root(),
                             commit.staging().folder() + "/" + files.get(0).name()),
                     (short) 1);
-            for (Polling patience = new Polling(Duration.ofMinutes(1));
+            for (Polling polling = new Polling(Duration.ofMinutes(1));
                     firstBlock(commit.staging().folder(), files.get(0)).getLocations().length > 1; ) {
-                assertThat(patience.pause()).isTrue();
+                assertThat(polling.pause()).isTrue();
             }
             commit.publish(files, CommitFixture.report(2), step -> {});
 
             assertThat(firstBlock("out", files.get(0)).getBlock()).isNotEqualTo(block.getBlock());
         }
-        assertThat(site.read()).isEqualTo("first");
+        assertThat(fixture.read()).isEqualTo("first");
     }
 
     @Test
-    void aLeaseFromAnotherMachineHoldsUntilTheNameNodeLetsItLapse() throws IOException {
-        Path lease = new Path(site.root(), "lease");
+    void aLeaseFromAnotherMachineHoldsUntilItExpires() throws IOException {
+        Path lease = new Path(fixture.root(), "lease");
         DistributedFileSystem hdfs = cluster.getFileSystem();
         cluster.getNewFileSystemInstance(0).create(lease);
 
@@ -141,7 +141,8 @@ class HdfsCommitTest extends CommitContract {
     }
 
     private LocatedBlock firstBlock(String folder, DataFile file) throws IOException {
-        String path = new Path(site.root(), folder + "/" + file.name()).toUri().getPath();
+        String path =
+                new Path(fixture.root(), folder + "/" + file.name()).toUri().getPath();
         return cluster.getFileSystem().getClient().getLocatedBlocks(path, 0).get(0);
     }
 

@@ -10,8 +10,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,13 +27,13 @@ class LocalCommitTest extends CommitContract {
     static java.nio.file.Path scratch;
 
     @Override
-    CommitFixture newSite() {
+    CommitFixture newFixture() {
         return new CommitFixture(HADOOP, new Path(scratch + "/" + UUID.randomUUID() + "/a b%20c"));
     }
 
     @Override
     List<Fault> faults() {
-        return List.of(Fault.CRASH, Fault.DISK_FULL, Fault.ANSWER_LOST, Fault.CONTACT_LOST, Fault.DELAYED);
+        return List.of(Fault.CRASH, Fault.DISK_FULL, Fault.REPLY_LOST, Fault.CONTACT_LOST, Fault.DELAYED);
     }
 
     @Override
@@ -50,24 +55,71 @@ class LocalCommitTest extends CommitContract {
 
     @Test
     void seesAnInputThroughALink() throws IOException {
-        site.run("old", KEEP);
+        fixture.run("old", KEEP);
         Path link = new Path(link().toString());
 
-        assertFails(ErrorCode.BAD_OPTION, "overlaps", () -> site.destination().requireNoOverlap(List.of(link)));
+        assertFails(ErrorCode.BAD_OPTION, "overlaps", () -> fixture.output().requireNoOverlap(List.of(link)));
     }
 
     @Test
     void overwritesWhatALinkPointsTo() throws IOException {
-        site.run("old", KEEP);
+        fixture.run("old", KEEP);
         java.nio.file.Path link = link();
-        site.run(FolderOutput.of(HADOOP, link.toString()), "new", OVERWRITE);
+        fixture.run(FolderOutput.of(HADOOP, link.toString()), "new", OVERWRITE);
 
-        assertThat(site.read()).isEqualTo("new");
+        assertThat(fixture.read()).isEqualTo("new");
         assertThat(link).isSymbolicLink();
     }
 
+    @Test
+    void aListingAcrossAnOverwriteNamesOnlyFilesThatAreGone() throws IOException {
+        fixture.run("old", KEEP);
+        List<Path> listed;
+        try (FolderCommit commit = fixture.begin("new", OVERWRITE)) {
+            listed = listDataFiles(() -> fixture.finish(commit, "new"));
+        }
+
+        assertThat(listed).hasSize(1);
+        assertThat(fixture.files().exists(listed.get(0))).isFalse();
+    }
+
+    /** The exception to "whole or missing" that the plan and docs/commit.md state. */
+    @Test
+    void aListingAcrossARolledBackOverwriteMayBePartial() throws IOException {
+        fixture.run("old", KEEP);
+        List<Path> listed;
+        try (FolderCommit commit = fixture.begin("new", OVERWRITE)) {
+            listed = listDataFiles(() -> failAfterSettingAside(fixture, commit));
+        }
+
+        assertThat(listed).hasSize(1);
+        assertThat(fixture.files().exists(listed.get(0))).isTrue();
+        assertThat(fixture.read()).isEqualTo("old");
+    }
+
+    /** Lists the output's two data files as Hadoop does, and runs the event once the first has been found. */
+    private List<Path> listDataFiles(Runnable event) throws IOException {
+        AtomicBoolean happened = new AtomicBoolean();
+        try (FileSystem reader = new RawLocalFileSystem() {
+            @Override
+            public FileStatus getFileStatus(Path path) throws IOException {
+                FileStatus status = super.getFileStatus(path);
+                if (FileKind.PLAIN.matches(path.getName()) && !happened.getAndSet(true)) {
+                    event.run();
+                }
+                return status;
+            }
+        }) {
+            reader.initialize(reader.getUri(), HADOOP);
+            return Stream.of(reader.listStatus(fixture.out()))
+                    .map(FileStatus::getPath)
+                    .filter(path -> FileKind.PLAIN.matches(path.getName()))
+                    .toList();
+        }
+    }
+
     private java.nio.file.Path link() throws IOException {
-        java.nio.file.Path out = java.nio.file.Path.of(site.out().toString());
+        java.nio.file.Path out = java.nio.file.Path.of(fixture.out().toString());
         return Files.createSymbolicLink(out.resolveSibling("link"), out);
     }
 }

@@ -31,7 +31,10 @@ abstract class PartitionContract extends CommitFaultContract {
     private static final List<String> ALL =
             Stream.concat(OLD.stream(), NEW.stream()).sorted().toList();
 
-    /** Each takes seconds on HDFS, where the flat commit meets them all. */
+    /**
+     * The faults to inject. The default has one, because each takes seconds on HDFS, where the flat commit gets them
+     * all.
+     */
     List<Fault> faults() {
         return List.of(Fault.CRASH);
     }
@@ -53,21 +56,21 @@ abstract class PartitionContract extends CommitFaultContract {
     private void overwriteUnder(Fault fault) throws IOException {
         Set<List<String>> seen = new HashSet<>();
         for (int call = 0; ; call++) {
-            CommitFixture site = siteWithOld();
-            FaultInjector wire = FaultInjector.failing(call, fault);
-            FolderOutput faulty = site.destination().replacingPartitions().through(wire::around);
+            CommitFixture fixture = fixtureWithOld();
+            FaultInjector injector = FaultInjector.failing(call, fault);
+            FolderOutput faulty = fixture.output().replacingPartitions().withStore(injector::around);
             Throwable failure = catchThrowable(() -> commit(faulty, OVERWRITE, NEW));
-            wire.dropLeases();
-            wire.arrive();
+            injector.dropLeases();
+            injector.arrive();
 
-            assertThat(visible(site, "out")).isIn(OLD, NEW, List.of());
-            new DeadJobCleaner(site.destination().store()).settle("out");
-            List<String> settled = visible(site, "out");
-            assertThat(settled)
-                    .as("%s", wire.calls())
+            assertThat(visible(fixture, "out")).isIn(OLD, NEW, List.of());
+            new DeadJobCleaner(fixture.output().store()).recover("out");
+            List<String> recovered = visible(fixture, "out");
+            assertThat(recovered)
+                    .as("%s", injector.calls())
                     .isIn(failure == null ? List.of(NEW) : isUnknown(failure) ? List.of(OLD, NEW) : List.of(OLD));
-            seen.add(settled);
-            if (!wire.tripped()) {
+            seen.add(recovered);
+            if (!injector.triggered()) {
                 break;
             }
         }
@@ -77,24 +80,24 @@ abstract class PartitionContract extends CommitFaultContract {
     private void appendUnder(Fault fault) throws IOException {
         Set<List<String>> seen = new HashSet<>();
         for (int call = 0; ; call++) {
-            CommitFixture site = siteWithOld();
-            FaultInjector wire = FaultInjector.failing(call, fault);
-            Throwable failure = append(site, wire);
+            CommitFixture fixture = fixtureWithOld();
+            FaultInjector injector = FaultInjector.failing(call, fault);
+            Throwable failure = append(fixture, injector);
 
-            List<String> visible = visible(site, "out");
+            List<String> visible = visible(fixture, "out");
             seen.add(visible);
             if (failure == null || !isUnknown(failure)) {
-                assertThat(visible).as("%s", wire.calls()).isEqualTo(failure == null ? ALL : OLD);
+                assertThat(visible).as("%s", injector.calls()).isEqualTo(failure == null ? ALL : OLD);
             }
             if (!visible.equals(ALL)) {
-                assertThat(append(site, FaultInjector.none())).isNull();
-            } else if (wire.tripped()) {
-                new DeadJobCleaner(inside(site).store()).sweep();
+                assertThat(append(fixture, FaultInjector.none())).isNull();
+            } else if (injector.triggered()) {
+                new DeadJobCleaner(inside(fixture).store()).cleanUp();
             }
-            assertThat(hidden(site)).as("%s", wire.calls()).isEmpty();
-            wire.arrive();
-            assertThat(visible(site, "out")).as("%s", wire.calls()).isEqualTo(ALL);
-            if (!wire.tripped()) {
+            assertThat(hidden(fixture)).as("%s", injector.calls()).isEmpty();
+            injector.arrive();
+            assertThat(visible(fixture, "out")).as("%s", injector.calls()).isEqualTo(ALL);
+            if (!injector.triggered()) {
                 break;
             }
         }
@@ -106,16 +109,16 @@ abstract class PartitionContract extends CommitFaultContract {
     @Test
     void aCrashWhileRollingAnAppendBackLeavesTheRestToTheNextJob() throws IOException {
         for (int call = 0; ; call++) {
-            CommitFixture site = siteWithOld();
-            dieHalfwayThroughAnAppend(site).dropLeases();
-            FaultInjector wire = FaultInjector.failing(call, Fault.CRASH);
+            CommitFixture fixture = fixtureWithOld();
+            dieHalfwayThroughAnAppend(fixture).dropLeases();
+            FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
             Throwable unused = catchThrowable(
-                    () -> new DeadJobCleaner(wire.around(inside(site).store())).sweep());
-            new DeadJobCleaner(inside(site).store()).sweep();
+                    () -> new DeadJobCleaner(injector.around(inside(fixture).store())).cleanUp());
+            new DeadJobCleaner(inside(fixture).store()).cleanUp();
 
-            assertThat(visible(site, "out")).as("%s", wire.calls()).isEqualTo(OLD);
-            assertThat(site.files().exists(new Path(site.out(), "day=3"))).isFalse();
-            if (!wire.tripped()) {
+            assertThat(visible(fixture, "out")).as("%s", injector.calls()).isEqualTo(OLD);
+            assertThat(fixture.files().exists(new Path(fixture.out(), "day=3"))).isFalse();
+            if (!injector.triggered()) {
                 break;
             }
         }
@@ -124,79 +127,79 @@ abstract class PartitionContract extends CommitFaultContract {
     /** On HDFS, a lease outlives a driver on another machine by a minute. */
     @Test
     void anAppendWaitsUntilItsDeadPredecessorIsRolledBack() throws IOException {
-        CommitFixture site = siteWithOld();
-        FaultInjector dead = dieHalfwayThroughAnAppend(site);
+        CommitFixture fixture = fixtureWithOld();
+        FaultInjector dead = dieHalfwayThroughAnAppend(fixture);
         int longAfterItsUsualEnd = callsOfAnAppend().size() + 10;
         FaultInjector rerun = FaultInjector.pausing(
                 longAfterItsUsualEnd, () -> assertThatCode(dead::dropLeases).doesNotThrowAnyException());
 
-        assertThat(append(site, rerun)).isNull();
-        assertThat(visible(site, "out")).isEqualTo(ALL);
+        assertThat(append(fixture, rerun)).isNull();
+        assertThat(visible(fixture, "out")).isEqualTo(ALL);
     }
 
     @Test
-    void anOverwriteReplacesADeadAppendWithAllElse() throws IOException {
-        CommitFixture site = siteWithOld();
-        dieHalfwayThroughAnAppend(site).dropLeases();
-        commit(site.destination().replacingPartitions(), OVERWRITE, NEW);
+    void anOverwriteAlsoRemovesADeadAppend() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        dieHalfwayThroughAnAppend(fixture).dropLeases();
+        commit(fixture.output().replacingPartitions(), OVERWRITE, NEW);
 
-        assertThat(visible(site, "out")).isEqualTo(NEW);
-        assertThat(hidden(site)).isEmpty();
+        assertThat(visible(fixture, "out")).isEqualTo(NEW);
+        assertThat(hidden(fixture)).isEmpty();
     }
 
     @Test
-    void aPartitionedTableIsReplacedOnlyByThoseWhoMay() throws IOException {
-        CommitFixture site = siteWithOld();
-        assertThatThrownBy(() -> site.run("flat", OVERWRITE)).hasMessageContaining("holds day=1");
+    void aPartitionedTableIsReplacedOnlyOnRequestAndWithoutForeignFiles() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        assertThatThrownBy(() -> fixture.run("flat", OVERWRITE)).hasMessageContaining("holds day=1");
 
-        site.put("out/day=1/notes.txt", "old");
-        assertThatThrownBy(() -> commit(site.destination().replacingPartitions(), OVERWRITE, NEW))
+        fixture.put("out/day=1/notes.txt", "old");
+        assertThatThrownBy(() -> commit(fixture.output().replacingPartitions(), OVERWRITE, NEW))
                 .hasMessageContaining("holds day=1/notes.txt");
     }
 
     @Test
     void aPartitionedResultCountsAsARepeat() {
-        CommitFixture site = siteWithOld();
+        CommitFixture fixture = fixtureWithOld();
 
-        assertThat(site.destination().begin(CommitFixture.job(OLD.toString()), KEEP))
+        assertThat(fixture.output().begin(CommitFixture.job(OLD.toString()), KEEP))
                 .isInstanceOf(Committed.class);
     }
 
-    private CommitFixture siteWithOld() {
-        CommitFixture site = newSite();
-        commit(site.destination(), KEEP, OLD);
-        return site;
+    private CommitFixture fixtureWithOld() {
+        CommitFixture fixture = newFixture();
+        commit(fixture.output(), KEEP, OLD);
+        return fixture;
     }
 
-    private static FolderOutput inside(CommitFixture site) {
-        return FolderOutput.of(site.hadoop(), site.out() + "/" + AppendOutput.NAME);
+    private static FolderOutput inside(CommitFixture fixture) {
+        return FolderOutput.of(fixture.hadoop(), fixture.out() + "/" + AppendOutput.NAME);
     }
 
-    /** Returns its failure, if any, after its process has ended. */
-    private static Throwable append(CommitFixture site, FaultInjector wire) throws IOException {
-        Throwable failure = appendAndKeepLease(site, wire);
-        wire.dropLeases();
+    /** Runs an append and ends its process. Returns its failure, or null. */
+    private static Throwable append(CommitFixture fixture, FaultInjector injector) throws IOException {
+        Throwable failure = appendAndKeepLease(fixture, injector);
+        injector.dropLeases();
         return failure;
     }
 
-    private static Throwable appendAndKeepLease(CommitFixture site, FaultInjector wire) {
-        Output output = new AppendOutput(site.destination(), inside(site).through(wire::around));
+    private static Throwable appendAndKeepLease(CommitFixture fixture, FaultInjector injector) {
+        Output output = new AppendOutput(fixture.output(), inside(fixture).withStore(injector::around));
         return catchThrowable(() -> commit(output, KEEP, NEW));
     }
 
     private List<String> callsOfAnAppend() throws IOException {
-        FaultInjector wire = FaultInjector.none();
-        assertThat(append(siteWithOld(), wire)).isNull();
-        return wire.calls();
+        FaultInjector injector = FaultInjector.none();
+        assertThat(append(fixtureWithOld(), injector)).isNull();
+        return injector.calls();
     }
 
-    /** After the new folder's rename, and before the file's. */
-    private FaultInjector dieHalfwayThroughAnAppend(CommitFixture site) throws IOException {
+    /** Crashes an append after its new folder's rename, and before its file's rename. */
+    private FaultInjector dieHalfwayThroughAnAppend(CommitFixture fixture) throws IOException {
         int lastMove = callsOfAnAppend().indexOf("exists[day=3]") + 2;
-        FaultInjector wire = FaultInjector.failing(lastMove, Fault.CRASH);
-        assertThat(appendAndKeepLease(site, wire)).isInstanceOf(FaultInjector.Crash.class);
-        assertThat(visible(site, "out")).hasSize(ALL.size() - 1);
-        return wire;
+        FaultInjector injector = FaultInjector.failing(lastMove, Fault.CRASH);
+        assertThat(appendAndKeepLease(fixture, injector)).isInstanceOf(FaultInjector.Crash.class);
+        assertThat(visible(fixture, "out")).hasSize(ALL.size() - 1);
+        return injector;
     }
 
     private static boolean isUnknown(Throwable failure) {
@@ -223,24 +226,24 @@ abstract class PartitionContract extends CommitFaultContract {
         }
     }
 
-    private static FileStatus[] hidden(CommitFixture site) throws IOException {
-        return site.files().listStatus(site.out(), path -> path.getName().startsWith("."));
+    private static FileStatus[] hidden(CommitFixture fixture) throws IOException {
+        return fixture.files().listStatus(fixture.out(), path -> path.getName().startsWith("."));
     }
 
     /** What a reader of Parquet finds, in the form that {@link #commit} takes. */
-    private static List<String> visible(CommitFixture site, String folder) throws IOException {
+    private static List<String> visible(CommitFixture fixture, String folder) throws IOException {
         List<String> contents = new ArrayList<>();
-        Path path = new Path(site.root(), folder);
-        for (FileStatus child : site.files().exists(path) ? site.files().listStatus(path) : new FileStatus[0]) {
+        Path path = new Path(fixture.root(), folder);
+        for (FileStatus child : fixture.files().exists(path) ? fixture.files().listStatus(path) : new FileStatus[0]) {
             String name = child.getPath().getName();
             if (name.matches("[._].*")) {
                 continue;
             }
             if (child.isDirectory()) {
-                visible(site, folder + "/" + name)
+                visible(fixture, folder + "/" + name)
                         .forEach(inner -> contents.add(name + (inner.startsWith(" ") ? "" : "/") + inner));
             } else {
-                contents.add(" " + site.text(folder + "/" + name));
+                contents.add(" " + fixture.text(folder + "/" + name));
             }
         }
         return contents.stream().sorted().toList();

@@ -13,7 +13,7 @@ import org.apache.parquet.schema.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Values that share one slot under a hash function without a seed, where they take 5 x 10^11 probes. */
+/** Values that all collide under a hash function without a seed, where they would take 5 x 10^11 probes. */
 @Timeout(value = 30, threadMode = SEPARATE_THREAD)
 class HashDictionaryTest {
     private static final int COUNT = 1_000_000;

@@ -32,7 +32,7 @@ import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 
-/** A sample's files, as two readers that share nothing with the writer see them. */
+/** Reads a sample's files with parquet-java and DuckDB, which share no code with the writer. */
 record ReadBack(SampleResult sample, Path folder, List<DataFile> files) {
     void assertExact() throws IOException, SQLException {
         Map<List<String>, Long> expected = sample.expectedRows();
@@ -103,7 +103,7 @@ record ReadBack(SampleResult sample, Path folder, List<DataFile> files) {
                 .toList();
     }
 
-    /** Bounds are exact, but for long binaries, which may be cut, and zeros, which stand for both signs. */
+    /** Bounds must be exact, except for long binaries, which may be truncated, and zeros, which cover both signs. */
     private <T extends Comparable<T>> void assertStatistics(Statistics<T> statistics, List<Group> records, int field) {
         ColumnKind kind = sample.fields.get(field).kind();
         List<Object> entries = new ArrayList<>();

@@ -31,7 +31,7 @@ class ResultWriterTest {
     Path folder;
 
     @Test
-    void aGiantTileCostsItsChunksAndIsDealtIntoBoundedFiles() throws IOException {
+    void aGiantTileCostsOnlyItsChunksAndIsSplitIntoBoundedFiles() throws IOException {
         SampleResult sample = distinct(50_000, ColumnKind.LONG, ColumnKind.INT, ColumnKind.DOUBLE);
         sample.addTile(100_000, 30_000, random);
 
@@ -44,7 +44,7 @@ class ResultWriterTest {
     }
 
     @Test
-    void aLargeBlockOfEveryKindReadsBack() throws Exception {
+    void aLargeSliceOfEveryKindReadsBack() throws Exception {
         List<SampleResult.Field> fields = new ArrayList<>();
         for (ColumnKind kind : ColumnKind.values()) {
             fields.add(SampleResult.distinct(kind, LEFT, 700));
@@ -95,7 +95,7 @@ class ResultWriterTest {
 
     @Test
     void valuesOfSeveralMegabytesReadBack() throws Exception {
-        SampleResult sample = fat(3, 5 * MIB);
+        SampleResult sample = wide(3, 5 * MIB);
         sample.addPairs(new int[] {0, 1, 1, -1, 2}, new int[] {0, 1, 2, 2, -1});
         sample.addTile(2, 2, random);
 
@@ -103,10 +103,10 @@ class ResultWriterTest {
     }
 
     @Test
-    void aFatPartnerOfAHotKeyIsNotStoredForEachRow() throws IOException {
-        SampleResult sample = fat(2, MIB);
+    void aWideRowThatMatchesManyIsNotStoredForEach() throws IOException {
+        SampleResult sample = wide(2, MIB);
         sample.addPairs(new int[] {0, 1}, new int[] {0, 1});
-        for (int piece = 0; piece < 4; piece++) {
+        for (int output = 0; output < 4; output++) {
             sample.addPairs(new int[64], random.ints(64, 0, 2).toArray());
         }
 
@@ -126,7 +126,7 @@ class ResultWriterTest {
     }
 
     @Test
-    void anySchemaMakesDoWithLittleMemory() {
+    void anySchemaFitsInTheMinimumMemory() {
         for (int leaves : new int[] {1, 12, 500, 20_000}) {
             assertThat(WriterLimits.forLeaves(leaves).within(0).memoryBytes())
                     .isLessThanOrEqualTo(ResultWriter.MIN_MEMORY_BYTES);
@@ -134,7 +134,7 @@ class ResultWriterTest {
     }
 
     @Test
-    void noPieceMakesNoFileButAnEmptyResultCanHaveOne() throws Exception {
+    void noOutputWritesNoFileButAnEmptyResultCanHaveOne() throws Exception {
         SampleResult sample = distinct(1, ColumnKind.values());
         assertThat(write(sample).files()).isEmpty();
         assertThat(folder).isEmptyDirectory();
@@ -160,7 +160,7 @@ class ResultWriterTest {
 
         assertThatThrownBy(() -> {
                     try (ResultWriter writer = new ResultWriter(sample.layout(), () -> new NewFile("a", failing))) {
-                        sample.pieces.forEach(writer::accept);
+                        sample.outputs.forEach(writer::accept);
                         writer.finish();
                     }
                 })
@@ -179,7 +179,7 @@ class ResultWriterTest {
                 .toList());
     }
 
-    private SampleResult fat(int rows, int valueBytes) {
+    private SampleResult wide(int rows, int valueBytes) {
         List<String> values = new ArrayList<>();
         byte[] value = new byte[valueBytes];
         for (int row = 0; row < rows; row++) {

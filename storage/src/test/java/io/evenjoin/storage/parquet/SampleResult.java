@@ -23,12 +23,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.parquet.schema.MessageTypeParser;
 
-/** A result's columns, and pieces of it, with the rows that those stand for worked out the plain way. */
+/** A result's columns and output batches, with the rows that they represent computed naively. */
 final class SampleResult {
     record Field(ColumnKind kind, Side side, List<String> values) {}
 
     final List<Field> fields;
-    final List<OutputBatch> pieces = new ArrayList<>();
+    final List<OutputBatch> outputs = new ArrayList<>();
     private final int batchRows;
     private final Batch left;
     private final Batch right;
@@ -69,12 +69,12 @@ final class SampleResult {
     }
 
     void addPairs(int[] leftRows, int[] rightRows) {
-        pieces.add(new RowPairs(
+        outputs.add(new RowPairs(
                 unlessPadding(left, leftRows), leftRows, unlessPadding(right, rightRows), rightRows, leftRows.length));
     }
 
     void addTile(int leftRows, int rightRows, Random random) {
-        pieces.add(new Tile(chunk(left, leftRows, random), chunk(right, rightRows, random)));
+        outputs.add(new Tile(chunk(left, leftRows, random), chunk(right, rightRows, random)));
     }
 
     ResultLayout layout() {
@@ -93,7 +93,7 @@ final class SampleResult {
 
     List<DataFile> write(Path folder, WriterLimits limits) throws IOException {
         try (ResultWriter writer = new ResultWriter(layout(), filesIn(folder), limits)) {
-            pieces.forEach(writer::accept);
+            outputs.forEach(writer::accept);
             return writer.finish();
         }
     }
@@ -110,12 +110,12 @@ final class SampleResult {
     /** How often each row is in the result. */
     Map<List<String>, Long> expectedRows() {
         Map<List<String>, Long> rows = new HashMap<>();
-        for (OutputBatch piece : pieces) {
-            for (int i = 0; i < piece.rows(); i++) {
+        for (OutputBatch output : outputs) {
+            for (int i = 0; i < output.rows(); i++) {
                 String[] row = new String[fields.size()];
                 for (int column = 0; column < row.length; column++) {
                     Field field = fields.get(column);
-                    int position = position(piece, field.side(), i);
+                    int position = position(output, field.side(), i);
                     row[column] =
                             position == RowPairs.PADDING ? null : field.values().get(position);
                 }
@@ -125,12 +125,12 @@ final class SampleResult {
         return rows;
     }
 
-    private static int position(OutputBatch piece, Side side, int row) {
-        if (piece instanceof Tile tile) {
+    private static int position(OutputBatch output, Side side, int row) {
+        if (output instanceof Tile tile) {
             int width = tile.right().rows();
             return tile.chunk(side).positions()[tile.chunk(side).from() + side.of(row / width, row % width)];
         }
-        return ((RowPairs) piece).positions(side)[row];
+        return ((RowPairs) output).positions(side)[row];
     }
 
     private Batch batch(Side side) {

@@ -41,8 +41,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A damaged file is refused, declined or read right, in little time and memory. Values may differ only where no
- * reader could tell: in a file without checksums, or if the damage made another valid file. {@code -Dseed=N -Dcases=N} runs other cases.
+ * A corrupt file is refused, left to Spark or read correctly, in little time and memory. Values may differ only where
+ * no reader could tell: in a file without checksums, or if the damage made another valid file.
+ * {@code -Dseed=N -Dcases=N} runs other cases.
  */
 class CorruptFilesTest {
     private static final long SEED = Long.getLong("seed", 1);
@@ -59,7 +60,7 @@ class CorruptFilesTest {
             new ScanColumn("text", Kind.STRING),
             new ScanColumn("small", Kind.INT),
             new ScanColumn("flag", Kind.BOOLEAN));
-    private static final List<String> TRUTH = IntStream.range(0, ROWS)
+    private static final List<String> EXPECTED = IntStream.range(0, ROWS)
             .mapToObj(id -> List.of("" + id * 31L, "" + text(id), "" + small(id), id % 3 == 0 ? "1" : "0"))
             .map(List::toString)
             .toList();
@@ -77,15 +78,15 @@ class CorruptFilesTest {
         for (int first = 0; first < CASES; first += CASES_PER_FILE) {
             boolean checksums = random.nextInt(4) > 0;
             byte[] intact = write(random, checksums);
-            assertThat(read(2)).contains(TRUTH);
+            assertThat(read(2)).contains(EXPECTED);
             for (int number = first; number < first + CASES_PER_FILE; number++) {
                 Damage damage = Damage.values()[number % Damage.values().length];
-                FileCorruptor vandal = new FileCorruptor(random, intact);
-                Files.write(file(), vandal.inflict(damage));
+                FileCorruptor corruptor = new FileCorruptor(random, intact);
+                Files.write(file(), corruptor.corrupt(damage));
                 String outcome = measuredOutcome(1 + random.nextInt(4), checksums);
                 outcomes.merge(outcome, 1, Integer::sum);
                 if (outcome.startsWith("FLAW")) {
-                    flaws.putIfAbsent(outcome + " " + damage + vandal.forgery(), "case " + number + "\n");
+                    flaws.putIfAbsent(outcome + " " + damage + corruptor.forgery(), "case " + number + "\n");
                 }
             }
         }
@@ -116,7 +117,7 @@ class CorruptFilesTest {
     }
 
     private String judge(List<String> rows, boolean checksums) {
-        if (rows.equals(TRUTH)) {
+        if (rows.equals(EXPECTED)) {
             return "right";
         }
         if (rows.size() != ROWS) {

@@ -20,20 +20,25 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 
-/** Damages a Parquet file: blindly, as a disk would, or by forging its footer and headers so that they still parse. */
+/**
+ * Corrupts a Parquet file: at random, as a disk would, or by forging its footer and headers so that they still parse.
+ */
 final class FileCorruptor {
     private static final int TAIL_BYTES = 8;
     private static final long[] EXTREMES = {0, -1, 1 << 24, 1_500_000_000, Integer.MAX_VALUE, Long.MAX_VALUE};
-    /** The number 2^31 - 1, a list of 60 million structs, and structs within structs. */
+    /**
+     * Thrift that exhausts a naive parser: the number 2^31 - 1, a list of 60 million structs, and deeply nested
+     * structs.
+     */
     private static final List<byte[]> BOMBS = List.of(
             new byte[] {-1, -1, -1, -1, 7}, new byte[] {0x19, (byte) 0xfc, -128, -114, -50, 28}, filled(20_000, 0x1c));
 
     enum Damage {
         FLIPPED_BIT,
         FLIPPED_IN_FOOTER,
-        BLOTTED,
-        CUT_SHORT,
-        CUT_OUT,
+        OVERWRITTEN,
+        TRUNCATED,
+        BYTES_REMOVED,
         BOMB,
         FORGED_FOOTER,
         FORGED_PAGE_HEADER,
@@ -57,15 +62,15 @@ final class FileCorruptor {
         return forgery;
     }
 
-    byte[] inflict(Damage damage) throws IOException, IllegalAccessException {
+    byte[] corrupt(Damage damage) throws IOException, IllegalAccessException {
         int at = random.nextInt(intact.length);
         int length = Math.min(1 + random.nextInt(64), intact.length - at);
         return switch (damage) {
             case FLIPPED_BIT -> flip(at);
             case FLIPPED_IN_FOOTER -> flip(random.nextInt(footerStart, intact.length));
-            case BLOTTED -> splice(at, length, filled(length, pick(List.of(0, -1, 0x7f, 0x80))));
-            case CUT_SHORT -> Arrays.copyOf(intact, at);
-            case CUT_OUT -> splice(at, length, new byte[0]);
+            case OVERWRITTEN -> splice(at, length, filled(length, pick(List.of(0, -1, 0x7f, 0x80))));
+            case TRUNCATED -> Arrays.copyOf(intact, at);
+            case BYTES_REMOVED -> splice(at, length, new byte[0]);
             case BOMB -> bomb();
             case FORGED_FOOTER -> withFooter(intact, footerStart, forge(footer()));
             case FORGED_PAGE_HEADER, FORGED_PAGE_AND_COLUMN -> forgePage(damage == Damage.FORGED_PAGE_AND_COLUMN);

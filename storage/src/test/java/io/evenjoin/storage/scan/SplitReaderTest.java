@@ -38,7 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Bounds and damage. The spark module compares types and encodings with Spark's reader. */
+/** Batch limits and corrupt files. The spark module's tests compare types and encodings with Spark's reader. */
 class SplitReaderTest {
     private static final MessageType SCHEMA =
             MessageTypeParser.parseMessageType("message m { required int64 id; optional binary text (STRING); }");
@@ -53,7 +53,7 @@ class SplitReaderTest {
 
     @ParameterizedTest
     @EnumSource
-    void boundsTheBatchesOfFatValues(WriterVersion version) throws IOException {
+    void boundsTheBatchesOfWideValues(WriterVersion version) throws IOException {
         IntFunction<String> text = id -> id % 50 == 7 ? "x".repeat(3 << 20) + id : "thin";
         for (boolean dictionary : new boolean[] {false, true}) {
             write(
@@ -68,7 +68,7 @@ class SplitReaderTest {
 
     @ParameterizedTest
     @EnumSource(names = {"UNCOMPRESSED", "ZSTD"})
-    void startsAndEndsInsideGiantPages(CompressionCodecName codec) throws IOException {
+    void startsAndEndsInsideOversizedPages(CompressionCodecName codec) throws IOException {
         IntFunction<String> text = id -> id % 9 == 0 ? null : "row " + id;
         write(
                 1_200_000,
@@ -125,7 +125,9 @@ class SplitReaderTest {
         assertThatThrownBy(() -> read(planned)).hasMessageContaining("INPUT_CHANGED");
     }
 
-    /** Each value once, and all from a dictionary; told by the pages' index, and by their headers. */
+    /**
+     * Distinct values and dictionary-encoded ones, with their sizes taken from the offset index and from page headers.
+     */
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true"})
     void spreadsWideRowsAtOneEndOfARowGroup(boolean distinct, boolean indexed) throws IOException {
@@ -148,7 +150,7 @@ class SplitReaderTest {
 
         assertThat(file.rowGroupRows()).hasSize(1);
         assertThat(splits.stream().flatMap(List::stream))
-                .allMatch(slice -> Math.min(1000, slice.toRow()) - slice.fromRow() <= 200);
+                .allMatch(range -> Math.min(1000, range.toRow()) - range.fromRow() <= 200);
         assertThat(splits.stream().mapToInt(split -> read(split).size()).sum()).isEqualTo(50_000);
     }
 

@@ -30,7 +30,7 @@ class SplitsTest {
             assertThat(splits).hasSize((int) Math.min(tasks, rows));
             assertThat(splits.stream()
                             .flatMap(List::stream)
-                            .flatMap(slice -> names(slice.file(), slice.fromRow(), slice.toRow()).stream()))
+                            .flatMap(range -> names(range.file(), range.fromRow(), range.toRow()).stream()))
                     .isEqualTo(files.stream()
                             .flatMap(file -> names(file.file(), 0, file.rows()).stream())
                             .toList());
@@ -56,13 +56,13 @@ class SplitsTest {
                 .toArray();
         FileRows file = new FileRows(new InputFile(URI.create("a"), 0), rows, bytes);
 
-        List<RowRange> slices =
+        List<RowRange> ranges =
                 Splits.even(List.of(file), 16).stream().flatMap(List::stream).toList();
 
-        assertThat(slices.stream().mapToLong(RowRange::rows).sum()).isEqualTo(file.rows());
-        assertThat(slices).allSatisfy(slice -> {
-            assertThat(slice.rows()).isLessThan(file.rows() / 16 * 9 / 8);
-            assertThat(file.bytes(slice)).isLessThan(1.4 * LongStream.of(bytes).sum() / 16);
+        assertThat(ranges.stream().mapToLong(RowRange::rows).sum()).isEqualTo(file.rows());
+        assertThat(ranges).allSatisfy(range -> {
+            assertThat(range.rows()).isLessThan(file.rows() / 16 * 9 / 8);
+            assertThat(file.bytes(range)).isLessThan(1.4 * LongStream.of(bytes).sum() / 16);
         });
     }
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class FreeSpaceTest {
     @Test
-    void aRestartedNameNodeIsNotBelievedUntilItsDataNodesAreBack(@TempDir File scratch) throws Exception {
+    void waitsForTheDataNodesOfARestartedNameNode(@TempDir File scratch) throws Exception {
         Configuration hadoop = new Configuration();
         hadoop.set("dfs.heartbeat.interval", "1s");
         hadoop.setBoolean("dfs.client.retry.policy.enabled", true);

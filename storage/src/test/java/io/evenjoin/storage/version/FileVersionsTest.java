@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** On HDFS. The command line's tests change local files in every way. */
+/** Versions of HDFS files. The command line's tests cover changes to local files. */
 @Tag("slow")
 class FileVersionsTest {
     private static final long SOME_TIME = 1_000_000_000_123L;

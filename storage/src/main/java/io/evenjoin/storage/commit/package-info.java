@@ -1,0 +1,15 @@
+/**
+ * Commits a job's files to an output, atomically and durably. Start at {@link io.evenjoin.storage.commit.FolderCommit},
+ * which states the whole protocol and its three outcomes: committed, not committed and unknown.
+ *
+ * <pre>
+ *   Output         PendingCommit    commits by
+ *   FolderOutput   FolderCommit     one rename of a folder
+ *   AppendOutput   AppendCommit     moving files into an existing folder
+ *   TableOutput    TableCommit      a swap in an Iceberg catalog (module iceberg)
+ * </pre>
+ *
+ * <p>The {@link io.evenjoin.storage.commit.Manifest} is committed with the files, and lets a repeated job recognise its
+ * own result.
+ */
+package io.evenjoin.storage.commit;
