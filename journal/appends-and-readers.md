@@ -51,10 +51,9 @@ the swap and each partition after it, and so missed the one that only the new ve
 | replaces a partitioned folder | may miss the partitions that are new |
 | appends | may see only some of the new files |
 
-One corner of the flat case is known from reading only. Hadoop's listing of a local folder drops the files that vanish while it runs. If an overwrite
-fails between its two renames and puts the old result back, a reader that listed just then has only some of its names, and can open them.
+The flat case has one exception, [described below](#a-listing-across-a-rollback).
 
-We looked for a cheap way to turn the last two into errors. These were judged on paper, and none was built:
+We looked for a cheap way to turn the table's last two rows into errors. These were judged on paper, and none was built:
 
 | option | why not |
 | --- | --- |
@@ -68,6 +67,23 @@ A listing of several folders is several calls, and nothing that a writer does ti
 which names all the others, and readers that use it: a table format. So the plan and the docs say what holds, and the command
 line, which has `--out-table`, refuses to replace a partitioned folder, never appends, and replaces a flat one only under
 `--overwrite`.
+
+## A listing across a rollback
+
+Hadoop lists a local folder by reading its names and then looking up each file, and silently drops those that it no longer finds. So a listing that
+spans the first rename of an overwrite has only some of the old files. If the overwrite commits, they are gone, and the reader fails. If it fails
+and the old result is put back, the reader opens them and returns a partial result. `LocalCommitTest` shows both, with Hadoop's own listing: it
+gets one file of two. An HDFS listing comes from the name node, and fails as a whole if the folder is missing.
+
+| option | why not |
+| --- | --- |
+| Swap the two folders in one step | Linux's `renameat2` would leave nothing to roll back. Java 17 cannot call it, Spark ships no library that can, and NFS does not support it. |
+| Roll forward instead | It helps after a crash, but not when the second rename itself fails. And a job that was reported as failed could appear later. |
+| Give the old files new names when they are put back | It works, but a failed job would then change the old result: every reader that had listed it would fail, and every job that had used it as an input would see a new version. |
+
+The last row holds for any design with two renames. A reader with a partial listing opens the same names as one with a whole listing, so nothing
+can fail the first and spare the second. We kept the stronger promise, that a failed job leaves the folder as it was, and the plan and the docs
+state the exception. Spark's own overwrite shows partial results whenever it runs, and has deleted the old rows if it fails.
 
 ## The plan's reasons
 

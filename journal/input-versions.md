@@ -26,11 +26,31 @@ Only the last was built. The inode is needed beside the change time, since swapp
 number is left out, because a restart may change it, and a repeat must still settle a crash. So is the inode on FUSE and SMB, which may
 number a file anew; neither was tried.
 
-The price is that `chmod` or a new hard link on a local input counts as a change. What goes unnoticed is an HDFS file that is truncated,
+The price is that `chmod`, `touch` or a new hard link on a local input [counts as a change](#why-a-chmod-counts-as-a-change). What goes unnoticed is an HDFS file that is truncated,
 appended to its old length and given its old time.
 
 A folder is listed once, and 16 at a time: 300 files in 3 folders cost the name node 3 calls. 200,000 local files
 took 3.1 s in a cold JVM, then 0.7 and 0.3 s, on a busy machine.
+
+## Why a chmod counts as a change
+
+A `chmod`, `touch` or new hard link during a job fails it with `INPUT_CHANGED`, where Spark finishes. Each moves the change time and keeps the
+inode and the length, and so does a rewrite in place. We looked for a test that tells them apart once the change time has moved. These were
+judged on paper, and none was built:
+
+| option | why not |
+| --- | --- |
+| accept it if the mode, owner or link count differs, and the modification time does not | The change time records only the last change. `cp -p` over a file rewrites it, and sets both its mode and its modification time. A `touch` looks exactly like a write. |
+| compare footers | A footer has no checksum of the pages, so the same values in another order can leave it equal. |
+| compare the pages' checksums | They are optional, and lie in each page's header, not in the footer. |
+| compare a checksum of the content | It must be of the *old* content, which is gone by the time that the change is noticed. So every job would first read all columns of all files. |
+| let each reader checksum the bytes that it reads, and read those again | Sound, but every job pays for it in its scan, and Spark's own readers do not tell what they read. |
+| compare Hadoop's `.crc` side files | Only files that Hadoop wrote have them, and every job would first read them all. |
+
+Every sound test needs something of the old content, taken in advance, at a cost to all jobs for a rare event. Every free test lets some rewrite
+through, which gives wrong rows where this gives an error, and the same command then succeeds. A job could also start over by itself with new
+versions. That would be sound, but tells nothing apart: it would join the new content after a real rewrite too. HDFS and object stores are not
+affected by `chmod`, since their versions have no change time.
 
 ## When it is compared
 

@@ -71,7 +71,9 @@ object DirectWrite {
   final case class Create(override val overwrites: Boolean) extends Effect("creates the folder: all or nothing")
 
   case object ReplaceFlat
-      extends Effect("replaces a flat folder, whole or missing: a reader meanwhile gets the old rows, the new rows, no files, or an error")
+      extends Effect(
+        "replaces a flat folder, whole or missing: a reader meanwhile gets the old rows, the new rows, no files, or an error; " +
+          "outside HDFS, if the commit fails halfway, it may get only some of the old rows")
 
   case object ReplacePartitioned
       extends Effect("replaces a partitioned folder, not atomic: a reader meanwhile may get only some partitions, without an error")

@@ -81,7 +81,9 @@ class WritePlanTest {
         write("error").parquet(out);
 
         write("overwrite").partitionBy("day").parquet(out);
-        assertThat(lastPlan()).contains("EvenJoinWrite", "whole or missing").doesNotContain("all or nothing");
+        assertThat(lastPlan())
+                .contains("EvenJoinWrite", "whole or missing", "only some of the old rows")
+                .doesNotContain("all or nothing");
 
         write("overwrite").parquet(out);
         assertThat(lastPlan()).contains("EvenJoinWrite", "not atomic", "only some partitions");
