@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Imports point one way, between modules and between packages. */
 class ArchitectureTest {
-    private static final JavaClasses PRODUCT = new ClassFileImporter()
+    static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.evenjoin");
 
@@ -91,20 +91,6 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(forbidden.split(" ", -1))
-                .check(PRODUCT);
-    }
-
-    @Test
-    void thePluginUsesSparksPrivateApiOnlyInItsShim() {
-        noClasses()
-                .that()
-                .resideInAPackage("io.evenjoin.resilience..")
-                .and()
-                .resideOutsideOfPackage("io.evenjoin.resilience.shim")
-                .should()
-                .dependOnClassesThat()
-                .haveNameMatching(
-                        "org\\.apache\\.spark\\.(?!api\\.|(SparkContext|SparkConf|TaskFailedReason|ExceptionFailure)$).*")
                 .check(PRODUCT);
     }
 }

@@ -61,7 +61,7 @@ class LostExecutorsTest {
                         -1,
                         "spark.shuffle.io.maxRetries",
                         0,
-                        Setting.PATIENCE_SECONDS.key(),
+                        Setting.TIMEOUT_SECONDS.key(),
                         1));
         spark = cluster.spark();
         saveTable("l", 3000, 0);

@@ -10,6 +10,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.failure.RetryPolicy;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.LocalTime;
@@ -93,7 +94,7 @@ public final class BatchCommand implements Callable<Integer> {
      */
     private void runAll(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
         boolean dropped = runOnce(lines, console, deadline);
-        for (int attempt = 2; dropped && attempt <= Session.ATTEMPTS; attempt++) {
+        for (int attempt = 2; dropped && attempt <= RetryPolicy.APPLICATION_ATTEMPTS; attempt++) {
             List<Line> rest = lines.stream()
                     .filter(line -> jobsByLine.get(line.number()).needsResubmitting())
                     .toList();

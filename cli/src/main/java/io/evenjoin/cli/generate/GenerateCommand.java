@@ -117,7 +117,7 @@ public final class GenerateCommand implements Callable<Integer> {
             Interruption.guard(
                     () -> {
                         session.awaitWorkers(console::tell);
-                        return slices.write(session.spark(), new AuxiliaryJobs(session.spark()), out);
+                        return slices.write(session.spark(), new AuxiliaryJobs(session), out);
                     },
                     session::stop);
         }

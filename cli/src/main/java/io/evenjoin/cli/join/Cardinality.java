@@ -33,7 +33,7 @@ record Cardinality(String text) {
     /**
      * Fails if a key occurs twice. Spark aggregates partially in each task, so a hot key sends only one row per task.
      */
-    void requireUnique(Side side, Dataset<Row> keys) {
+    void requireUnique(Side side, Dataset<Row> keys, JobMonitor monitor) {
         String[] names = IntStream.range(0, keys.columns().length)
                 .mapToObj(i -> "key" + i)
                 .toArray(String[]::new);
@@ -42,7 +42,7 @@ record Cardinality(String text) {
                 .count()
                 .where("count > 1")
                 .orderBy(col("count").desc());
-        List<Row> repeated = JobMonitor.watchReading(keys.sparkSession(), () -> duplicates.takeAsList(1));
+        List<Row> repeated = monitor.runReading(() -> duplicates.takeAsList(1));
         if (!repeated.isEmpty()) {
             Row worst = repeated.get(0);
             String key = IntStream.range(0, names.length)

@@ -6,7 +6,6 @@ import io.evenjoin.cli.console.ProgressDisplay;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.size.ResultLimit;
-import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.write.SizeLimit;
 import io.evenjoin.storage.commit.FolderOutput;
@@ -76,7 +75,7 @@ public final class ExplainCommand implements Callable<Integer> {
             return new Explanation(
                     inputs,
                     planned.schema(),
-                    JobMonitor.watchReading(session.spark(), () -> stored.predict(progress)),
+                    session.monitor().runReading(() -> stored.predict(progress)),
                     size.isPacked() ? Optional.empty() : Optional.of(ceiling(session)));
         }
     }

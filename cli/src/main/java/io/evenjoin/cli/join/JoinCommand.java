@@ -7,6 +7,7 @@ import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.failure.RetryPolicy;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +48,7 @@ public final class JoinCommand implements Callable<Integer> {
                     console.printSummary(summary.json());
                     return 0;
                 } catch (Exception failure) {
-                    if (attempt == Session.ATTEMPTS
+                    if (attempt == RetryPolicy.APPLICATION_ATTEMPTS
                             || !session.isLost()
                             || JobFailures.of(failure).code() != ErrorCode.JOB_FAILED) {
                         throw failure;

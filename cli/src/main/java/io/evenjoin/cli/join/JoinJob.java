@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
@@ -25,13 +26,15 @@ public final class JoinJob {
     private final Dataset<Row> joined;
     private final Cardinality cardinality;
     private final WriteRequest request;
+    private final JobMonitor monitor;
 
-    JoinJob(InputTables inputs, JoinQuery query, Cardinality cardinality, WriteRequest request) {
+    JoinJob(InputTables inputs, JoinQuery query, Cardinality cardinality, WriteRequest request, JobMonitor monitor) {
         this.inputs = inputs;
         this.query = query;
         this.joined = query.joined();
         this.cardinality = cardinality;
         this.request = request;
+        this.monitor = monitor;
         String indicator = request.options().get(JoinDefinition.INDICATOR);
         if (indicator != null
                 && ColumnNames.find(indicator, List.of(joined.columns())).isPresent()) {
@@ -58,17 +61,18 @@ public final class JoinJob {
     /** If the result is already committed, gives a job that only confirms it and overwrites nothing. */
     public Optional<JoinJob> ifCommitted() {
         return CommittedJoin.of(joined, output(), request).isCommitted()
-                ? Optional.of(new JoinJob(inputs, query, cardinality, request.withoutOverwrite()))
+                ? Optional.of(new JoinJob(inputs, query, cardinality, request.withoutOverwrite(), monitor))
                 : Optional.empty();
     }
 
     public JoinSummary run(JoinProgress progress) {
         for (Side side : cardinality.uniqueSides()) {
             progress.update("validate", 0);
-            cardinality.requireUnique(side, query.matchableKeys(side));
+            cardinality.requireUnique(side, query.matchableKeys(side), monitor);
         }
         return new JoinSummary(
-                CommittedJoin.of(joined, output(), request).run(() -> PlannedJoin.of(joined), progress), request.out());
+                CommittedJoin.of(joined, output(), request).run(() -> PlannedJoin.of(joined), monitor, progress),
+                request.out());
     }
 
     private Output output() {

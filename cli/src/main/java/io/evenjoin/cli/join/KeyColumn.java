@@ -2,20 +2,20 @@ package io.evenjoin.cli.join;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.shim.CatalystRules;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.catalyst.expressions.RowOrdering;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DatetimeType;
 import org.apache.spark.sql.types.DecimalType;
-import org.apache.spark.sql.types.DecimalType$;
-import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.NumericType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.TimestampType;
 
 /** One key column of one side. */
 record KeyColumn(String name, Column column, DataType type) {
@@ -42,20 +42,14 @@ record KeyColumn(String name, Column column, DataType type) {
                     && IntStream.range(0, ones.length())
                             .allMatch(i -> comparable(ones.fields()[i].dataType(), others.fields()[i].dataType()));
         }
-        if (isExactNumber(one) && isExactNumber(other)) {
-            return fitOneDecimal(asDecimal(one), asDecimal(other));
+        Optional<DecimalType> oneNumber = CatalystRules.asDecimal(one);
+        Optional<DecimalType> otherNumber = CatalystRules.asDecimal(other);
+        if (oneNumber.isPresent() && otherNumber.isPresent()) {
+            return fitOneDecimal(oneNumber.get(), otherNumber.get());
         }
         return RowOrdering.isOrderable(one)
                 && RowOrdering.isOrderable(other)
                 && (one instanceof NullType || other instanceof NullType || family(one) == family(other));
-    }
-
-    private static boolean isExactNumber(DataType type) {
-        return type instanceof DecimalType || type instanceof IntegralType;
-    }
-
-    private static DecimalType asDecimal(DataType type) {
-        return type instanceof DecimalType decimal ? decimal : DecimalType$.MODULE$.forType(type);
     }
 
     /** Whether one decimal type holds the values of both. If not, Spark rounds the finer one, and 0.4 would match 0. */
@@ -71,6 +65,6 @@ record KeyColumn(String name, Column column, DataType type) {
         if (type instanceof StringType) {
             return StringType.class;
         }
-        return type instanceof DatetimeType ? DatetimeType.class : type.getClass();
+        return CatalystRules.isDatetime(type) ? TimestampType.class : type.getClass();
     }
 }

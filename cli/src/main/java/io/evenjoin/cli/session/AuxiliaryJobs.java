@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.api.java.JavaRDD;
-import org.apache.spark.sql.SparkSession;
 import scala.jdk.javaapi.FutureConverters;
 
 /**
@@ -28,11 +27,11 @@ public final class AuxiliaryJobs implements JobRunner {
             // Recomputing a lost worker's shuffle blocks is quicker than waiting 30 s on each try to fetch them.
             "spark.shuffle.io.connectionTimeout", "10s");
 
-    private final SparkSession spark;
+    private final JobMonitor monitor;
 
     /** The session must have been started with {@link #settings}. */
-    public AuxiliaryJobs(SparkSession spark) {
-        this.spark = spark;
+    public AuxiliaryJobs(Session session) {
+        monitor = session.monitor();
     }
 
     public static SparkSettings settings(SparkSettings given) {
@@ -44,7 +43,7 @@ public final class AuxiliaryJobs implements JobRunner {
     public <T> CompletableFuture<List<T>> start(JavaRDD<T> tasks) {
         ResumableJob<T> job = new ResumableJob<>(tasks);
         return CompletableFuture.supplyAsync(
-                () -> JobMonitor.watchReading(spark, job::await),
+                () -> monitor.runReading(job::await),
                 work -> DaemonThreads.named("auxiliary-job").newThread(work).start());
     }
 

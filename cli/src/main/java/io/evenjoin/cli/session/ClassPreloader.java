@@ -84,7 +84,8 @@ public final class ClassPreloader {
         CORE.join();
         SparkContext context = SparkContext.getOrCreate(conf.get());
         if (context.isLocal()) {
-            preload(() -> SerializableConfiguration.broadcast(context, context.hadoopConfiguration()));
+            preload(() -> JavaSparkContext.fromSparkContext(context)
+                    .broadcast(new SerializableConfiguration(context.hadoopConfiguration())));
             preload(() -> JavaSparkContext.fromSparkContext(context)
                     .parallelize(List.of(1, 2), 2)
                     .mapToPair(number -> new Tuple2<>(number, number))

@@ -35,7 +35,7 @@ public final class ResultSettings {
         settings.entrySet().removeIf(setting -> setting.getValue().equalsIgnoreCase(defaultOf(setting.getKey())));
         // The environment can change this default.
         if (!spark.sessionState().conf().ansiEnabled()) {
-            settings.put(SQLConf.ANSI_ENABLED().key(), "false");
+            settings.put("spark.sql.ansi.enabled", "false");
         }
         return settings.entrySet().stream().map(Map.Entry::toString).collect(joining(" "));
     }

@@ -2,6 +2,8 @@ package io.evenjoin.cli.session;
 
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.layout.Patience;
+import io.evenjoin.spark.failure.JobMonitor;
+import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.time.Duration;
 import java.util.Optional;
@@ -17,8 +19,6 @@ import org.apache.spark.sql.SparkSession;
 
 /** A command's Spark application. It starts in the background, while the command lists and checks its inputs. */
 public final class Session implements AutoCloseable {
-    /** The most applications that one command starts, if the cluster keeps dropping them. */
-    public static final int ATTEMPTS = 3;
 
     private static final Duration EXECUTOR_START_TIMEOUT = Duration.ofSeconds(30);
     /** Spark's stop waits 30 s or more for dead machines. The master cleans up after an application anyway. */
@@ -50,6 +50,11 @@ public final class Session implements AutoCloseable {
         return spark.join();
     }
 
+    /** A monitor for the command's jobs. On our cluster all of them share one quorum, and so one clock. */
+    public JobMonitor monitor() {
+        return cluster.map(client -> new JobMonitor(spark(), client.quorum())).orElseGet(() -> new JobMonitor(spark()));
+    }
+
     /**
      * Runs work on the driver, such as reading footers. With {@code --cluster}, it fails instead of hanging if too few
      * machines are up.
@@ -73,13 +78,13 @@ public final class Session implements AutoCloseable {
      * but start them together.
      */
     private static void awaitSteadyExecutors(SparkContext context) {
-        if (context.isLocal() || context.executorAllocationManager().isDefined()) {
+        if (context.isLocal() || ExecutorState.isDynamic(context)) {
             return;
         }
         Patience overall = new Patience(EXECUTOR_START_TIMEOUT);
         Patience quiet = new Patience(QUIET_PERIOD);
         for (int seen = 0; overall.waitsLonger() && !context.isStopped(); ) {
-            int executors = context.getExecutorIds().size();
+            int executors = ExecutorState.registered(context);
             if (executors == 0 || executors > seen) {
                 quiet.renew();
             } else if (!quiet.waitsLonger()) {
@@ -101,7 +106,7 @@ public final class Session implements AutoCloseable {
     private void stopIfMasterLosesIt(ClusterClient client) {
         Runnable check = () -> {
             SparkContext context = spark.join().sparkContext();
-            if (context.getExecutorIds().isEmpty() && client.hasForgotten(context)) {
+            if (ExecutorState.registered(context) == 0 && client.hasForgotten(context)) {
                 context.stop();
             }
         };

@@ -4,8 +4,8 @@ import static java.util.Map.entry;
 
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cluster.client.ClusterClient;
-import io.evenjoin.cluster.client.StrayCheck;
 import io.evenjoin.cluster.layout.Installation;
+import io.evenjoin.cluster.shim.StrayCheck;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.resilience.FaultSettings;

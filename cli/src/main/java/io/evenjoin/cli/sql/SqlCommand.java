@@ -14,7 +14,6 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.failure.JobFailures;
-import io.evenjoin.spark.failure.JobMonitor;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +85,7 @@ public final class SqlCommand implements Callable<Integer> {
             // Accept only queries. A failed attempt is retried, which is not safe for a statement that writes.
             spark.sessionState().sqlParser().parseQuery(query);
             session.awaitWorkers(console::tell);
-            return JobMonitor.watchReading(spark, () -> csv(spark.sql(query)));
+            return session.monitor().runReading(() -> csv(spark.sql(query)));
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             EvenJoinException error = JobFailures.of(failure);
             Throwable cause = failure instanceof AnalysisException ? failure : error.getCause();

@@ -3,6 +3,7 @@ package io.evenjoin.cli.table;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.shim.CatalystRules;
 import io.evenjoin.storage.definition.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,12 +30,12 @@ final class StoredColumns {
         for (Footer footer : footers) {
             requireDistinctNames(footer);
             try {
-                merged = merged.merge(ParquetFileFormat.readSchemaFromFooter(footer, converter), false);
+                merged = CatalystRules.merge(merged, ParquetFileFormat.readSchemaFromFooter(footer, converter));
             } catch (Exception failure) {
                 throw unreadable(footer, failure);
             }
         }
-        return merged.asNullable();
+        return CatalystRules.asNullable(merged);
     }
 
     private static void requireDistinctNames(Footer footer) {

@@ -98,7 +98,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private VerificationResult verifyOnWorkers(Console console, SparkSettings settings) throws Exception {
         try (Session session = new Session(AuxiliaryJobs.settings(settings))) {
             session.awaitWorkers(console::tell);
-            DistributedDuckDb workers = new DistributedDuckDb(session.spark(), new AuxiliaryJobs(session.spark()));
+            DistributedDuckDb workers = new DistributedDuckDb(session.spark(), new AuxiliaryJobs(session));
             return verify(console, session.hadoop(), Optional.of(workers), session::stop);
         }
     }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Each test injects a fault into one shared cluster, and checks that it recovers. */
 class LocalClusterIT {
-    private static final String IMPATIENT = "--conf=spark.evenjoin.patienceSeconds=5";
+    private static final String IMPATIENT = "--conf=spark.evenjoin.timeoutSeconds=5";
 
     @TempDir
     private static Path scratch;

@@ -33,7 +33,7 @@ class SlicedWorkloadTest {
         Workload workload = Workload.named(name).withRightRows(RIGHT_ROWS);
         try (Session session = new Session(SparkSettings.defaultsFor("local[3]"))) {
             new SlicedWorkload(workload, SCALE, 1, workload.rows(SCALE))
-                    .write(session.spark(), new AuxiliaryJobs(session.spark()), folder + "/sliced");
+                    .write(session.spark(), new AuxiliaryJobs(session), folder + "/sliced");
         }
 
         try (DuckDb duckDb = new DuckDb(folder)) {

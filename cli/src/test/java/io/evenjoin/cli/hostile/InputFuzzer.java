@@ -132,7 +132,7 @@ record InputFuzzer(Random random) {
     /** A setting with a hostile number. It leaves out those whose purpose is to make a job wait for workers. */
     String setting() {
         Setting setting =
-                pick(List.copyOf(EnumSet.complementOf(EnumSet.of(Setting.MIN_WORKERS, Setting.PATIENCE_SECONDS))));
+                pick(List.copyOf(EnumSet.complementOf(EnumSet.of(Setting.MIN_WORKERS, Setting.TIMEOUT_SECONDS))));
         return "--conf=" + setting.key() + "="
                 + pick(List.of("", "x", "-1", "0", "1", "2", "1.5", "2147483647", "4294967296"));
     }

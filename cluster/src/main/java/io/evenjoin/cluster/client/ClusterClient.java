@@ -5,8 +5,9 @@ import io.evenjoin.cluster.layout.Leaders.Master;
 import io.evenjoin.cluster.layout.Leaders.Worker;
 import io.evenjoin.cluster.layout.Patience;
 import io.evenjoin.cluster.layout.Settings;
-import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.failure.Quorum;
+import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,7 +61,7 @@ public final class ClusterClient {
 
     /** Runs work that reads from the cluster on a thread of its own, and leaves it behind if too few machines are left. */
     public <T> T read(Callable<T> work) throws InterruptedException {
-        FutureTask<T> task = new FutureTask<>(() -> patiently(work));
+        FutureTask<T> task = new FutureTask<>(() -> RetryPolicy.runListing(vigil.patience(), work));
         DaemonThreads.named("read-cluster").newThread(task).start();
         try {
             for (int seconds = 1; ; seconds++) {
@@ -81,9 +82,14 @@ public final class ClusterClient {
         }
     }
 
-    /** Waits for the application's {@link Turn}. From then on its jobs' watchdogs keep the clock. */
+    /** The command's one quorum. The waits here count the master's workers on it, and the jobs' monitors go on from there. */
+    public Quorum quorum() {
+        return vigil.quorum();
+    }
+
+    /** Waits for the application's {@link Turn}. */
     public void awaitTurn(SparkContext spark, Consumer<String> tell) {
-        vigil.quorum().govern(spark);
+
         Turn turn = new Turn(folder.client().cluster(), tell);
         for (Patience pace = Patience.endless(); !spark.isStopped(); pace.pause()) {
             if (vigil.master().filter(master -> turn.hasCome(master, spark)).isPresent()) {
@@ -99,17 +105,5 @@ public final class ClusterClient {
                 .filter(master ->
                         master.jobs().stream().noneMatch(job -> job.id().equals(spark.applicationId())))
                 .isPresent();
-    }
-
-    private <T> T patiently(Callable<T> work) throws Exception {
-        for (Patience withInput = new Patience(vigil.patience()); ; withInput.pause()) {
-            try {
-                return work.call();
-            } catch (Exception failure) {
-                if (JobFailures.of(failure).code() != ErrorCode.TOO_FEW_MACHINES || withInput.isOut()) {
-                    throw failure;
-                }
-            }
-        }
     }
 }

@@ -1,7 +1,6 @@
 package io.evenjoin.cluster.client;
 
 import static java.util.stream.Collectors.toSet;
-import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cluster.layout.Cluster;
@@ -10,11 +9,11 @@ import io.evenjoin.cluster.layout.Leaders.Master;
 import io.evenjoin.cluster.layout.Leaders.Worker;
 import io.evenjoin.cluster.layout.Patience;
 import io.evenjoin.cluster.layout.Port;
+import io.evenjoin.spark.shim.ExecutorState;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
-import org.apache.spark.storage.BlockManagerId;
 
 /**
  * Says when a job may begin: once those ahead of it have ended, and every worker that can has started an executor. A
@@ -38,7 +37,7 @@ final class Turn {
     }
 
     boolean hasCome(Master master, SparkContext spark) {
-        int executors = spark.getExecutorIds().size();
+        int executors = ExecutorState.registered(spark);
         if (executors >= master.workers().size()) {
             return true;
         }
@@ -70,9 +69,8 @@ final class Turn {
 
     /** A worker that does not answer may be merely slow. If not, the master soon gives it up. */
     private boolean someAreStarting(Master master, SparkContext spark) {
-        Set<String> started = asJava(spark.env().blockManager().master().getMemoryStatus()).keySet().stream()
-                .filter(manager -> !manager.isDriver())
-                .map(BlockManagerId::host)
+        Set<String> started = ExecutorState.started(spark).stream()
+                .map(executor -> executor.host())
                 .collect(toSet());
         return master.workers().stream()
                 .map(Worker::host)

@@ -20,7 +20,7 @@ record Vigil(ClusterFolder folder, Quorum quorum, Duration patience) {
     private static final Duration JUST_LOST = Duration.ofMinutes(1);
 
     static Vigil over(ClusterFolder folder, Map<String, String> usersSettings) {
-        Duration patience = Duration.ofSeconds(Setting.PATIENCE_SECONDS.number(usersSettings));
+        Duration patience = Duration.ofSeconds(Setting.TIMEOUT_SECONDS.number(usersSettings));
         // A job that asks for only part of the cluster has no use for a majority of it.
         long fewest = usersSettings.containsKey("spark.cores.max") ? 1 : 0;
         long asked = Quorum.minWorkers(Setting.MIN_WORKERS.given(usersSettings).orElse(Quorum.MAJORITY));

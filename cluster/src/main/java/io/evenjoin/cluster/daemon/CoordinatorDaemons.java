@@ -12,6 +12,8 @@ import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Port;
 import io.evenjoin.cluster.layout.SafeFiles;
 import io.evenjoin.cluster.layout.Settings;
+import io.evenjoin.cluster.shim.DurableRecovery;
+import io.evenjoin.cluster.shim.EvictingMaster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

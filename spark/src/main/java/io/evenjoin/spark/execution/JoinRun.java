@@ -34,6 +34,7 @@ import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.OutputRows;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
@@ -222,7 +223,8 @@ public final class JoinRun implements AutoCloseable {
                         scans,
                         scans.demands(rowsByScanTask),
                         outlet,
-                        pairsWatcher.andThen(timeline::expect)));
+                        pairsWatcher.andThen(timeline::expect),
+                        this::hotKeys));
     }
 
     public Planner planner(Profile profile) {
@@ -271,7 +273,7 @@ public final class JoinRun implements AutoCloseable {
                     (trial, context) -> {
                         PairFilter condition = shipped.filter();
                         return List.of(trial.next().run(pairs -> {
-                                    context.killTaskIfInterrupted();
+                                    TaskKill.throwIfKilled(context);
                                     return condition.retain(pairs);
                                 }))
                                 .iterator();

@@ -13,6 +13,7 @@ import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.RowView;
 import io.evenjoin.spark.rows.ValueEncoding;
+import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
@@ -101,7 +102,7 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
         OutputBatches pieces = work.join(tiles, outcomes::add, context);
         TaskMemory memory = TaskMemory.reserve(context, Math.min(work.sinkMemoryBytes(), MAX_MEMORY_BYTES));
         OutputBatches watched = () -> {
-            context.killTaskIfInterrupted();
+            TaskKill.throwIfKilled(context);
             return pieces.next();
         };
         List<Supplier<Iterator<Object>>> parts = List.of(

@@ -8,10 +8,12 @@ import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.execution.TaskWork.Rows;
-import io.evenjoin.spark.failure.MissingInputCheck;
+import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +21,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
@@ -52,19 +53,13 @@ record Scans(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
     /** @param rows how many each partition has, if they have been counted */
     List<TaskCost> demands(List<Long> rows) {
         List<TaskCost> demands = new ArrayList<>();
-        Partition[] all = partitions.partitions();
-        for (Partition partition : all) {
-            List<String> hosts = new ArrayList<>();
-            Expressions.list(partitions.context().getPreferredLocs(partitions, partition.index()))
-                    .forEach(location -> hosts.add(location.host()));
-            int index = partition.index();
+        int tasks = partitions.getNumPartitions();
+        for (int task = 0; task < tasks; task++) {
             demands.add(new TaskCost(
-                    rows.size() == all.length
-                            ? rows.get(index)
-                            : knownRows(index).orElse(1L),
+                    rows.size() == tasks ? rows.get(task) : knownRows(task).orElse(1L),
                     0,
-                    knownSizes.get(index).orElse(Volume.NONE).bytes(),
-                    hosts));
+                    knownSizes.get(task).orElse(Volume.NONE).bytes(),
+                    ExecutorState.preferredHosts(partitions, task)));
         }
         return demands;
     }
@@ -72,10 +67,10 @@ record Scans(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
     private static RDD<Rows> scan(Side side, JoinInput table, SideLayout layout, Tuning tuning, Coverage coverage) {
         RDD<Batch> scanned = table.scan(layout.scanned(), tuning, coverage);
         return new MappedRdd<>(scanned, (batches, context) -> {
-            MissingInputCheck.lingerOnFailure(context);
+            RetryPolicy.delayFailureOnMissingInput(context);
             UnaryOperator<Batch> completer = layout.completer(tuning.batchRows());
             Iterator<Batch> completed = Iterators.map(batches, batch -> {
-                context.killTaskIfInterrupted();
+                TaskKill.throwIfKilled(context);
                 return completer.apply(batch);
             });
             return List.of(new Rows(side, completed)).iterator();

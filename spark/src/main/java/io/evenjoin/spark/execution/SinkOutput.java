@@ -5,6 +5,7 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
         try (OutputSink<R> sink = sinks.open(name, work.sinkMemoryBytes())) {
 
             for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
-                context.killTaskIfInterrupted();
+                TaskKill.throwIfKilled(context);
                 sink.accept(piece);
             }
             return Attempt.ended(outcomes, sink.finish(), context);

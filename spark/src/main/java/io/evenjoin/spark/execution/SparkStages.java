@@ -1,6 +1,8 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
@@ -13,9 +15,9 @@ import io.evenjoin.core.task.TilePlan;
 import io.evenjoin.spark.execution.TaskOutput.Attempt;
 import io.evenjoin.spark.execution.TaskWork.Rows;
 import io.evenjoin.spark.rows.Operands;
+import io.evenjoin.spark.shim.ShuffleFiles;
 import io.evenjoin.spark.shuffle.BucketCache;
 import io.evenjoin.spark.shuffle.MapReports;
-import io.evenjoin.spark.shuffle.ShuffleFiles;
 import io.evenjoin.spark.shuffle.Shuffles;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageProgress;
@@ -23,17 +25,22 @@ import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.spark.stage.WorkRdd;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
-import scala.Option;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import scala.Product2;
 
 /** Runs the stages of core's rounds as Spark jobs, and keeps the receipts of the attempts that won. */
 final class SparkStages<R extends Serializable> implements Stages {
+    private static final Logger LOG = LoggerFactory.getLogger(SparkStages.class);
+
     private final SparkContext spark;
     private final StageRunner runner;
     private final Setup<R> setup;
@@ -49,7 +56,8 @@ final class SparkStages<R extends Serializable> implements Stages {
             Scans scans,
             List<TaskCost> scanDemands,
             TaskOutput<R> outlet,
-            DoubleConsumer expectedPairs) {}
+            DoubleConsumer expectedPairs,
+            Supplier<List<HotKey>> hotKeys) {}
 
     SparkStages(SparkContext spark, StageRunner runner, Setup<R> setup) {
         this.spark = spark;
@@ -93,6 +101,9 @@ final class SparkStages<R extends Serializable> implements Stages {
 
     @Override
     public List<Finished> join(String stage, List<Task> tasks) {
+        if (stage.startsWith("join")) {
+            logTiles(tasks);
+        }
         MappedRdd<?, Attempt<R>> attempts = setup.outlet()
                 .attempts(
                         new WorkRdd<>(
@@ -143,15 +154,39 @@ final class SparkStages<R extends Serializable> implements Stages {
     }
 
     private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> demands) {
+        LOG.info(
+                "Round {} routes cold keys to {} buckets, and {} hot keys to {} sub-partitions",
+                routes.round(),
+                routes.buckets(),
+                routes.hotRoutes().size(),
+                routes.partitions() - Routes.firstHotPartition(routes.buckets()));
         ShuffleCounts counts = new ShuffleCounts(routes, demands.size());
         MapReports reports = new MapReports(counts);
-        reports.register(spark, Option.empty(), false);
+        spark.register(reports);
         TaskWork work = work();
         MappedRdd<List<Rows>, Product2<Integer, Frame>> mappers =
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
         shuffles.add(runner.shuffle(
                 "route " + routes.round(), mappers, demands, placed -> Shuffles.of(placed, routes.partitions())));
         return counts;
+    }
+
+    /** Logs counts only, because the values of keys may be sensitive. */
+    private void logTiles(List<Task> tasks) {
+        int round = shuffles.size();
+        List<KeyPath> paths = setup.hotKeys().get().stream()
+                .filter(key -> key.round() == round)
+                .map(HotKey::path)
+                .toList();
+        LOG.info(
+                "Round {} joins {} keys that are hot in both and {} that are hot in one, in {} tiles",
+                round,
+                Collections.frequency(paths, KeyPath.HOT_IN_BOTH),
+                Collections.frequency(paths, KeyPath.HOT_IN_ONE),
+                tasks.stream()
+                        .flatMap(task -> task.tiles().stream())
+                        .filter(tile -> tile instanceof TilePlan.Chunks || tile instanceof TilePlan.Packed)
+                        .count());
     }
 
     private static List<TilePlan> frozen(List<TilePlan> tiles, List<TileOutcome> outcomes) {

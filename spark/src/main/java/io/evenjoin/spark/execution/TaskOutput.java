@@ -3,7 +3,7 @@ package io.evenjoin.spark.execution;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.round.Stages.Finished;
 import io.evenjoin.core.task.TilePlan;
-import io.evenjoin.spark.stage.LiveWorkers;
+import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
 import java.util.List;
@@ -18,7 +18,7 @@ interface TaskOutput<R> {
     record Attempt<R>(Finished finished, R receipt, long fetchedBytes) implements Serializable {
         static <R> Attempt<R> ended(List<TileOutcome> outcomes, R receipt, TaskContext context) {
             return new Attempt<>(
-                    new Finished(LiveWorkers.self().name(), outcomes),
+                    new Finished(ExecutorState.self().name(), outcomes),
                     receipt,
                     context.taskMetrics().shuffleReadMetrics().totalBytesRead());
         }

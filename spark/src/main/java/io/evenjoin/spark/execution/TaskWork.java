@@ -19,12 +19,13 @@ import io.evenjoin.core.task.TilePlan;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.ExecutorDisk;
+import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.shuffle.BucketCache;
 import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.ShuffleBlockReader;
 import io.evenjoin.spark.shuffle.Shuffles;
-import io.evenjoin.spark.stage.LiveWorkers;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -58,7 +59,8 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache
         });
         Iterator<Frame> parcels = ShuffleBlockReader.withEndMarkers(blocks, context.partitionId());
         return Iterators.thenRun(Iterators.map(parcels, block -> Shuffles.record(block, context)), () -> {
-            reports.add(new MapReports.Entry(LiveWorkers.self().name(), Mapper.report(context.partitionId(), mappers)));
+            reports.add(
+                    new MapReports.Entry(ExecutorState.self().name(), Mapper.report(context.partitionId(), mappers)));
             memory.close();
         });
     }
@@ -132,7 +134,8 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache
     }
 
     private static TaskResources workspace(long memoryBytes, TaskContext context) {
-        TaskResources workspace = new TaskResources(memoryBytes, new ExecutorDisk(), context::killTaskIfInterrupted);
+        TaskResources workspace =
+                new TaskResources(memoryBytes, new ExecutorDisk(), () -> TaskKill.throwIfKilled(context));
         context.addTaskCompletionListener(ended -> {
             workspace.close();
         });

@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.stage.LiveWorkers;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
@@ -22,9 +23,9 @@ final class Tunings {
 
     static Tuning of(SparkContext spark, SQLConf conf, int workers) {
         int cores = spark.defaultParallelism();
-        long heapBytes = spark.isLocal() ? Runtime.getRuntime().maxMemory() : (long) spark.executorMemory() << 20;
-        double poolBytes =
-                (heapBytes - RESERVED_BYTES) * spark.conf().getDouble("spark.memory.fraction", DEFAULT_MEMORY_FRACTION);
+        long heapBytes = ExecutorState.heapBytes(spark);
+        double poolBytes = (heapBytes - RESERVED_BYTES)
+                * spark.getConf().getDouble("spark.memory.fraction", DEFAULT_MEMORY_FRACTION);
         long coreShareBytes = (long) (poolBytes / LiveWorkers.coresPerWorker(spark, workers));
         int plannedCores =
                 Setting.CORES.number(conf) == 0 ? cores : (int) within(1, MAX_ALLOCATED_FOR, Setting.CORES, conf);

@@ -6,11 +6,11 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * The point of no return, between a job's thread and its watchdog. Either the gate is shut first, and the job can never
- * commit however long it lingers; or the job passes first, and nobody may say that it failed.
+ * Decides between commit and abort, for a job's thread and its {@link JobMonitor}. Either the monitor aborts first, and the job
+ * can never commit however long its thread lives; or the job passes first, and nobody may report that it failed.
  */
 public final class CommitLatch<T> {
-    private boolean shut;
+    private boolean aborted;
     private boolean passed;
     private T committed;
 
@@ -20,27 +20,27 @@ public final class CommitLatch<T> {
             return remember(commit.get());
         } catch (EvenJoinException failure) {
             if (failure.code() != ErrorCode.COMMIT_UNKNOWN) {
-                turnBack();
+                undoPass();
             }
             throw failure;
         }
     }
 
     public synchronized void pass() {
-        if (shut) {
+        if (aborted) {
             throw new EvenJoinException(ErrorCode.INTERRUPTED, "The job was stopped.", "Run it again.");
         }
         passed = true;
     }
 
     /** Returns whether it is now certain that the job commits nothing. */
-    synchronized boolean shut() {
-        shut = true;
+    synchronized boolean abort() {
+        aborted = true;
         return !passed;
     }
 
-    synchronized boolean isShut() {
-        return shut;
+    synchronized boolean isAborted() {
+        return aborted;
     }
 
     synchronized Optional<T> committed() {
@@ -52,7 +52,7 @@ public final class CommitLatch<T> {
         return result;
     }
 
-    private synchronized void turnBack() {
+    private synchronized void undoPass() {
         passed = false;
     }
 }

@@ -10,26 +10,26 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Rings when the output's file system has stopped answering. */
+/** Fails a job whose output's file system has not answered for the timeout. */
 final class FileSystemCheck implements HealthCheck {
-    private static final int ASKS_PER_PATIENCE = 20;
+    private static final int PROBES_PER_TIMEOUT = 20;
 
-    private final ScheduledExecutorService asker =
-            Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("evenjoin-store-watch"));
+    private final ScheduledExecutorService prober =
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("evenjoin-file-system-check"));
     private final Output output;
     private final OutageTimer outage;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Should asking ever fail for good, the alarm rings.
-    FileSystemCheck(Output output, Duration patience) {
+    @SuppressWarnings("FutureReturnValueIgnored") // Should the probes ever stop, the check fails.
+    FileSystemCheck(Output output, Duration timeout) {
         this.output = output;
-        this.outage = new OutageTimer(patience);
-        long millis = Math.max(1, patience.toMillis() / ASKS_PER_PATIENCE);
-        asker.scheduleWithFixedDelay(this::ask, millis, millis, TimeUnit.MILLISECONDS);
+        this.outage = new OutageTimer(timeout);
+        long millis = Math.max(1, timeout.toMillis() / PROBES_PER_TIMEOUT);
+        prober.scheduleWithFixedDelay(this::probe, millis, millis, TimeUnit.MILLISECONDS);
     }
 
     @Override
     public Optional<EvenJoinException> check() {
-        return outage.hasOutlastedPatience()
+        return outage.hasTimedOut()
                 ? Optional.of(new EvenJoinException(
                         ErrorCode.TOO_FEW_MACHINES,
                         "The file system of " + output + " has not answered for " + outage + ".",
@@ -39,10 +39,10 @@ final class FileSystemCheck implements HealthCheck {
 
     @Override
     public void close() {
-        asker.shutdownNow();
+        prober.shutdownNow();
     }
 
-    private void ask() {
+    private void probe() {
         if (output.isReachable()) {
             outage.end();
         }

@@ -13,71 +13,83 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.internal.SQLConf;
 
 /**
- * Makes sure that a job ends, where Spark would wait for workers for ever and HDFS for many minutes.
+ * Makes sure that a job ends, where Spark would wait for workers for ever, and HDFS for many minutes. The job runs on a thread
+ * of its own, and the caller's thread polls the health checks.
  *
  * <pre>
- *   JobThread   attempt --X  wait for workers  attempt ------------ CommitLatch -- commit      as often as Retries allows
- *                                                                    ^
- *   Watchdog    QuorumCheck? MissingInput? SilentStore? ... then shut it, and fail
+ *   job's thread      attempt --X  wait for workers  attempt ----- commit latch -- commit      as often as RetryPolicy allows
+ *                                                                       ^
+ *   caller's thread   quorum? input? file system? ... a check fails: abort, and throw its error
  * </pre>
+ *
+ * Several jobs may share a monitor, and then share its quorum.
  */
-public final class JobMonitor implements AutoCloseable {
+public final class JobMonitor {
     private static final Duration POLL = Duration.ofMillis(200);
 
     private final SparkContext spark;
-    private final Duration patience;
-    private final Duration patienceWithData;
+    private final SQLConf conf;
     private final QuorumCheck workers;
-    private final List<HealthCheck> alarms = new ArrayList<>();
 
-    private JobMonitor(SparkSession session) {
+    /** With the quorum that the session's settings ask for, if any. */
+    public JobMonitor(SparkSession session) {
+        this(session, Quorum.of(session.sparkContext(), session.sessionState().conf()));
+    }
+
+    /** With a quorum that was counting workers before the session started. */
+    public JobMonitor(SparkSession session, Quorum quorum) {
+        this(session, Optional.of(quorum));
+    }
+
+    private JobMonitor(SparkSession session, Optional<Quorum> quorum) {
         spark = session.sparkContext();
-        patience = Duration.ofSeconds(
-                Setting.PATIENCE_SECONDS.number(session.sessionState().conf()));
-        patienceWithData =
-                MissingInputCheck.patience(spark, session.sessionState().conf());
-        workers = new QuorumCheck(spark, Quorum.of(spark, session.sessionState().conf()));
-        // Without a quorum a job waits for missing machines for as long as Spark and Hadoop are set to.
-        workers.quorum()
-                .ifPresent(any -> alarms.addAll(List.of(workers, new MissingInputCheck(spark, patienceWithData))));
+        conf = session.sessionState().conf();
+        workers = new QuorumCheck(spark, quorum);
     }
 
-    public static JobMonitor forWriting(SparkSession session, Output output) {
-        JobMonitor watchdog = new JobMonitor(session);
-        watchdog.workers.quorum().ifPresent(any -> watchdog.alarms.add(new FileSystemCheck(output, watchdog.patience)));
-        return watchdog;
+    /** Runs work that commits nothing, and returns its result, which must not be null. */
+    public <T> T runReading(Supplier<T> work) {
+        return run(Optional.empty(), JoinProgress.NONE, latch -> {
+            awaitWorkers();
+            return work.get();
+        });
     }
 
-    /** Watches work that commits nothing. */
-    public static <T> T watchReading(SparkSession session, Supplier<T> work) {
-        try (JobMonitor watchdog = new JobMonitor(session)) {
-            return watchdog.watch(JoinProgress.NONE, gate -> {
-                watchdog.awaitWorkers();
-                return work.get();
-            });
-        }
+    /** Runs work that commits to the output. The work must call {@link #awaitWorkers} before its first task. */
+    public <T> T runWriting(Output output, JoinProgress progress, Function<CommitLatch<T>, T> work) {
+        return run(Optional.of(output), progress, work);
     }
 
-    /** On the job's thread, before its first task. */
+    /** To be called on the job's thread. */
     public void awaitWorkers() {
         workers.awaitEnough();
     }
 
-    /** Runs the work, again if that may help, and returns its result, which must not be null. */
-    public <T> T watch(JoinProgress progress, Function<CommitLatch<T>, T> work) {
-        Retries retries = new Retries(spark, patienceWithData, workers, progress);
-        JobThread<T> job = new JobThread<>(gate -> retries.run(gate, () -> work.apply(gate)));
+    private <T> T run(Optional<Output> output, JoinProgress progress, Function<CommitLatch<T>, T> work) {
+        Duration inputTimeout = RetryPolicy.inputTimeout(spark, conf);
+        RetryPolicy.ForJob retries = new RetryPolicy.ForJob(spark, inputTimeout, workers, progress);
+        List<HealthCheck> checks = new ArrayList<>();
+        // Without a quorum, a job waits for missing machines for as long as Spark and Hadoop are set to.
+        if (workers.quorum().isPresent()) {
+            checks.addAll(List.of(workers, new MissingInputCheck(spark, inputTimeout)));
+            output.ifPresent(target -> checks.add(new FileSystemCheck(target, Setting.TIMEOUT_SECONDS.seconds(conf))));
+        }
+        try {
+            return await(new JobThread<>(latch -> retries.run(latch, () -> work.apply(latch))), checks);
+        } finally {
+            checks.forEach(HealthCheck::close);
+        }
+    }
+
+    private <T> T await(JobThread<T> job, List<HealthCheck> checks) {
         try {
             while (true) {
-                Optional<T> result = job.await(POLL);
+                Optional<T> result = job.await(POLL).or(() -> firstError(checks).map(job::stop));
                 if (result.isPresent()) {
                     return result.get();
-                }
-                Optional<EvenJoinException> alarm = alarm();
-                if (alarm.isPresent()) {
-                    return job.stop(alarm.get());
                 }
             }
         } catch (InterruptedException e) {
@@ -89,16 +101,11 @@ public final class JobMonitor implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        alarms.forEach(HealthCheck::close);
-    }
-
-    private Optional<EvenJoinException> alarm() {
+    private Optional<EvenJoinException> firstError(List<HealthCheck> checks) {
         if (spark.isStopped()) {
             return Optional.of(new EvenJoinException(
                     ErrorCode.JOB_FAILED, "Spark was stopped during the job.", "Run the same command again."));
         }
-        return alarms.stream().flatMap(alarm -> alarm.check().stream()).findFirst();
+        return checks.stream().flatMap(check -> check.check().stream()).findFirst();
     }
 }

@@ -11,22 +11,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
-/** A job on a thread of its own. Neither Spark nor HDFS can always be interrupted, so it may have to be left behind. */
+/** A job on a thread of its own. Neither Spark nor HDFS can always be interrupted, so the thread may have to be abandoned. */
 final class JobThread<T> {
-    /** For a stopped job to clean up, or to finish a commit that is under way. */
-    private static final Duration GRACE = Duration.ofSeconds(15);
+    /** How long a stopped job may take to clean up, or to finish a commit that is under way. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
 
-    private final CommitLatch<T> gate = new CommitLatch<>();
+    private final CommitLatch<T> latch = new CommitLatch<>();
     private final FutureTask<T> job;
     private final Thread thread;
 
     JobThread(Function<CommitLatch<T>, T> work) {
-        job = new FutureTask<>(() -> work.apply(gate));
+        job = new FutureTask<>(() -> work.apply(latch));
         thread = DaemonThreads.named("evenjoin-job").newThread(job);
         thread.start();
     }
 
-    /** How a job waits: it ends there if it is stopped. */
+    /** Sleeps, and throws if the job is stopped meanwhile. */
     static void pause(Duration time) {
         try {
             Thread.sleep(time.toMillis());
@@ -52,13 +52,13 @@ final class JobThread<T> {
         }
     }
 
-    /** Throws the reason, unless the job has passed its gate: then it has committed, or its outcome is unknown. */
+    /** Throws the reason, unless the job has passed its commit latch: then it has committed, or its outcome is unknown. */
     T stop(EvenJoinException reason) {
-        if (gate.shut()) {
+        if (latch.abort()) {
             thread.interrupt();
         }
         try {
-            Optional<T> result = await(GRACE);
+            Optional<T> result = await(STOP_TIMEOUT);
             if (result.isPresent()) {
                 return result.get();
             }
@@ -67,7 +67,7 @@ final class JobThread<T> {
         } catch (EvenJoinException failure) {
             reason.addSuppressed(failure);
         }
-        return gate.committed().orElseThrow(() -> gate.shut() ? reason : unknown(reason));
+        return latch.committed().orElseThrow(() -> latch.abort() ? reason : unknown(reason));
     }
 
     private static EvenJoinException unknown(EvenJoinException reason) {

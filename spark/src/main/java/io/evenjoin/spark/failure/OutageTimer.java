@@ -4,16 +4,16 @@ import java.time.Duration;
 
 /** Times how long something has been missing. Time during which this process was itself paused does not count. */
 final class OutageTimer {
-    /** Asking a silent machine may take this long. A longer gap between two looks was a pause. */
+    /** A call to a machine that does not answer may take this long. A longer gap between two checks was a pause. */
     private static final long LONGEST_STEP_NANOS = Duration.ofSeconds(6).toNanos();
 
-    private final Duration patience;
+    private final Duration timeout;
     private boolean begun;
-    private long lastLookNanos;
+    private long lastCheckNanos;
     private long lastedNanos;
 
-    OutageTimer(Duration patience) {
-        this.patience = patience;
+    OutageTimer(Duration timeout) {
+        this.timeout = timeout;
     }
 
     synchronized void end() {
@@ -22,16 +22,16 @@ final class OutageTimer {
     }
 
     /** The outage begins with the first call after an {@link #end}. */
-    synchronized boolean hasOutlastedPatience() {
+    synchronized boolean hasTimedOut() {
         long now = System.nanoTime();
-        lastedNanos += begun ? Math.min(now - lastLookNanos, LONGEST_STEP_NANOS) : 0;
+        lastedNanos += begun ? Math.min(now - lastCheckNanos, LONGEST_STEP_NANOS) : 0;
         begun = true;
-        lastLookNanos = now;
-        return lastedNanos >= patience.toNanos();
+        lastCheckNanos = now;
+        return lastedNanos >= timeout.toNanos();
     }
 
     @Override
     public String toString() {
-        return patience.toSeconds() + " s";
+        return timeout.toSeconds() + " s";
     }
 }

@@ -4,22 +4,20 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.settings.Setting;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Map;
 import java.util.Optional;
-import java.util.WeakHashMap;
 import java.util.function.IntSupplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
 /**
- * A job needs a majority of the most workers that it has had, unless the user has named a number. A command keeps one
- * quorum from its start to its end, so that no phase forgets how many workers there were, or how long they are gone:
+ * How many workers a job needs: a majority of the most that it has had, unless the user has named a number. A command keeps one
+ * quorum from its start to its end, and gives it to the {@link JobMonitor} of each of its jobs. So no phase forgets how many
+ * workers there were, or how long they have been gone.
  *
  * <pre>
- *   the command    |-- finds the cluster --|-- waits its turn --|-- attempt --|-- attempt --
- *   who counts        the master's list of workers                the executors in reach
- *   the clock                                  X majority gone ---------------------| patience is out
+ *   the command    |-- finds the cluster --|-- waits for resources --|-- attempt --|-- attempt --
+ *   what is counted   the master's list of workers                     the active executors
+ *   the clock                                  X majority gone --------------------------| timeout
  * </pre>
  */
 public final class Quorum {
@@ -27,28 +25,35 @@ public final class Quorum {
 
     private static final String NONE = "none";
     private static final Duration POLL = Duration.ofMillis(200);
-    private static final Map<SparkContext, Quorum> OF_COMMANDS = Collections.synchronizedMap(new WeakHashMap<>());
+    /** The local property that carries a monitor's {@link #minWorkers} and {@link #mostWorkers} to the stages of its job. */
+    private static final String PROPERTY = "evenjoin.quorum";
 
     private final long minWorkers;
     private final OutageTimer outage;
     private int mostWorkers;
 
     /** @param minWorkers 0 for a majority */
-    public Quorum(long minWorkers, Duration patience) {
+    public Quorum(long minWorkers, Duration timeout) {
         this.minWorkers = minWorkers;
-        this.outage = new OutageTimer(patience);
+        this.outage = new OutageTimer(timeout);
     }
 
     /**
-     * That of the command which started this application, or else the one that the settings ask for. In a user's own
-     * application workers come and go, so by default there is none.
+     * Within a monitored job, a copy of its monitor's quorum. Otherwise the quorum that the settings ask for: by default none,
+     * because workers come and go in a user's own application.
      */
     public static Optional<Quorum> of(SparkContext spark, SQLConf conf) {
+        String monitored = spark.getLocalProperty(PROPERTY);
+        if (monitored != null) {
+            String[] counts = monitored.split(" ", -1);
+            Quorum copy = new Quorum(Long.parseLong(counts[0]), timeout(spark, conf));
+            copy.expect(Integer.parseInt(counts[1]));
+            return Optional.of(copy);
+        }
         String rule = Setting.MIN_WORKERS.text(conf);
-        return Optional.ofNullable(OF_COMMANDS.get(spark))
-                .or(() -> rule.equalsIgnoreCase(NONE)
-                        ? Optional.empty()
-                        : Optional.of(new Quorum(minWorkers(rule), patience(spark, conf))));
+        return rule.equalsIgnoreCase(NONE)
+                ? Optional.empty()
+                : Optional.of(new Quorum(minWorkers(rule), timeout(spark, conf)));
     }
 
     /** The value of {@link Setting#MIN_WORKERS} as a number, where 0 stands for a majority. */
@@ -59,35 +64,33 @@ public final class Quorum {
         return rule.equalsIgnoreCase(MAJORITY) ? 0 : Setting.MIN_WORKERS.parse(rule);
     }
 
-    /** Under dynamic allocation, Spark starts no executor until it has tasks, and releases idle ones. */
-    public static boolean isElastic(SparkContext spark) {
-        return spark.executorAllocationManager().isDefined();
+    /**
+     * Tells the stages that this thread will run how many workers they need, so that they give a minority no tasks. Spark's planner
+     * lies between a job and its stages, and passes nothing on but local properties.
+     */
+    synchronized void passToStages(SparkContext spark) {
+        spark.setLocalProperty(PROPERTY, minWorkers + " " + mostWorkers);
     }
 
-    /** From now on, every job of the application goes by this quorum. */
-    public void govern(SparkContext spark) {
-        OF_COMMANDS.put(spark, this);
-    }
-
-    /** Counts workers that are not there now. */
+    /** Counts workers towards the most that the job has had, although they may be gone. */
     public synchronized void expect(int workers) {
         mostWorkers = Math.max(mostWorkers, workers);
     }
 
-    /** Returns once the workers are enough, or have been too few for long. */
+    /** Returns once the workers are enough, or have been too few for the timeout. */
     public void await(IntSupplier workers) {
         for (int now = workers.getAsInt(); check(now).isEmpty() && !isMetBy(now); now = workers.getAsInt()) {
             JobThread.pause(POLL);
         }
     }
 
-    /** To be called every few seconds or more often. Gives the error once the workers have been too few for long. */
+    /** Returns the error once the workers have been too few for the timeout. To be called at least every few seconds. */
     public synchronized Optional<EvenJoinException> check(int workers) {
         if (isMetBy(workers)) {
             outage.end();
             return Optional.empty();
         }
-        return outage.hasOutlastedPatience() ? Optional.of(tooFew(workers)) : Optional.empty();
+        return outage.hasTimedOut() ? Optional.of(tooFew(workers)) : Optional.empty();
     }
 
     public synchronized boolean isMetBy(int workers) {
@@ -100,8 +103,8 @@ public final class Quorum {
         return Math.max(0, mostWorkers - workers);
     }
 
-    private static Duration patience(SparkContext spark, SQLConf conf) {
-        return Duration.ofSeconds(spark.isLocal() ? 0 : Setting.PATIENCE_SECONDS.number(conf));
+    private static Duration timeout(SparkContext spark, SQLConf conf) {
+        return Duration.ofSeconds(spark.isLocal() ? 0 : Setting.TIMEOUT_SECONDS.number(conf));
     }
 
     private long needed() {

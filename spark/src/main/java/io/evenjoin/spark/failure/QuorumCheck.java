@@ -1,29 +1,31 @@
 package io.evenjoin.spark.failure;
 
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.shim.ExecutorState;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.spark.SparkContext;
 
-/** Rings when the executors in reach have fallen short of the quorum for a patience. */
+/** Fails a job whose active executors have fallen short of its quorum for the timeout. */
 record QuorumCheck(SparkContext spark, Optional<Quorum> quorum) implements HealthCheck {
     private static final Duration POLL = Duration.ofMillis(20);
-    private static final Duration LONGEST_START = Duration.ofSeconds(15);
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
 
     @Override
     public Optional<EvenJoinException> check() {
         return enforced().flatMap(needed -> needed.check(workers()));
     }
 
-    /** Waits until there are enough workers, and those that have registered can take tasks. */
+    /** Waits until there are enough workers, and those that have registered can take tasks. To be called on the job's thread. */
     void awaitEnough() {
         while (enforced().filter(needed -> !needed.isMetBy(workers())).isPresent()) {
             JobThread.pause(POLL);
         }
-        OutageTimer starting = new OutageTimer(LONGEST_START);
-        while (someAreStarting() && !starting.hasOutlastedPatience()) {
+        OutageTimer starting = new OutageTimer(START_TIMEOUT);
+        while (someAreStarting() && !starting.hasTimedOut()) {
             JobThread.pause(POLL);
         }
+        quorum.ifPresent(needed -> needed.passToStages(spark));
     }
 
     /** How many workers the job has had and no longer has. */
@@ -32,16 +34,16 @@ record QuorumCheck(SparkContext spark, Optional<Quorum> quorum) implements Healt
     }
 
     private Optional<Quorum> enforced() {
-        return quorum.filter(any -> !Quorum.isElastic(spark));
+        return quorum.filter(any -> !ExecutorState.isDynamic(spark));
     }
 
     private int workers() {
-        return spark.isLocal() ? 1 : ActiveExecutors.ids(spark).size();
+        return spark.isLocal() ? 1 : ExecutorState.activeIds(spark).size();
     }
 
     /** Every started executor has a block manager, and so has the driver. */
     private boolean someAreStarting() {
-        boolean awaitsFirst = workers() == 0 && !Quorum.isElastic(spark);
+        boolean awaitsFirst = workers() == 0 && !ExecutorState.isDynamic(spark);
         return !spark.isLocal()
                 && (awaitsFirst || spark.getExecutorMemoryStatus().size() <= workers());
     }

@@ -8,6 +8,7 @@ import io.evenjoin.spark.operator.BandFinder.Inequality;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.shim.CatalystRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,6 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.If;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
-import org.apache.spark.sql.catalyst.optimizer.NormalizeFloatingNumbers$;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.util.LongAccumulator;
 
@@ -162,7 +162,7 @@ public final class OnClause {
 
     /** All NaNs are equal in SQL, as are the two zeros, and strings that their collation says are. */
     private static Expression comparableByBits(Expression key) {
-        return CollationKey.injectCollationKey(NormalizeFloatingNumbers$.MODULE$.normalize(key));
+        return CollationKey.injectCollationKey(CatalystRules.normalizeFloats(key));
     }
 
     private static boolean hasUdf(Expression expression) {

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.spark.shim.CatalystRules;
 import io.evenjoin.storage.packed.PackedLayout;
 import io.evenjoin.storage.parquet.ResultField;
 import io.evenjoin.storage.parquet.ResultLayout;
@@ -42,7 +43,7 @@ public final class ParquetLayouts {
 
     /** Takes one of {@code columns} for each field of the schema. */
     public static ResultLayout of(StructType schema, List<ResultColumn> columns) {
-        StructField[] nullable = schema.asNullable().fields();
+        StructField[] nullable = CatalystRules.asNullable(schema).fields();
         List<ResultField> fields = new ArrayList<>();
         for (int i = 0; i < nullable.length; i++) {
             fields.add(

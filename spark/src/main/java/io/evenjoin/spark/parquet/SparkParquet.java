@@ -13,14 +13,14 @@ import org.apache.spark.sql.types.StructType;
 record SparkParquet(ParquetWriteSupport rowWriter, WriteContext context) {
     static SparkParquet of(StructType schema) {
         Configuration format = new Configuration(false);
-        format.set(SQLConf.PARQUET_WRITE_LEGACY_FORMAT().key(), "false");
-        format.set(SQLConf.PARQUET_OUTPUT_TIMESTAMP_TYPE().key(), "TIMESTAMP_MICROS");
-        format.set(SQLConf.PARQUET_FIELD_ID_WRITE_ENABLED().key(), "false");
-        format.set(SQLConf.PARQUET_ANNOTATE_VARIANT_LOGICAL_TYPE().key(), "true");
+        format.set("spark.sql.parquet.writeLegacyFormat", "false");
+        format.set("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS");
+        format.set("spark.sql.parquet.fieldId.write.enabled", "false");
+        format.set("spark.sql.parquet.variant.annotateLogicalType.enabled", "true");
         ParquetWriteSupport.setSchema(schema, format);
         SQLConf calendar = new SQLConf();
-        calendar.setConfString(SQLConf.PARQUET_REBASE_MODE_IN_WRITE().key(), "CORRECTED");
-        calendar.setConfString(SQLConf.PARQUET_INT96_REBASE_MODE_IN_WRITE().key(), "CORRECTED");
+        calendar.setConfString("spark.sql.parquet.datetimeRebaseModeInWrite", "CORRECTED");
+        calendar.setConfString("spark.sql.parquet.int96RebaseModeInWrite", "CORRECTED");
         return SQLConf.withExistingConf(calendar, () -> {
             ParquetWriteSupport rowWriter = new ParquetWriteSupport();
             return new SparkParquet(rowWriter, rowWriter.init(format));

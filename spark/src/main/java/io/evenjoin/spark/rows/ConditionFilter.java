@@ -3,6 +3,7 @@ package io.evenjoin.spark.rows;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.spark.shim.TaskKill;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.spark.TaskContext;
@@ -31,7 +32,7 @@ final class ConditionFilter implements PairFilter {
         int shown = RowPairs.PADDING;
         for (int i = 0; i < candidates.count(); i++) {
             // A condition may call a slow function of the user's.
-            task.killTaskIfInterrupted();
+            TaskKill.throwIfKilled(task);
             if (leftRows[i] != shown) {
                 shown = leftRows[i];
                 joined.withLeft(views.left().at(candidates.left(), shown));

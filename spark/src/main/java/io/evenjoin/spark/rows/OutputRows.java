@@ -6,6 +6,7 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
+import io.evenjoin.spark.shim.TaskKill;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -60,7 +61,7 @@ public final class OutputRows implements Iterator<InternalRow> {
     }
 
     private void show(int leftRow, int rightRow) {
-        task.killTaskIfInterrupted();
+        TaskKill.throwIfKilled(task);
         if (rowsDone == 0 || leftRow != leftShown) {
 
             leftShown = leftRow;

@@ -1,20 +1,17 @@
 package io.evenjoin.spark.rows;
 
+import io.evenjoin.spark.shim.RowSorter;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.List;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.expressions.XXH64;
-import org.apache.spark.sql.execution.RecordBinaryComparator;
-import org.apache.spark.sql.execution.UnsafeExternalRowSorter;
 import org.apache.spark.sql.execution.UnsafeExternalRowSorter.PrefixComputer;
 import org.apache.spark.sql.types.StructType;
-import org.apache.spark.util.collection.unsafe.sort.PrefixComparators;
 import scala.collection.Iterator;
 
 /**
@@ -30,13 +27,7 @@ public record RowOrder(StructType schema, List<Expression> sortedBy, long seed) 
     public Iterator<InternalRow> sort(Iterator<InternalRow> rows) {
         UnsafeProjection projection = UnsafeProjection.create(schema);
         try {
-            return UnsafeExternalRowSorter.createWithRecordComparator(
-                            schema,
-                            RecordBinaryComparator::new,
-                            PrefixComparators.LONG,
-                            new RowHash(Expressions.projection(sortedBy), seed),
-                            SparkEnv.get().memoryManager().pageSizeBytes(),
-                            /* canUseRadixSort= */ true)
+            return RowSorter.byPrefix(schema, new RowHash(Expressions.projection(sortedBy), seed))
                     .sort(rows.map(projection::apply));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot sort a side of the join", e);

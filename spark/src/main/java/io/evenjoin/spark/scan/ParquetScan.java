@@ -75,7 +75,7 @@ public final class ParquetScan {
     private ParquetScan(FileSourceScanExec scan, Eligibility eligibility) {
         this.scan = scan;
 
-        context = JavaSparkContext.fromSparkContext(scan.sparkContext());
+        context = JavaSparkContext.fromSparkContext(scan.session().sparkContext());
 
         Configuration settings = scan.relation()
                 .sparkSession()

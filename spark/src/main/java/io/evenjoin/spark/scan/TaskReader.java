@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.spark.rows.RowBatcher;
 import io.evenjoin.spark.scan.ScanListing.Part;
+import io.evenjoin.spark.shim.TaskCounters;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.SplitReader;
@@ -11,16 +12,14 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.broadcast.Broadcast;
-import org.apache.spark.deploy.SparkHadoopUtil;
-import org.apache.spark.executor.InputMetrics;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
 import org.apache.spark.util.TaskCompletionListener;
-import scala.Function0;
 
 /**
  * Reads one task's parts. A batch's columns have up to three sources, which keep in step.
@@ -61,9 +60,7 @@ record TaskReader(
         private final SplitReader reader;
         private final RowBatcher constants = batcher(partitionSchema);
         private final RowBatcher converted = batcher(others == null ? new StructType() : others.schema());
-        private final InputMetrics metrics = TaskContext.get().taskMetrics().inputMetrics();
-        private final long earlierBytes = metrics.bytesRead();
-        private final Function0<Object> bytesRead = SparkHadoopUtil.get().getFSBytesReadOnThreadCallback();
+        private final LongConsumer rowsRead = TaskCounters.inputCounter(TaskContext.get());
         private final TaskMemory memory = TaskMemory.reserve(TaskContext.get(), 0);
         private SparkColumns.Rows otherRows;
         private long leftInPart;
@@ -95,8 +92,7 @@ record TaskReader(
             columns.addAll(constants.build().columns());
             leftInPart -= fromSpark.rows();
             memory.growTo(reader.heldBytes() + fromSpark.sizeBytes(0, fromSpark.rows()));
-            metrics.incRecordsRead(fromSpark.rows());
-            metrics.setBytesRead(earlierBytes + (Long) bytesRead.apply());
+            rowsRead.accept(fromSpark.rows());
             return new Batch(fromSpark.rows(), wanted.stream().map(columns::get).toList());
         }
 

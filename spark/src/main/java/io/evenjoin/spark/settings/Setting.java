@@ -2,6 +2,7 @@ package io.evenjoin.spark.settings;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,8 +34,8 @@ public enum Setting {
             "placementWaitSeconds",
             "3",
             "How long a stage keeps tasks for a worker that runs none of them, before the others may exceed the load cap."),
-    PATIENCE_SECONDS(
-            "patienceSeconds",
+    TIMEOUT_SECONDS(
+            "timeoutSeconds",
             "60",
             "Under minWorkers, how long a join waits for missing workers, input or name node; for input, once more for every 100 workers."),
     SEED(
@@ -88,6 +89,10 @@ public enum Setting {
 
     public long number(SQLConf conf) {
         return parse(text(conf));
+    }
+
+    public Duration seconds(SQLConf conf) {
+        return Duration.ofSeconds(number(conf));
     }
 
     /** For use before Spark has started. */

@@ -9,8 +9,8 @@ import org.apache.spark.memory.MemoryConsumer;
 import org.apache.spark.memory.MemoryMode;
 
 /**
- * Heap charged to Spark's memory manager until it is closed or the task ends. Our buffers are sized to what was granted
- * and spill beyond it, so there is nothing to give back early.
+ * Heap that is charged to Spark's memory manager until it is closed or the task ends. A task's memory manager is not public.
+ * Our buffers are sized to what was granted and spill beyond it, so they have nothing to give back when Spark asks.
  */
 public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
     /** By task attempt, since one task runs many partitions under a coalesce. */

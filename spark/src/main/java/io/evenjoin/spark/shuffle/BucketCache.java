@@ -3,6 +3,7 @@ package io.evenjoin.spark.shuffle;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.shim.LocalBlocks;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -13,19 +14,9 @@ import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.apache.spark.SparkContext;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
-import org.apache.spark.storage.BlockId;
-import org.apache.spark.storage.BlockManager;
-import org.apache.spark.storage.BlockResult;
-import org.apache.spark.storage.RDDBlockId;
-import org.apache.spark.storage.StorageLevel;
 import org.apache.spark.util.LongAccumulator;
-import scala.Option;
-import scala.jdk.javaapi.CollectionConverters;
-import scala.reflect.ClassTag;
 
 /**
  * A bucket that passes keys on is read again by the next round. Where every bucket has such a key, that would double the
@@ -37,32 +28,21 @@ import scala.reflect.ClassTag;
  * </pre>
  *
  * A copy has the very blocks that a fetch would bring, and is checked like them. So none is ever needed.
- *
- * @param id names the copies as the partitions of an RDD, which lets Spark remove them all at once
  */
-public record BucketCache(int id, boolean wanted, LongAccumulator refetched) implements Serializable {
+public record BucketCache(LocalBlocks store, boolean wanted, LongAccumulator refetched) implements Serializable {
     public static BucketCache of(SparkContext spark) {
-        return new BucketCache(spark.newRddId(), !spark.isLocal(), spark.longAccumulator());
+        return new BucketCache(LocalBlocks.create(spark), !spark.isLocal(), spark.longAccumulator());
     }
 
     public void keep(Fetch bucket, List<Frame> blocks) {
-        store().putIterator(
-                        idOf(bucket),
-                        CollectionConverters.asScala(Iterators.map(blocks.iterator(), BucketCache::toBytes)),
-                        StorageLevel.DISK_ONLY(),
-                        false,
-                        ClassTag.apply(byte[].class));
+        store.put(idOf(bucket), Iterators.map(blocks.iterator(), BucketCache::toBytes));
     }
 
     /** A task that has failed once leaves the copy alone: it may be why. */
     public Optional<Iterator<Frame>> find(Fetch fetch, TaskContext context) {
-        Option<BlockResult> copy = fetch.round() == 1 && context.attemptNumber() == 0
-                ? store().getLocalValues(idOf(fetch))
-                : Option.empty();
-        return copy.isEmpty()
-                ? Optional.empty()
-                : Optional.of(Iterators.map(
-                        CollectionConverters.asJava(copy.get().data()), bytes -> toBlock((byte[]) bytes)));
+        return fetch.round() == 1 && context.attemptNumber() == 0
+                ? store.get(idOf(fetch)).map(copy -> Iterators.map(copy, bytes -> toBlock((byte[]) bytes)))
+                : Optional.empty();
     }
 
     /** Call once a later round's mapper has received its rows. */
@@ -79,17 +59,13 @@ public record BucketCache(int id, boolean wanted, LongAccumulator refetched) imp
     /** Does not wait. */
     public void removeAll() {
         if (wanted) {
-            var unused = CompletableFuture.runAsync(() -> store().master().removeRdd(id, false));
+            store.removeAll();
         }
     }
 
     /** A bucket is one slot of the first round. */
-    private BlockId idOf(Fetch fetch) {
-        return new RDDBlockId(id, fetch.spans().get(0).partition());
-    }
-
-    private static BlockManager store() {
-        return SparkEnv.get().blockManager();
+    private static int idOf(Fetch fetch) {
+        return fetch.spans().get(0).partition();
     }
 
     private static byte[] toBytes(Frame block) {

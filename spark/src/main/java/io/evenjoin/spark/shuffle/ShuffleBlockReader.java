@@ -1,27 +1,22 @@
 package io.evenjoin.spark.shuffle;
 
-import static scala.jdk.javaapi.CollectionConverters.asJava;
-
 import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.shim.ShuffleRange;
+import io.evenjoin.spark.shim.TaskKill;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
-import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.shuffle.ShuffleHandle;
-import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
-import org.apache.spark.storage.BlockManagerId;
-import org.apache.spark.storage.ShuffleBlockId;
-import org.apache.spark.unsafe.Platform;
 import scala.Product2;
 
 /**
@@ -37,7 +32,6 @@ import scala.Product2;
 public final class ShuffleBlockReader {
     private static final int MAX_OPEN_SPANS = 8;
 
-    private final SparkEnv spark = SparkEnv.get();
     private final ShuffleHandle shuffle;
     private final TaskContext task;
     private final Queue<Span> unopened;
@@ -69,11 +63,11 @@ public final class ShuffleBlockReader {
 
     /** Small spans are fetched side by side, up to Spark's limit on a reader's bytes in flight, so that their waits overlap. */
     private OpenSpan nextSpan() {
-        long limit = spark.conf().getSizeAsMb("spark.reducer.maxSizeInFlight", "48m") << 20;
-        long bytes = open.stream().mapToLong(span -> span.bytes).sum();
+        long limit = SparkEnv.get().conf().getSizeAsMb("spark.reducer.maxSizeInFlight", "48m") << 20;
+        long bytes = open.stream().mapToLong(span -> span.range.bytes()).sum();
         while (!unopened.isEmpty() && open.size() < MAX_OPEN_SPANS) {
             OpenSpan span = new OpenSpan(unopened.element());
-            bytes += span.bytes;
+            bytes += span.range.bytes();
             if (!open.isEmpty() && bytes > limit) {
                 break;
             }
@@ -83,47 +77,23 @@ public final class ShuffleBlockReader {
         return open.remove();
     }
 
-    private record Source(BlockManagerId holder, long mapId) {}
-
     private final class OpenSpan {
         private final Span span;
-        /** By mapper, the parcels whose end has not come yet. */
-        private final Map<Integer, Source> awaited = new HashMap<>();
-        /** Spark's estimate. */
-        private long bytes;
+        private final ShuffleRange<Frame> range;
 
-        private ShuffleReadMetricsReporter metrics;
+        /** The mappers whose end marker has not come yet. */
+        private final Set<Integer> awaited;
+
         private Iterator<Product2<Integer, Frame>> records;
 
         OpenSpan(Span span) {
             this.span = span;
-            asJava(spark.mapOutputTracker()
-                            .getMapSizesByExecutorId(
-                                    shuffle.shuffleId(),
-                                    span.fromMapper(),
-                                    span.toMapper(),
-                                    span.partition(),
-                                    span.partition() + 1))
-                    .forEachRemaining(holder -> asJava(holder._2()).forEach(parcel -> {
-                        awaited.put(
-                                (Integer) parcel._3(), new Source(holder._1(), ((ShuffleBlockId) parcel._1()).mapId()));
-                        bytes += (Long) parcel._2();
-                    }));
+            range = new ShuffleRange<>(shuffle, span.partition(), span.fromMapper(), span.toMapper());
+            awaited = new HashSet<>(range.mappers());
         }
 
-        /** Spark sends the first requests at once. */
         OpenSpan start() {
-            metrics = task.taskMetrics().createTempShuffleReadMetrics();
-            records = asJava(spark.shuffleManager()
-                    .<Integer, Frame>getReader(
-                            shuffle,
-                            span.fromMapper(),
-                            span.toMapper(),
-                            span.partition(),
-                            span.partition() + 1,
-                            task,
-                            metrics)
-                    .read());
+            records = range.read(task);
             return this;
         }
 
@@ -133,7 +103,7 @@ public final class ShuffleBlockReader {
         }
 
         private Iterator<Frame> unlessMarker(Frame block) {
-            metrics.incRecordsRead(block.header().rows() - 1L);
+            range.addRecordsRead(block.header().rows() - 1L);
             if (block.endsBlock() && block.header().partition() == span.partition()) {
                 awaited.remove(block.header().mapper());
             }
@@ -144,16 +114,11 @@ public final class ShuffleBlockReader {
 
         /** An interrupt also ends a stream, and is nobody's damage. */
         private void requireAllEnded() {
-            task.killTaskIfInterrupted();
-            awaited.forEach((mapper, source) -> Platform.throwException(new FetchFailedException(
-                    source.holder,
-                    shuffle.shuffleId(),
-                    source.mapId,
+            TaskKill.throwIfKilled(task);
+            awaited.forEach(mapper -> range.failFetch(
                     mapper,
-                    span.partition(),
                     "The output of mapper " + mapper + " for partition " + span.partition()
-                            + " is truncated or corrupt",
-                    null)));
+                            + " is truncated or corrupt"));
         }
     }
 }

@@ -2,42 +2,28 @@ package io.evenjoin.spark.shuffle;
 
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
-import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.shim.MapStage;
+import io.evenjoin.spark.shim.TaskCounters;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.List;
-import org.apache.spark.HashPartitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.shuffle.ShuffleHandle;
-import org.apache.spark.shuffle.ShuffleWriteProcessor;
-import scala.Option;
 import scala.Product2;
 import scala.Tuple2;
 
 /** The shuffles of a join's rounds so far, as its tasks read them. A slot is a partition of Spark's. */
 public record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
-    /** A small integer hashes to itself. */
+
     public static ShuffleDependency<Integer, Frame, Frame> of(RDD<Product2<Integer, Frame>> blocks, int slots) {
-        return new ShuffleDependency<>(
-                blocks,
-                new HashPartitioner(slots),
-                new FrameSerializer(),
-                Option.empty(),
-                Option.empty(),
-                false,
-                new ShuffleWriteProcessor(),
-                MappedRdd.anyTag(),
-                MappedRdd.anyTag(),
-                MappedRdd.anyTag());
+        return MapStage.shuffle(blocks, slots, new FrameSerializer());
     }
 
     /** Spark counts a block as one record. Its other rows are added, here and in {@link ShuffleBlockReader}. */
     public static Product2<Integer, Frame> record(Frame block, TaskContext context) {
-        context.taskMetrics()
-                .shuffleWriteMetrics()
-                .incRecordsWritten(block.header().rows() - 1L);
+        TaskCounters.addShuffledRows(context, block.header().rows() - 1L);
         return new Tuple2<>(block.header().partition(), block);
     }
 

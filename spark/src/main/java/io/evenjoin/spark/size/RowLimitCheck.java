@@ -14,7 +14,6 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.scheduler.AccumulableInfo;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
-import scala.Option;
 
 /**
  * Stops a join whose size could not be predicted, once it has really made too many rows. The driver adds up the tasks
@@ -28,7 +27,7 @@ final class RowLimitCheck extends SparkListener implements AutoCloseable {
     RowLimitCheck(SparkContext spark, long maxRows) {
         this.spark = spark;
         this.maxRows = maxRows;
-        made.register(spark, Option.empty(), false);
+        spark.register(made);
         spark.addSparkListener(this);
     }
 

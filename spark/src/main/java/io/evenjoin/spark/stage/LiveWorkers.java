@@ -2,14 +2,11 @@ package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.WorkerHistory;
-import io.evenjoin.spark.failure.ActiveExecutors;
-import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.shim.ExecutorState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.apache.spark.SparkContext;
-import org.apache.spark.SparkEnv;
-import org.apache.spark.storage.BlockManagerId;
 
 /** The executors to which Spark gives tasks, now and over the course of a job. */
 public final class LiveWorkers {
@@ -19,11 +16,6 @@ public final class LiveWorkers {
     public LiveWorkers(SparkContext spark) {
         this.spark = spark;
         attendance = new WorkerHistory(ask());
-    }
-
-    /** The worker that this process is. */
-    public static Worker self() {
-        return workerOf(SparkEnv.get().blockManager().blockManagerId());
     }
 
     public static int coresPerWorker(SparkContext spark, int workers) {
@@ -41,23 +33,16 @@ public final class LiveWorkers {
         return attendance;
     }
 
-    /** The scheduler knows which executors take tasks, and the block manager knows their hosts. */
+    /** In the numeric order of their ids. */
     private List<Worker> ask() {
         if (spark.isLocal()) {
-            return List.of(self());
+            return List.of(ExecutorState.self());
         }
-        Set<String> active = ActiveExecutors.ids(spark);
-        List<BlockManagerId> managers = Expressions.list(
-                spark.env().blockManager().master().getMemoryStatus().keys().toSeq());
-        return managers.stream()
-                .filter(manager -> active.contains(manager.executorId()))
-                .map(LiveWorkers::workerOf)
+        Set<String> active = ExecutorState.activeIds(spark);
+        return ExecutorState.started(spark).stream()
+                .filter(worker -> active.contains(worker.id()))
                 .sorted(Comparator.comparing((Worker worker) -> worker.id().length())
                         .thenComparing(Worker::id))
                 .toList();
-    }
-
-    private static Worker workerOf(BlockManagerId manager) {
-        return new Worker(manager.executorId(), manager.host());
     }
 }

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.stage;
 
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.shim.ExecutorState;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.time.Duration;
@@ -60,7 +61,7 @@ final class PlacedRdd<T> extends RDD<T> {
     @Override
     public Iterator<T> compute(Partition partition, TaskContext context) {
         PlacedPartition placed = (PlacedPartition) partition;
-        if (placed.overloaded.contains(LiveWorkers.self().id())) {
+        if (placed.overloaded.contains(ExecutorState.self().id())) {
             LockSupport.parkNanos(DELAY_PER_ATTEMPT.toNanos() * Math.min(context.attemptNumber() + 1, MAX_DELAY_STEPS));
             throw new TaskKilledException("left for another executor, to keep the join's load even");
         }

@@ -6,9 +6,11 @@ import io.evenjoin.core.placement.LoadCap;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.spark.failure.MissingInputCheck;
 import io.evenjoin.spark.failure.Quorum;
+import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shim.MapStage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -45,9 +47,9 @@ public final class StageRunner {
         this.workers = workers;
         this.loads = loads;
         this.timeline = timeline;
-        quorum = Quorum.of(spark, conf).filter(any -> !Quorum.isElastic(spark));
-        placementWait = Duration.ofSeconds(Setting.PLACEMENT_WAIT_SECONDS.number(conf));
-        inputTimeout = MissingInputCheck.patience(spark, conf);
+        quorum = Quorum.of(spark, conf).filter(any -> !ExecutorState.isDynamic(spark));
+        placementWait = Setting.PLACEMENT_WAIT_SECONDS.seconds(conf);
+        inputTimeout = RetryPolicy.inputTimeout(spark, conf);
     }
 
     /** Runs a result stage, and returns the one value of each partition. */
@@ -65,7 +67,7 @@ public final class StageRunner {
         TaskPlacement placement = place(demands);
         RDD<T> placed = new PlacedRdd<>(mappers, placement);
         S shuffle = dependency.apply(placed);
-        run(name, placed, demands, placement, () -> spark.submitMapStage((ShuffleDependency<?, ?, ?>) shuffle));
+        run(name, placed, demands, placement, () -> MapStage.submit(shuffle));
         return shuffle;
     }
 
@@ -89,9 +91,9 @@ public final class StageRunner {
             TaskPlacement placement,
             Supplier<SimpleFutureAction<?>> submit) {
         int tasks = demands.size();
-        timeline.begin(name, demands);
-        StageRetries retries = new StageRetries(inputTimeout);
-        try (TaskEvents unused = new TaskEvents(placed, placement)) {
+        StageProgress progress = timeline.begin(name, demands);
+        RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout);
+        try (TaskEvents unused = new TaskEvents(placed, placement, progress)) {
             for (boolean done = tasks == 0; !done; ) {
                 try {
                     await(submitInterruptibly(submit), placement, tasks);

@@ -2,22 +2,28 @@ package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.spark.rows.Expressions;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.TaskInfo;
 
-/** Tells a {@link TaskPlacement} where the tasks of its RDD start and end, until it is closed. */
+/** Finds the tasks of one RDD among Spark's events, and tells the stage's placement and progress of them, until it is closed. */
 final class TaskEvents extends SparkListener implements AutoCloseable {
     private final RDD<?> tasks;
     private final TaskPlacement placement;
+    private final StageProgress progress;
     private final Set<Integer> stageIds = new HashSet<>();
+    private final Map<Long, Integer> taskByAttempt = new HashMap<>();
 
-    TaskEvents(RDD<?> tasks, TaskPlacement placement) {
+    TaskEvents(RDD<?> tasks, TaskPlacement placement, StageProgress progress) {
+        this.progress = progress;
         this.tasks = tasks;
         this.placement = placement;
         tasks.context().addSparkListener(this);
@@ -34,6 +40,7 @@ final class TaskEvents extends SparkListener implements AutoCloseable {
     public void onTaskStart(SparkListenerTaskStart event) {
         TaskInfo task = event.taskInfo();
         if (stageIds.contains(event.stageId())) {
+            taskByAttempt.put(task.taskId(), task.partitionId());
             placement.started(task.taskId(), task.partitionId(), new Worker(task.executorId(), task.host()));
         }
     }
@@ -43,6 +50,19 @@ final class TaskEvents extends SparkListener implements AutoCloseable {
         TaskInfo task = event.taskInfo();
         if (stageIds.contains(event.stageId())) {
             placement.ended(task.taskId(), task.partitionId(), task.successful());
+            if (taskByAttempt.remove(task.taskId()) != null && task.successful()) {
+                progress.succeeded(task.partitionId(), Expressions.list(task.accumulables()));
+            }
+        }
+    }
+
+    @Override
+    public void onExecutorMetricsUpdate(SparkListenerExecutorMetricsUpdate heartbeat) {
+        for (var attempt : Expressions.list(heartbeat.accumUpdates())) {
+            Integer task = taskByAttempt.get((Long) attempt._1());
+            if (task != null) {
+                progress.advanced(task, Expressions.list(attempt._4()));
+            }
         }
     }
 

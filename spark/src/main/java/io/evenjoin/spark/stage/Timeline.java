@@ -4,24 +4,18 @@ import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.spark.failure.FailedAttempts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.SparkContext;
-import org.apache.spark.Success$;
-import org.apache.spark.TaskKilled;
-import org.apache.spark.scheduler.SparkListener;
-import org.apache.spark.scheduler.SparkListenerStageSubmitted;
-import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Records a join's stages and their failed attempts, and reports its progress. */
-public final class Timeline extends SparkListener implements AutoCloseable {
-    /** Marks our Spark jobs among those of other joins in the same application. */
-    private static final String PROPERTY = "evenjoin.run";
+public final class Timeline implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Timeline.class);
 
     /** How much of a typical job is done when its input is routed, when it is joined, and when the commit begins. */
     private static final double ROUTED = 0.45;
@@ -34,13 +28,12 @@ public final class Timeline extends SparkListener implements AutoCloseable {
 
     private static final double TILED_PAIRS_PER_ROW = 1024;
 
-    private final SparkContext spark;
     private final double pairsPerRow;
     private final boolean visitsAllPairs;
     private final JoinProgress progress;
-    private final String id = UUID.randomUUID().toString();
+
     private final long startNanos = System.nanoTime();
-    private final Set<Integer> sparkStages = ConcurrentHashMap.newKeySet();
+    private final FailedAttempts failedAttempts;
     private final AtomicInteger failures = new AtomicInteger();
     private final List<StageSpan> spans = new ArrayList<>();
     private StageSpan current;
@@ -52,21 +45,21 @@ public final class Timeline extends SparkListener implements AutoCloseable {
     private double pairsBegun;
 
     public Timeline(SparkContext spark, JoinSpec spec, JoinProgress progress) {
-        this.spark = spark;
+
         pairsPerRow = spec.conditional() ? TESTED_PAIRS_PER_ROW : TILED_PAIRS_PER_ROW;
         visitsAllPairs = spec.type().emitsPairs();
         this.progress = progress;
-        spark.addSparkListener(this);
+        failedAttempts = new FailedAttempts(spark, "evenjoin.run", attempt -> failures.incrementAndGet());
     }
 
     public void expect(double pairs) {
         pairsExpected = pairs;
     }
 
-    void begin(String stage, List<TaskCost> demands) {
-        spark.setLocalProperty(PROPERTY, id);
+    StageProgress begin(String stage, List<TaskCost> demands) {
+        failedAttempts.followThisThread();
         current = new StageSpan(stage, elapsedMillis(), 0, demands.size(), 0);
-        running = new StageProgress(spark, demands, pairsPerRow, visitsAllPairs);
+        running = new StageProgress(demands, pairsPerRow, visitsAllPairs);
         // The tiles that are spread were planned for the stage before, which did not join them.
         doneAfter = stage.startsWith("spread") ? shown : doneAfter;
         doneBefore = doneAfter;
@@ -74,6 +67,7 @@ public final class Timeline extends SparkListener implements AutoCloseable {
         pairsBegun += demands.stream().mapToDouble(TaskCost::pairs).sum();
         doneAfter += shareOfJob(stage);
         progress.update(stage, doneBefore);
+        return running;
     }
 
     void advance(List<Integer> unfinished) {
@@ -82,9 +76,15 @@ public final class Timeline extends SparkListener implements AutoCloseable {
     }
 
     void end() {
-        running.close();
-        spans.add(new StageSpan(
-                current.name(), current.startMillis(), elapsedMillis(), current.tasks(), failures.getAndSet(0)));
+        StageSpan span = new StageSpan(
+                current.name(), current.startMillis(), elapsedMillis(), current.tasks(), failures.getAndSet(0));
+        spans.add(span);
+        LOG.info(
+                "Stage '{}' ran {} tasks in {} ms, with {} failed attempts",
+                span.name(),
+                span.tasks(),
+                span.endMillis() - span.startMillis(),
+                span.retries());
     }
 
     public List<StageSpan> spans() {
@@ -92,28 +92,8 @@ public final class Timeline extends SparkListener implements AutoCloseable {
     }
 
     @Override
-    public void onStageSubmitted(SparkListenerStageSubmitted event) {
-        if (event.properties() != null && id.equals(event.properties().getProperty(PROPERTY))) {
-            sparkStages.add(event.stageInfo().stageId());
-        }
-    }
-
-    @Override
-    public void onTaskEnd(SparkListenerTaskEnd event) {
-        // A killed attempt has lost to a speculative one, or has declined to run.
-        boolean failed = !(event.reason() instanceof Success$ || event.reason() instanceof TaskKilled);
-        if (sparkStages.contains(event.stageId()) && failed) {
-            failures.incrementAndGet();
-        }
-    }
-
-    @Override
     public void close() {
-        if (running != null) {
-            running.close();
-        }
-        spark.setLocalProperty(PROPERTY, null);
-        spark.removeSparkListener(this);
+        failedAttempts.close();
     }
 
     /** A stage of the rounds shares what is left with the pairs that wait for later rounds. */

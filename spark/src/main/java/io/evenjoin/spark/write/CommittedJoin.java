@@ -26,10 +26,13 @@ import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The main job: a join whose result is durably committed, or else an error and no result. */
 public final class CommittedJoin {
     private static final double DONE_BEFORE_COMMIT = 0.97;
+    private static final Logger LOG = LoggerFactory.getLogger(CommittedJoin.class);
 
     private final SparkSession spark;
     private final InputFiles inputs;
@@ -96,10 +99,26 @@ public final class CommittedJoin {
      * @throws io.evenjoin.core.error.EvenJoinException for every failure; only COMMIT_UNKNOWN may leave a result
      */
     public Committed run(Supplier<PlannedJoin> planner, JoinProgress progress) {
+        return run(planner, new JobMonitor(spark), progress);
+    }
+
+    /** Likewise, under a monitor that the caller shares between jobs. */
+    public Committed run(Supplier<PlannedJoin> planner, JobMonitor monitor, JoinProgress progress) {
         List<ScannedFiles> scans = inputs.scans(spark);
-        try (JobMonitor watchdog = JobMonitor.forWriting(spark, output)) {
-            return requireCurrent(watchdog.watch(progress, gate -> attempt(planner, scans, watchdog, gate, progress)));
+        Committed committed;
+        try {
+            committed =
+                    monitor.runWriting(output, progress, latch -> attempt(planner, scans, monitor, latch, progress));
+        } catch (EvenJoinException failure) {
+            LOG.info("The write to {} ended with {}", output, failure.code());
+            throw failure;
         }
+        LOG.info(
+                "{} {} rows to {}",
+                committed.alreadyThere() ? "An earlier run committed" : "Committed",
+                committed.manifest().rows(),
+                output);
+        return requireCurrent(committed);
     }
 
     /** It also settles an unknown outcome: the earlier run did commit. */

@@ -1,10 +1,11 @@
 package io.evenjoin.spark.write;
 
+import io.evenjoin.spark.shim.TaskCounters;
+import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
 import java.io.IOException;
 import org.apache.spark.TaskContext;
-import org.apache.spark.executor.OutputMetrics;
 
 /**
  * Files whose rows and bytes are added to a task's output metrics as they are written. A killed task stops there too,
@@ -18,9 +19,7 @@ record CountedFiles(FileSource files, TaskContext task) implements FileSource {
 
     @Override
     public void written(long rows, long bytes) {
-        task.killTaskIfInterrupted();
-        OutputMetrics metrics = task.taskMetrics().outputMetrics();
-        metrics.setRecordsWritten(metrics.recordsWritten() + rows);
-        metrics.setBytesWritten(metrics.bytesWritten() + bytes);
+        TaskKill.throwIfKilled(task);
+        TaskCounters.addOutput(task, rows, bytes);
     }
 }

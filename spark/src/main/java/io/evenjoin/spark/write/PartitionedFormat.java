@@ -6,6 +6,7 @@ import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.ExecutorDisk;
+import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
@@ -56,7 +57,7 @@ record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implem
                 new HiveFolders(folders),
                 spool,
                 () -> new ResultWriter(layout, files, memoryBytes - spool.replayBytes()),
-                TaskContext.get()::killTaskIfInterrupted);
+                () -> TaskKill.throwIfKilled(TaskContext.get()));
     }
 
     /** As if all rows went into one folder. Cutting them into several makes them larger, by a factor that is not known. */

@@ -2,6 +2,7 @@ package io.evenjoin.spark.operator
 
 import io.evenjoin.core.report.{JoinReport, KeyPath}
 import io.evenjoin.spark.settings.Setting
+import io.evenjoin.spark.shim.SqlTab
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.metric.{SQLMetric, SQLMetrics}

@@ -7,8 +7,9 @@ import scala.util.Random
 import io.evenjoin.core.batch.{Batch, Volume}
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.JoinInput
-import io.evenjoin.spark.rows.{Determinism, Expressions, RowBatcher, RowOrder}
+import io.evenjoin.spark.rows.{Expressions, RowBatcher, RowOrder}
 import io.evenjoin.spark.scan.ParquetScan
+import io.evenjoin.spark.shim.Determinism
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._

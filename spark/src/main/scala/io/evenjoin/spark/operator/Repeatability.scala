@@ -1,6 +1,6 @@
 package io.evenjoin.spark.operator
 
-import io.evenjoin.spark.rows.Determinism
+import io.evenjoin.spark.shim.{CatalystRules, Determinism}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -65,7 +65,7 @@ object Repeatability extends AliasHelper {
 
   private def doubt(plan: LogicalPlan): Option[String] = plan match {
     case stage: LogicalQueryStage => doubt(stage.logicalPlan)
-    case cached: InMemoryRelation => doubt(cached.cacheBuilder.logicalPlan)
+    case cached: InMemoryRelation => doubt(CatalystRules.cachedPlan(cached))
     case rdd: LogicalRDD => Option.unless(Determinism.keepsRows(rdd.rdd))("its RDD")
     case _ =>
       val ordered = isOrdered(plan)
@@ -77,7 +77,7 @@ object Repeatability extends AliasHelper {
   /** Whether each partition's rows come in the same order each time. */
   private def isOrdered(plan: LogicalPlan): Boolean = plan match {
     case stage: LogicalQueryStage => isOrdered(stage.logicalPlan)
-    case cached: InMemoryRelation => isOrdered(cached.cacheBuilder.logicalPlan)
+    case cached: InMemoryRelation => isOrdered(CatalystRules.cachedPlan(cached))
     case rdd: LogicalRDD => Determinism.keepsOrder(rdd.rdd)
     case _ => keepsPartitions(plan) && plan.children.forall(isOrdered)
   }

@@ -6,7 +6,6 @@ import org.apache.spark.sql.catalyst.plans.logical.Join
 import org.apache.spark.sql.execution.{CommandResultExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.joins.BaseJoinExec
-import org.apache.spark.sql.internal.SQLConf
 
 /** Ends EXPLAIN with why each join, and each write over one of our joins, stays Spark's. */
 final class FallbackReasons extends ExtendedExplainGenerator with AdaptiveSparkPlanHelper {
@@ -30,7 +29,7 @@ object FallbackReasons {
 
   /** Spares the user a second setting. Spark heads every plan with our title from then on, so wait for a first join. */
   def showIn(session: SparkSession): Unit = {
-    val setting = SQLConf.EXTENDED_EXPLAIN_PROVIDERS.key
+    val setting = "spark.sql.extendedExplainProviders"
     val providers = session.conf.get(setting, "").split(',').map(_.trim).filter(_.nonEmpty)
     if (!providers.contains(classOf[FallbackReasons].getName)) {
       session.conf.set(setting, (providers :+ classOf[FallbackReasons].getName).mkString(","))

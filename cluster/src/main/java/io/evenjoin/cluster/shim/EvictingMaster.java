@@ -1,4 +1,4 @@
-package io.evenjoin.cluster.daemon;
+package io.evenjoin.cluster.shim;
 
 import java.time.Duration;
 import java.util.HashMap;

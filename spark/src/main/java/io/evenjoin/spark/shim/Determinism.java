@@ -1,9 +1,9 @@
-package io.evenjoin.spark.rows;
+package io.evenjoin.spark.shim;
 
 import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.rdd.RDD;
 
-/** What Spark knows of an RDD's partitions when they are computed again. In Java, since Scala would keep it from us. */
+/** What Spark promises about an RDD's partitions when it computes them again. Its scheduler knows, but the public API does not say. */
 public final class Determinism {
     private Determinism() {}
 

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.stage;
+package io.evenjoin.spark.failure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,10 +8,10 @@ import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.spark.SparkException;
 import org.junit.jupiter.api.Test;
 
-class StageRetriesTest {
+class RetryPolicyTest {
     @Test
     void outlivesAMachinesFailureOnlyWhileTasksFinishAndNoOtherFailure() {
-        StageRetries retries = new StageRetries(Duration.ofHours(1));
+        RetryPolicy.ForStage retries = new RetryPolicy.ForStage("join 1", Duration.ofHours(1));
         Exception timeOut = new SparkException("given up", new SocketTimeoutException());
 
         assertThat(retries.shouldResubmit(timeOut, 1)).isTrue();
@@ -24,8 +24,9 @@ class StageRetriesTest {
     void waitsForHiddenInputUntilItsTimeout() {
         Exception hidden = new SparkException("given up", new BlockMissingException("/left/1", "no copy", 0));
 
-        assertThat(new StageRetries(Duration.ofHours(1)).shouldResubmit(hidden, 0))
+        assertThat(new RetryPolicy.ForStage("join 1", Duration.ofHours(1)).shouldResubmit(hidden, 0))
                 .isTrue();
-        assertThat(new StageRetries(Duration.ZERO).shouldResubmit(hidden, 0)).isFalse();
+        assertThat(new RetryPolicy.ForStage("join 1", Duration.ZERO).shouldResubmit(hidden, 0))
+                .isFalse();
     }
 }

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.operator;
+package io.evenjoin.spark.shim;
 
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.execution.ExplainMode;
@@ -7,8 +7,8 @@ import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlanInfo$;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLAdaptiveExecutionUpdate;
 
-/** In Java, since Scala would keep these parts of Spark from us. */
-final class SqlTab {
+/** Spark's SQL tab. No public API adds metrics to a query that is running, so this posts the event that adaptive execution would. */
+public final class SqlTab {
     private SqlTab() {}
 
     /**
@@ -16,7 +16,7 @@ final class SqlTab {
      *
      * @param executionId null outside a query
      */
-    static void redraw(SparkContext spark, String executionId) {
+    public static void redraw(SparkContext spark, String executionId) {
         QueryExecution query = executionId == null ? null : SQLExecution.getQueryExecution(Long.parseLong(executionId));
         if (query != null) {
             spark.listenerBus()

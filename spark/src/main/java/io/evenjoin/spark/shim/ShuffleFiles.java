@@ -1,30 +1,35 @@
-package io.evenjoin.spark.shuffle;
+package io.evenjoin.spark.shim;
 
-import io.evenjoin.spark.rows.Expressions;
 import java.io.File;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.spark.SparkContext;
+import scala.jdk.javaapi.CollectionConverters;
 
-/** Removes a finished join's shuffles. Files that are gone early are never written back to the disk that the result needs. */
+/**
+ * Removes the shuffles of a finished join. The public API waits for a garbage collection, or blocks. Files that go early are
+ * never flushed to the disk that the result needs.
+ */
 public final class ShuffleFiles {
     private ShuffleFiles() {}
 
-    /** Does not wait. */
+    /** Runs in the background. */
     public static void remove(SparkContext spark, List<Integer> shuffleIds) {
         var unused = CompletableFuture.runAsync(() -> {
             if (spark.isLocal()) {
-                deleteTogether(spark, shuffleIds);
+                deleteInParallel(spark, shuffleIds);
             }
             shuffleIds.forEach(id -> spark.shuffleDriverComponents().removeShuffle(id, false));
         });
     }
 
     /** Freeing a file's cached pages takes the kernel's time, and Spark would delete one file after another. */
-    private static void deleteTogether(SparkContext spark, List<Integer> shuffleIds) {
+    private static void deleteInParallel(SparkContext spark, List<Integer> shuffleIds) {
         List<String> prefixes =
                 shuffleIds.stream().map(id -> "shuffle_" + id + "_").toList();
-        Expressions.list(spark.env().blockManager().diskBlockManager().getAllFiles()).parallelStream()
+        CollectionConverters.asJava(
+                        spark.env().blockManager().diskBlockManager().getAllFiles())
+                .parallelStream()
                 .filter(file -> prefixes.stream().anyMatch(file.getName()::startsWith))
                 .forEach(File::delete);
     }

@@ -1,4 +1,4 @@
-package io.evenjoin.cluster.client;
+package io.evenjoin.cluster.shim;
 
 import com.codahale.metrics.MetricRegistry;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.evenjoin.cluster.daemon;
+package io.evenjoin.cluster.shim;
 
 import io.evenjoin.cluster.layout.SafeFiles;
 import java.io.ByteArrayOutputStream;

@@ -1,0 +1,89 @@
+package io.evenjoin.cli;
+
+import static io.evenjoin.cli.ArchitectureTest.PRODUCT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.spark.InternalAccumulator;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.internal.config.ConfigEntry;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.util.Utils;
+import org.junit.jupiter.api.Test;
+
+/** Spark's private API is used only in the shim packages, and the drop-in jar only reads the scheduler's state with it. */
+class PrivateApiTest {
+    private static final SparkVisibility SPARK = new SparkVisibility();
+    private static final String SCHEDULING_STATE =
+            "org\\.apache\\.spark\\.(scheduler\\..*(Scheduler|Backend|Tracker|Manager|Coordinator)|MapOutputTracker|ExecutorAllocation).*";
+
+    @Test
+    void onlyTheShimsUsePrivateApi() {
+        assertThat(PRODUCT.stream()
+                        .filter(type ->
+                                !type.getPackageName().matches("io\\.evenjoin\\.(spark|resilience|cluster)\\.shim"))
+                        .flatMap(type ->
+                                SPARK.privateApiUsedBy(type).stream().map(api -> type.getName() + " uses " + api)))
+                .isEmpty();
+    }
+
+    /** A new name here must be of a method that changes nothing. */
+    @Test
+    void theDropInJarOnlyReadsTheSchedulerAndTheMapOutputTracker() {
+        assertThat(schedulingStateAccessedBy("core|storage|spark"))
+                .isSubsetOf(
+                        "excludedNodeList",
+                        "getExecutorIds",
+                        "getExecutorsAliveOnHost",
+                        "getMapSizesByExecutorId",
+                        "healthTrackerOpt",
+                        "isExecutorActive",
+                        "isExecutorExcluded");
+    }
+
+    @Test
+    void theSameSearchFindsThatThePluginWritesToThem() {
+        assertThat(schedulingStateAccessedBy("resilience"))
+                .contains("executorsPendingLossReason", "removeOutputsOnExecutor");
+    }
+
+    @Test
+    void privateApiIsToldFromPublicApi() {
+        assertThat(SPARK.privateApiUsedBy(new ClassFileImporter().importClass(Offender.class)))
+                .containsExactly(
+                        "org.apache.spark.InternalAccumulator$input$",
+                        "org.apache.spark.InternalAccumulator$input$.RECORDS_READ",
+                        "org.apache.spark.SparkConf.set",
+                        "org.apache.spark.SparkContext.newRddId",
+                        "org.apache.spark.rdd.RDD.getPartitions",
+                        "org.apache.spark.storage.BlockManager",
+                        "org.apache.spark.util.Utils.localHostName");
+    }
+
+    private static Stream<String> schedulingStateAccessedBy(String modules) {
+        return PRODUCT.stream()
+                .filter(type -> type.getPackageName().matches("io\\.evenjoin\\.(" + modules + ")\\b.*"))
+                .flatMap(type -> type.getAccessesFromSelf().stream())
+                .filter(access -> access.getTargetOwner().getName().matches(SCHEDULING_STATE))
+                .map(access -> access.getName());
+    }
+
+    static final class Offender {
+        static List<Object> usePrivateApi(SparkContext spark, RDD<?> rdd) {
+            return List.of(
+                    InternalAccumulator.input$.MODULE$.RECORDS_READ(), // In a private object.
+                    spark.getConf().set((ConfigEntry<String>) null, ""), // A private overload.
+                    spark.newRddId(), // A private method.
+                    rdd.getPartitions(), // A protected method.
+                    SparkEnv.get().blockManager().blockManagerId().host(), // A public method of a private class.
+                    Utils.localHostName()); // A static forwarder to a private object.
+        }
+
+        static List<Object> usePublicApi(SparkContext spark, RDD<?> rdd) {
+            return List.of(spark.getConf().get("key"), spark.applicationId(), rdd.partitions());
+        }
+    }
+}

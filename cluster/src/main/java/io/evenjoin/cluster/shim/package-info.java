@@ -1,0 +1,4 @@
+/**
+ * The classes that plug into Spark's master and executors through its private API. No other package of this module uses that API.
+ */
+package io.evenjoin.cluster.shim;

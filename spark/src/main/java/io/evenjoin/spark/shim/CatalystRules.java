@@ -1,0 +1,50 @@
+package io.evenjoin.spark.shim;
+
+import java.util.Optional;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.optimizer.NormalizeFloatingNumbers$;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DatetimeType;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.DecimalType$;
+import org.apache.spark.sql.types.IntegralType;
+import org.apache.spark.sql.types.StructType;
+
+/** Rules of Catalyst that Spark keeps private. A copy of them could drift from Spark's, and we must give Spark's answers. */
+public final class CatalystRules {
+    private CatalystRules() {}
+
+    /** Makes all NaNs one value, and likewise 0.0 and -0.0, as Spark does to the keys of its own joins. */
+    public static Expression normalizeFloats(Expression key) {
+        return NormalizeFloatingNumbers$.MODULE$.normalize(key);
+    }
+
+    /** The schema with every field nullable at every depth, as Spark reads and writes files. */
+    public static StructType asNullable(StructType schema) {
+        return schema.asNullable();
+    }
+
+    /** Merges the schemas of two files as the option {@code mergeSchema} does, ignoring case. Throws if they conflict. */
+    public static StructType merge(StructType one, StructType other) {
+        return one.merge(other, false);
+    }
+
+    /** The decimal type that Spark widens an exact number to. Nothing for any other type. */
+    public static Optional<DecimalType> asDecimal(DataType type) {
+        if (type instanceof DecimalType decimal) {
+            return Optional.of(decimal);
+        }
+        return type instanceof IntegralType ? Optional.of(DecimalType$.MODULE$.forType(type)) : Optional.empty();
+    }
+
+    public static boolean isDatetime(DataType type) {
+        return type instanceof DatetimeType;
+    }
+
+    /** The query whose result is cached. */
+    public static LogicalPlan cachedPlan(InMemoryRelation cached) {
+        return cached.cacheBuilder().logicalPlan();
+    }
+}

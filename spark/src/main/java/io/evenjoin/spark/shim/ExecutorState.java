@@ -1,0 +1,86 @@
+package io.evenjoin.spark.shim;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import io.evenjoin.core.placement.Worker;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.spark.ExecutorAllocationClient;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.scheduler.HealthTracker;
+import org.apache.spark.scheduler.TaskSchedulerImpl;
+import org.apache.spark.storage.BlockManagerId;
+
+/**
+ * What the driver knows of its executors. The public status tracker gives no executor ids, and does not say which
+ * executors take tasks; a stage's load is planned by both.
+ */
+public final class ExecutorState {
+    private ExecutorState() {}
+
+    /** The executors that get tasks: not those that are excluded, decommissioning or being removed. None if local. */
+    public static Set<String> activeIds(SparkContext spark) {
+        return spark.schedulerBackend() instanceof ExecutorAllocationClient cluster
+                ? asJava(cluster.getExecutorIds()).stream()
+                        .filter(id -> cluster.isExecutorActive(id) && !isExcluded(spark, id))
+                        .collect(Collectors.toSet())
+                : Set.of();
+    }
+
+    /** How many executors have registered with the scheduler, active or not. Not for a local master. */
+    public static int registered(SparkContext spark) {
+        return spark.getExecutorIds().size();
+    }
+
+    /** The executors whose block manager has started. It starts a little after the executor registers. */
+    public static List<Worker> started(SparkContext spark) {
+        return asJava(spark.env().blockManager().master().getMemoryStatus()).keySet().stream()
+                .filter(manager -> !manager.isDriver())
+                .map(ExecutorState::workerOf)
+                .toList();
+    }
+
+    /** The executor that this process is. */
+    public static Worker self() {
+        return workerOf(SparkEnv.get().blockManager().blockManagerId());
+    }
+
+    /** Under dynamic allocation, Spark starts no executor until it has tasks, and releases idle ones. */
+    public static boolean isDynamic(SparkContext spark) {
+        return spark.executorAllocationManager().isDefined();
+    }
+
+    /** The heap of one executor, which several settings and environment variables may set. */
+    public static long heapBytes(SparkContext spark) {
+        return spark.isLocal() ? Runtime.getRuntime().maxMemory() : (long) spark.executorMemory() << 20;
+    }
+
+    /** The hosts that have a partition's data. The public method looks neither at an RDD's parents nor at the cache. */
+    public static List<String> preferredHosts(RDD<?> rdd, int partition) {
+        return asJava(rdd.context().getPreferredLocs(rdd, partition)).stream()
+                .map(location -> location.host())
+                .toList();
+    }
+
+    private static Worker workerOf(BlockManagerId manager) {
+        return new Worker(manager.executorId(), manager.host());
+    }
+
+    /** Whether {@code spark.excludeOnFailure} has excluded the executor or its host. */
+    private static boolean isExcluded(SparkContext spark, String id) {
+        if (!(spark.taskScheduler() instanceof TaskSchedulerImpl scheduler)
+                || scheduler.healthTrackerOpt().isEmpty()) {
+            return false;
+        }
+        HealthTracker health = scheduler.healthTrackerOpt().get();
+        synchronized (scheduler) {
+            return health.isExecutorExcluded(id)
+                    || asJava(health.excludedNodeList()).stream()
+                            .anyMatch(host ->
+                                    scheduler.getExecutorsAliveOnHost(host).exists(ids -> ids.contains(id)));
+        }
+    }
+}

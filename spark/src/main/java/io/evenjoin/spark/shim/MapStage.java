@@ -1,0 +1,42 @@
+package io.evenjoin.spark.shim;
+
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SimpleFutureAction;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.serializer.Serializer;
+import org.apache.spark.shuffle.ShuffleWriteProcessor;
+import scala.Option;
+import scala.Product2;
+import scala.reflect.ClassTag;
+
+/**
+ * The map side of a shuffle. The public API runs it only as the parent of a stage that reads it. We plan that stage from
+ * the mappers' counts, so they must run first, as under adaptive query execution.
+ */
+public final class MapStage {
+    private MapStage() {}
+
+    /** A shuffle that neither sorts nor combines. Each record's key is its partition: a small integer hashes to itself. */
+    @SuppressWarnings("unchecked")
+    public static <V> ShuffleDependency<Integer, V, V> shuffle(
+            RDD<Product2<Integer, V>> records, int partitions, Serializer serializer) {
+        ClassTag<?> any = ClassTag.AnyRef();
+        return new ShuffleDependency<>(
+                records,
+                new HashPartitioner(partitions),
+                serializer,
+                Option.empty(),
+                Option.empty(),
+                false,
+                new ShuffleWriteProcessor(),
+                (ClassTag<Integer>) any,
+                (ClassTag<V>) any,
+                (ClassTag<V>) any);
+    }
+
+    /** Starts a job for the mappers whose output is missing. */
+    public static SimpleFutureAction<?> submit(ShuffleDependency<?, ?, ?> shuffle) {
+        return shuffle.rdd().context().submitMapStage(shuffle);
+    }
+}
