@@ -9,7 +9,10 @@ import io.evenjoin.core.result.Tile.Chunk;
 import java.util.Arrays;
 import java.util.List;
 
-/** One {@link AggregateCall} for each group. A group's state is three adjacent words, so that a row costs one cache miss. */
+/**
+ * The state of one {@link AggregateCall} for every group. A group's state is three adjacent words, so that a row costs
+ * one cache miss.
+ */
 final class Accumulator {
     static final int WORDS = 3;
 
@@ -48,14 +51,14 @@ final class Accumulator {
         }
     }
 
-    /** The total of all these rows, as that of group 0. */
+    /** Aggregates all these rows into group 0 of a new accumulator. */
     static Accumulator of(AggregateCall total, Chunk rows) {
         Accumulator whole = new Accumulator(total);
         whole.add(rows, new int[rows.rows()], 1);
         return whole;
     }
 
-    /** Adds the whole of what {@link #of} gave to each of these groups. */
+    /** Merges the result of {@link #of} into each of these groups. */
     void addToEach(int[] groups, Accumulator whole) {
         long[] state = whole.states;
         for (int i = 0; i < groups.length && state[COUNT] > 0; i++) {

@@ -14,7 +14,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
-/** Cuts pieces into strips of at most a batch's rows, since a tile may have more groups than there is room for. */
+/**
+ * Divides the join's output into inputs of at most a batch's rows, because a tile may have more groups than fit in
+ * memory. A tile's collapsed side is aggregated once, here.
+ */
 final class AggregateInputs {
     private final OutputBatches outputs;
     private final Side narrow;
@@ -26,9 +29,11 @@ final class AggregateInputs {
     private long pairsTaken;
 
     /**
-     * @param rows as many on either side: row by row, they are a list of pairs
-     * @param times how many pairs each stands for: in a tile, one row of the narrow chunk stands for them all
-     * @param ofPartners in a tile, the narrow chunk's totals
+     * Some rows to aggregate.
+     *
+     * @param rows equally many on both sides: row by row, they are a list of pairs
+     * @param times how many pairs each stands for; in a tile, one row of the collapsed side stands for all of them
+     * @param ofPartners in a tile, the aggregates of the collapsed side's chunk
      */
     record Strip(Both<Chunk> rows, long times, Map<AggregateCall, Accumulator> ofPartners) {}
 
@@ -42,12 +47,12 @@ final class AggregateInputs {
         this.batchRows = batchRows;
     }
 
-    /** The rows of the join that the pieces so far stand for. */
+    /** Returns how many rows of the join the output so far stands for. */
     long pairsTaken() {
         return pairsTaken;
     }
 
-    /** Null from the end on. */
+    /** Returns the next input, or null at the end and after it. */
     Strip next() {
         if (tile == null || rowsDone == tile.chunk(narrow.other()).rows()) {
             tile = null;

@@ -17,9 +17,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The groups of some strips, with their rows and totals so far. */
+/** The hash table of a partial aggregate: its groups, with their row counts and accumulators so far. */
 final class GroupStates {
-    /** A cell of the hash table at its emptiest, a hash, a row's number and the count. */
+    /** The memory of a group: its hash table cells at the lowest load factor, a hash, a row number and the count. */
     private static final int BYTES_PER_GROUP = 56;
 
     private final PartialAggregate aggregate;
@@ -61,7 +61,7 @@ final class GroupStates {
         }
     }
 
-    /** The rows of the join in all groups. */
+    /** Returns the rows of the join in all groups. */
     long rows() {
         return Arrays.stream(rows).sum();
     }

@@ -6,11 +6,11 @@ import java.io.Serializable;
 import java.util.List;
 
 /**
- * What to keep of a join's rows: their number and some totals, for each group. A folded row has the left grouping
- * columns, the right ones, the number of rows, and then three columns for each {@link AggregateCall}.
+ * The description of a partial aggregate over a join. A row of its result has the left grouping columns, the right
+ * ones, the number of joined rows, and then three columns for each {@link AggregateCall}.
  *
- * @param groups the columns of each side that tell the groups apart, by their bits
- * @param narrow a side whose grouping columns are the same for all the rows of a key
+ * @param groups the grouping columns of each side, which are compared by their bits
+ * @param collapsed a side whose grouping columns are the same for all rows of a key, so that they collapse into one
  */
 public record PartialAggregate(Both<List<Integer>> groups, List<AggregateCall> totals, Side narrow)
         implements Serializable {}

@@ -9,21 +9,21 @@ import java.util.Iterator;
 import java.util.NoSuchElementException;
 
 /**
- * Sums up pieces by group, a column at a time. A tile costs its two chunks and not their product, since all the rows of
- * its narrow chunk fall into the same groups.
+ * Computes a {@link PartialAggregate} of a task's output, a column at a time. A tile costs its two chunks and not their
+ * product, because all rows of its collapsed side fall into the same groups.
  *
  * <pre>
- *   wide chunk        narrow chunk
- *   campaign  cost    bid                     campaign  rows   sum(cost)     sum(bid)
- *   7         2       4                       7         3 + 3  (2 + 1) x 3   9 + 9
- *   8         5       3    3 rows, 9   --&gt;    8         3      5 x 3         9
+ *   other side        collapsed side
+ *   campaign  cost    bid                       campaign  rows    sum(cost)     sum(bid)
+ *   7         2       4                         7         3 + 3   (2 + 1) x 3   9 + 9
+ *   8         5       3   3 rows, sum 9   -->   8         3       5 x 3         9
  *   7         1       2
  * </pre>
  *
- * When the groups fill their memory they leave as a batch, and it starts afresh. So a group may be in several batches.
+ * When the groups fill their memory they are flushed as a batch, so a group may be in several batches.
  */
 public final class PartialAggregator implements Iterator<Batch> {
-    /** Arrays double as they grow, and are copied once more as they leave. */
+    /** The peak memory for each byte of groups: arrays double as they grow, and are copied once more when flushed. */
     private static final int MEMORY_PER_BYTE = 4;
 
     private final PartialAggregate aggregate;

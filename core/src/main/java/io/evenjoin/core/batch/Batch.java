@@ -3,9 +3,9 @@ package io.evenjoin.core.batch;
 import java.util.Arrays;
 import java.util.List;
 
-/** Some rows of one side, a column at a time. */
+/** Some rows of one side, stored by column. */
 public record Batch(int rows, List<Column> columns) {
-    /** Its columns share their arrays, so a wide one costs no more than a narrow one. */
+    /** Returns a batch of nulls. Its columns share their arrays, so a wide one costs no more than a narrow one. */
     public static Batch ofNulls(List<ColumnType> columnTypes, int rows) {
         boolean[] nulls = new boolean[rows];
         Arrays.fill(nulls, true);
@@ -46,7 +46,7 @@ public record Batch(int rows, List<Column> columns) {
         return bytes;
     }
 
-    /** No row takes more memory than this. */
+    /** Returns an upper bound on the memory of any one row. */
     public long maxRowBytes() {
         long bytes = 0;
         for (Column column : columns) {

@@ -16,7 +16,7 @@ public final class BatchBuilder {
         }
     }
 
-    /** For filling a value at a time; every column must get as many. */
+    /** Returns a column's builder, for appending single values. Every column must get the same number. */
     public ColumnBuilder column(int index) {
         return columns[index];
     }
@@ -50,7 +50,7 @@ public final class BatchBuilder {
         }
     }
 
-    /** Appends the rows that {@link BatchSerializer} packed. */
+    /** Appends the rows that {@link BatchSerializer} wrote. */
     public void deserialize(byte[] serialized, int rows) {
         BatchDeserializer input = new BatchDeserializer(serialized);
         for (ColumnBuilder column : columns) {
@@ -62,7 +62,7 @@ public final class BatchBuilder {
         }
     }
 
-    /** None if there is no column to count them in. */
+    /** Returns the number of rows, or zero if there are no columns. */
     public int rows() {
         return columns.length == 0 ? 0 : columns[0].rows;
     }

@@ -33,7 +33,7 @@ final class BatchDeserializer {
         position = at;
     }
 
-    /** Reads lengths, and adds them up from {@code target[to]} on. */
+    /** Reads lengths, and turns them into offsets that continue from {@code target[to]}. */
     void offsets(int[] target, int to, int count) {
         int least = (int) Words.get(input, position);
         int width = input[position + Long.BYTES];

@@ -3,8 +3,9 @@ package io.evenjoin.core.batch;
 import java.util.Arrays;
 
 /**
- * Packs rows for the shuffle. Integers are stored as their distance from the least, in as few whole bytes as the
- * greatest distance needs: most of a general compressor's gain on such data, at a tenth of its cost.
+ * Serialises rows for the shuffle. Integers use frame-of-reference encoding: each is stored as its distance from the
+ * least, in as few whole bytes as the greatest distance needs. That has most of a general compressor's gain on such
+ * data, at a tenth of its cost.
  *
  * <pre>
  *   column   = hasNulls:1 [one bit a row] integers [bytes]      integers: the values, or the lengths of the bytes
@@ -33,7 +34,7 @@ public final class BatchSerializer {
                 integers(((LongColumn) column).values(), from, to);
             }
         }
-        // The last integer is read back as a whole word. Zeros keep equal rows' bytes equal.
+        // The last integer is read back as a whole word. The slack is zeroed, so that equal rows give equal bytes.
         Words.put(output, position, 0);
         return Arrays.copyOf(output, position + Long.BYTES);
     }

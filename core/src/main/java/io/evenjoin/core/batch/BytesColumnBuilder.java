@@ -4,8 +4,11 @@ import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
 import java.util.Arrays;
 
+/** Builds a {@link BytesColumn}. */
 public final class BytesColumnBuilder extends ColumnBuilder {
-    /** Growth is guessed from the rows so far; one long value early on must not reserve gigabytes. */
+    /**
+     * Caps the growth that is guessed from the rows so far, so that one long value early on does not reserve gigabytes.
+     */
     private static final long MAX_GUESS_BYTES = 16 << 20;
 
     private int[] offsets;

@@ -1,8 +1,8 @@
 package io.evenjoin.core.batch;
 
 /**
- * One column of a {@link Batch}. The join only moves and compares values, so two shapes cover every SQL type, and each
- * hot loop is written, and warmed up, twice rather than once a type.
+ * One column of a {@link Batch}. The join only moves and compares values, so two physical types cover every SQL type,
+ * and each inner loop is written and compiled twice rather than once for each SQL type.
  *
  * <p>Arrays may be longer than the batch. The value stored for a null is zero or empty.
  */

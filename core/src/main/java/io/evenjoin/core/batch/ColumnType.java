@@ -1,6 +1,6 @@
 package io.evenjoin.core.batch;
 
-/** Which kind of {@link Column} holds a type. */
+/** The physical type of a column: {@link LongColumn} or {@link BytesColumn}. */
 public enum ColumnType {
     LONG,
     BYTES

@@ -2,6 +2,7 @@ package io.evenjoin.core.batch;
 
 import java.util.Arrays;
 
+/** Builds a {@link LongColumn}. */
 public final class LongColumnBuilder extends ColumnBuilder {
     private long[] values;
 

@@ -19,7 +19,7 @@ public record Volume(double rows, double bytes) implements Serializable {
         return new Volume(rows * factor, bytes * factor);
     }
 
-    /** The greater of the two in each measure. */
+    /** Returns the greater of the two in each measure. */
     public Volume atLeast(Volume other) {
         return new Volume(Math.max(rows, other.rows), Math.max(bytes, other.bytes));
     }
@@ -28,12 +28,12 @@ public record Volume(double rows, double bytes) implements Serializable {
         return new Volume(Math.min(rows, other.rows), Math.min(bytes, other.bytes));
     }
 
-    /** Each measure over the other's, or zero where that has none. */
+    /** Divides each measure by the other's, or gives zero where that is zero. */
     public Volume inUnitsOf(Volume other) {
         return new Volume(other.rows == 0 ? 0 : rows / other.rows, other.bytes == 0 ? 0 : bytes / other.bytes);
     }
 
-    /** How many times the other this is, in the measure where that is more. */
+    /** Returns this divided by the other, in the measure where the quotient is greater. */
     public double over(Volume other) {
         return Math.max(rows / Math.max(1, other.rows), bytes / Math.max(1, other.bytes));
     }

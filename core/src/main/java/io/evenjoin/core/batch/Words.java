@@ -6,13 +6,14 @@ import java.util.Arrays;
 import sun.misc.Unsafe;
 
 /**
- * Eight little-endian bytes at a time in byte arrays. Most values are a word or two long, where a call to {@code arraycopy} costs more
- * than the copy. All of these may touch up to {@link BytesColumn#SLACK_BYTES} past the end of a value.
+ * Reads, writes, copies and compares byte arrays eight little-endian bytes at a time. Most values are a word or two
+ * long, where a call to {@code arraycopy} costs more than the copy. All methods may touch up to
+ * {@link BytesColumn#SLACK_BYTES} past the end of a value.
  */
 public final class Words {
     /**
-     * A VarHandle is as fast once compiled, but until then it is a chain of a dozen calls, and doubles the cost of a job's
-     * first seconds. Bounds are checked all the same.
+     * Unsafe is used because a VarHandle, until it is compiled, is a chain of a dozen calls and doubles the cost of a
+     * job's first seconds. Bounds are checked all the same.
      */
     private static final Unsafe UNSAFE = unsafe();
 

@@ -2,7 +2,7 @@ package io.evenjoin.core.error;
 
 import java.math.BigInteger;
 
-/** Checks the difference between two counts of the same thing. One that is not zero shows a bug, and fails the job. */
+/** Checks that two counts of the same thing agree. A difference shows a bug, and fails the job. */
 public final class CountCheck {
     private CountCheck() {}
 
@@ -10,7 +10,9 @@ public final class CountCheck {
         require(BigInteger.valueOf(difference), what);
     }
 
-    /** @param what completes a sentence that begins with the balance */
+    /**
+     * @param what completes a sentence that begins with the difference
+     */
     public static void require(BigInteger difference, String what) {
         if (difference.signum() != 0) {
             throw new EvenJoinException(

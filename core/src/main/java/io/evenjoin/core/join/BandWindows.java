@@ -10,7 +10,7 @@ import io.evenjoin.core.spec.JoinSpec;
 import java.util.Arrays;
 
 /**
- * Finds, for an outer row, the window of a key's inner rows that its band allows.
+ * Finds, for an outer row, the window of a key's inner rows that the band allows.
  *
  * <pre>
  *   inner rows, sorted by the first bound      shown       1   3   4   7   9
@@ -18,9 +18,9 @@ import java.util.Arrays;
  *   click 5:  shown &lt;= 5 ends the window, 5 &lt;= shown + 2 starts it    [   ]
  * </pre>
  *
- * Where the second bound does not rise with the first, the window has rows that fail it, so {@link #allows} has the last
- * word, and a {@link MaxTree} skips long runs of them: one long interval would else widen every later window.
- * If the inner side is the greater in the first bound, all values are inverted, which mirrors the picture.
+ * If the second bound does not rise with the first, the window has rows that fail it, so {@link #allows} checks each
+ * pair. A {@link MaxTree} skips long runs of such rows, because one long interval would otherwise widen every later
+ * window. If the inner side is the greater in the first bound, all values are inverted, which mirrors the picture.
  */
 final class BandWindows {
     /** For fewer rows than these on either side, trying every pair is quicker than sorting. */
@@ -50,13 +50,16 @@ final class BandWindows {
         inversion = first.lesser() == outer ? -1 : 0;
     }
 
-    /** Points make tighter windows than intervals of any length do. A semi join must go by its left rows. */
+    /**
+     * Chooses the outer side. Intervals are outer where possible, because sorted points give tighter windows. In a semi
+     * or anti join it is always the left.
+     */
     static Side outerSide(JoinSpec spec) {
         boolean onlyLeftIsPoint = spec.band().isPoint(Side.LEFT) && !spec.band().isPoint(Side.RIGHT);
         return onlyLeftIsPoint && spec.type().emitsPairs() ? Side.RIGHT : Side.LEFT;
     }
 
-    /** Turns to a group, and reorders its inner positions. */
+    /** Makes a group the current one, and sorts its inner positions. */
     void enter(int next) {
         if (next != group) {
             group = next;
@@ -69,7 +72,7 @@ final class BandWindows {
         }
     }
 
-    /** Where the window starts, counted from the group's first inner row. */
+    /** Returns where the row's window starts, counted from the group's first inner row. */
     int from(int outerRow) {
         if (!isSorted || second.equals(first)) {
             return 0;
@@ -86,7 +89,7 @@ final class BandWindows {
         return first.strict() ? SortedLongs.below(sorted, rows, value) : SortedLongs.atMost(sorted, rows, value);
     }
 
-    /** The next place in the window that is worth trying, after one that {@link #allows} has refused. */
+    /** Returns the next index in the window that may match, after one that {@link #allows} has rejected. */
     int nextAfterMiss(int outerRow, int place) {
         int next = place + 1;
         long value = secondValues.on(outer)[outerRow] ^ inversion;
@@ -106,7 +109,7 @@ final class BandWindows {
                         outer, secondValues.on(outer)[outerRow], secondValues.on(inner)[innerRow]);
     }
 
-    /** The size of all of a group's windows. */
+    /** Returns the total size of a group's windows. */
     long pairs(int of) {
         enter(of);
         KeyGroups.Members members = groups.members().on(outer);
@@ -122,7 +125,10 @@ final class BandWindows {
         return secondValues.on(outer.other())[members.positions()[members.starts()[group] + place]] ^ inversion;
     }
 
-    /** Sorts the values, which is fast for plain longs, and then looks up each row's place among them. */
+    /**
+     * Sorts the inner rows. It sorts the values, which is fast for plain longs, and then looks up each row's index
+     * among them.
+     */
     private void sortInnerRows() {
         KeyGroups.Members members = groups.members().on(outer.other());
         int start = members.starts()[group];

@@ -7,7 +7,10 @@ import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.BitSet;
 
-/** The kernel by itself, for a few rows that are in memory already. Only its filter can stop it early. */
+/**
+ * Runs the {@link PairEnumerator kernel} on two batches that are already in memory, such as samples. Only its filter
+ * can stop it early.
+ */
 public final class BatchJoin {
     private BatchJoin() {}
 

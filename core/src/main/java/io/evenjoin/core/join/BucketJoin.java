@@ -19,12 +19,12 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * Joins a bucket in parts that fit in the cache, and passes on what would overload its worker. It decides before it emits a
- * part, so every key is either joined and padded here or not touched at all.
+ * Joins a bucket in parts that fit in the cache, and defers what would overload its worker. It decides before it emits
+ * a part, so every key is either joined and padded here or deferred whole.
  *
  * <pre>
- *   blocks --&gt; parts, in {@link KeyOrder} --&gt; without the heavy keys --+-- within the budget --&gt; pairs and padding
- *                                                                      +-- else this part and all after it are passed on
+ *   frames --> parts, in KeyOrder --> hot keys are deferred --+-- within the budget --> pairs and padding
+ *                                                             +-- over it: this part and all later ones are deferred
  * </pre>
  */
 final class BucketJoin {
@@ -109,7 +109,7 @@ final class BucketJoin {
         return OutputBatches.NONE;
     }
 
-    /** Passes on these keys, and all from this place on. */
+    /** Defers these keys and all from this rank on, and returns the remaining rows. */
     private Both<SpillableBuffer> without(Both<SpillableBuffer> buffers, List<Long> hashes, long fromRank) {
         if (hashes.isEmpty() && fromRank == KeyOrder.END) {
             return buffers;

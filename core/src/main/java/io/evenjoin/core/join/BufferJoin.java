@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Joins two spools of any size in bounded memory: every slice of one with every slice of the other, remembering the
- * matches across all of them. Nearly always each side is a single slice.
+ * Joins two buffers of any size in bounded memory, as a block nested loop: every slice of one with every slice of the
+ * other, with the matches remembered across all of them. Nearly always each side is a single slice.
  */
 final class BufferJoin {
     private final JoinSpec spec;
@@ -68,9 +68,9 @@ final class BufferJoin {
     }
 
     /**
-     * What {@link #pairs} would emit, if that is more than the limit.
+     * Returns the estimated output of {@link #pairs}, if that is more than the limit.
      *
-     * @param resolution the least output that must be told well
+     * @param resolution the least output that must be estimated well
      */
     Optional<Volume> outputAbove(Volume limit, Volume resolution) {
         if (limit.equals(Volume.UNLIMITED)
@@ -97,7 +97,7 @@ final class BufferJoin {
         return accounting.checking(OutputBatches.ofEach(slicePairs(), this::pairs));
     }
 
-    /** Call once the pairs are exhausted. */
+    /** Returns the side's unpaired rows, beside padding. Call it once the pairs are exhausted. */
     OutputBatches unpaired(Side side) {
         return OutputBatches.ofEach(
                 slices.on(side),
@@ -105,7 +105,7 @@ final class BufferJoin {
                         spec, side, buffers.on(side), slice, matches.on(side).rows()));
     }
 
-    /** How many rows {@link #unpaired} leaves out. */
+    /** Returns how many rows {@link #unpaired} leaves out. */
     long settledRows(Side side) {
         long matched = matches.on(side).rows().cardinality();
         return spec.type().unpaired(side) == Unpaired.UNMATCHED

@@ -20,11 +20,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Divides a bucket's rows by their routing hash, inside one task. The mappers have counted the bucket, so one that is too
- * large is divided as it arrives: no row goes to disk twice, and the disk gets large blocks, however small the shuffle's.
+ * Partitions a bucket's rows by hash inside one task, as in a Grace hash join. The mappers have counted the bucket, so
+ * one that is too large is partitioned as it arrives: no row goes to disk twice, and the disk gets large frames however
+ * small the shuffle's are.
  *
  * <pre>
- *   blocks --> a few MB of rows, sorted by part --+--> part 0: held while there is room, then spilled --> RadixPartitioner
+ *   frames --> a few MB of rows, sorted by part --+--> part 0: held while there is room, then spilled
  *                                                 +--> part 1
  *                                                 +--> ...
  * </pre>
@@ -33,10 +34,10 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
     private static final int MAX_PARTS = 128;
     private static final long MAX_BUFFER_BYTES = 4 << 20;
 
-    /** A part of this many caches is clustered and joined before the garbage collector has to move it. */
+    /** The size of a part, in cache sizes. So small a part is joined before the garbage collector has to move it. */
     private static final int CACHES_PER_PART = 64;
 
-    /** Takes in a fetch, in parts that should each fit in memory with room to spare. */
+    /** Receives a fetch into parts that should each fit in memory with room to spare. */
     List<Both<SpillableBuffer>> receive(Fetch fetch, Iterator<Frame> frames) {
         Division division = byHash(TaskResources.workingBytes(fetch.rows(), fetch.bytes()), KeyOrder.of(fetch.round()));
         Both<BatchBuilder> deserialized = spec.columnTypes().map(columnTypes -> new BatchBuilder(columnTypes, 0));
@@ -49,20 +50,20 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
         return division.finish();
     }
 
-    /** Divides a part again, within its range of the order, and discards it. */
+    /** Partitions a part again, within its range of the order, and discards it. */
     List<Both<SpillableBuffer>> split(Both<SpillableBuffer> buffers, KeyOrder order) {
         return byHash(buffers.left().workingBytes() + buffers.right().workingBytes(), order)
                 .of(buffers);
     }
 
-    /** Discards the spools. */
+    /** Returns the rows without those of the unwanted keys, and discards the given buffers. */
     Both<SpillableBuffer> without(Both<SpillableBuffer> buffers, LongPredicate unwantedHash) {
         return new Division(this, 1, hash -> unwantedHash.test(hash) ? PartitionBuffer.DROP : 0)
                 .of(buffers)
                 .get(0);
     }
 
-    /** The place of the first key, or the end if there are no rows. */
+    /** Returns the lowest rank of any key, or {@link KeyOrder#END} if there are no rows. */
     long firstRank(Both<SpillableBuffer> buffers, KeyOrder order) {
         LongSummaryStatistics ranks = LongStream.of(KeyOrder.END).summaryStatistics();
         for (Side side : Side.values()) {

@@ -13,12 +13,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** The safety net: finds the keys of a bucket that the profile should have called hot. */
+/** Finds the keys of a bucket that are over its budget for one key: the hot keys that the profile missed. */
 record HotKeyDetector(JoinSpec spec, Budget budget) {
-    /** Where more than these are heavy in one bucket, they are in every bucket, and hashing has evened them out. */
+    /** The most keys to defer. If one bucket has more such keys, every bucket has, and hashing has evened them out. */
     private static final int MAX_KEYS = 16;
 
-    /** Exact where the rows fit in memory. Where they do not, a few keys fill the spools, and a sample finds them. */
+    /**
+     * Returns the hot keys. Their counts are exact if the rows fit in memory. If not, a few keys fill the buffers, and
+     * a sample finds them.
+     */
     List<KeyCount> in(BufferJoin join, Both<SpillableBuffer> buffers) {
         if (!spec.visitsPairs()
                 || budget.equals(Budget.UNLIMITED)

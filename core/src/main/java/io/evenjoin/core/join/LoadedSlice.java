@@ -4,9 +4,9 @@ import io.evenjoin.core.batch.Batch;
 import java.util.BitSet;
 
 /**
- * A slice of a spool in memory.
+ * A slice of a {@link SpillableBuffer} that is loaded into memory.
  *
- * @param matched the whole spool's matched rows, among which this batch starts at {@code firstRow}
+ * @param matched the whole buffer's matched rows, among which this batch starts at {@code firstRow}
  */
 record LoadedSlice(Batch batch, BitSet matched, int firstRow) {
     void mark(int[] positions, int from, int to) {

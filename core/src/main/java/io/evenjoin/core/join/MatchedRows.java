@@ -8,8 +8,8 @@ import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Which rows of a spool have found a match. Between tasks a row is known by its parcel and its position there, which is
- * the same in every tile that fetches it.
+ * Which rows of a buffer have found a match. Between tasks a row is identified by its shuffle block and its position
+ * there, which are the same in every tile that fetches it.
  */
 final class MatchedRows {
     private final SpillableBuffer buffer;

@@ -33,7 +33,10 @@ final class MaxTree {
         }
     }
 
-    /** Where the first leaf begins that has a value above this one, or else past the end. Starts at the leaf of {@code from}. */
+    /**
+     * Returns the start of the first leaf that has a value above this one, searching from the leaf of {@code from}; or
+     * an index past the end.
+     */
     int nextLeafAbove(int from, long value) {
         int node = leaves + from / LEAF_VALUES;
         while (maxima[node] <= value) {

@@ -14,16 +14,17 @@ import io.evenjoin.core.spec.JoinSpec;
 import java.util.SplittableRandom;
 
 /**
- * Tells how much the keys of two batches would emit, before any of it is emitted. Without a condition that is exact. With
- * one, it tries the condition on a random sample of the candidate pairs, which is so thin that it costs next to nothing.
+ * Estimates how much the keys of two batches would emit, before any of it is emitted. Without a condition the result is
+ * exact. With one, it tries the condition on a random sample of the candidate pairs, so small that its cost is
+ * negligible.
  *
  * <pre>
- *   candidates   . . . . . . . . . . . . . . . . . . . . . . . .      one in 8 is tried, and two of those pass:
- *   tried              x                 v           v                about 16 pairs
+ *   candidates    . . . . . . . . . . . . . . . . . . . . . . . .      one in 8 is tried, and two of those pass:
+ *   tried               fails           passes          passes         about 16 pairs
  * </pre>
  */
 final class OutputEstimator {
-    /** So many sampled pairs pass, of an output as large as the resolution. The error is then about a fifth. */
+    /** How many sampled pairs pass if the output is as large as the resolution. The error is then about a fifth. */
     private static final int HITS = 32;
 
     private final JoinSpec spec;
@@ -49,7 +50,7 @@ final class OutputEstimator {
         random = new SplittableRandom(spec.hash().seed());
     }
 
-    /** Whether so many pairs could be more than the limit, were they all to pass and be as wide as can be. */
+    /** Whether so many pairs would exceed the limit if all of them passed and had the widest rows. */
     boolean mayExceed(double pairs, Volume limit) {
         return pairs > limit.rows() || pairs * maxPairBytes > limit.bytes();
     }
@@ -59,7 +60,11 @@ final class OutputEstimator {
         return (double) groups.pairs(group) > pairs && (windows == null || (double) windows.pairs(group) > pairs);
     }
 
-    /** @param resolution the least output that must be told well */
+    /**
+     * Estimates the output of all keys.
+     *
+     * @param resolution the least output that must be estimated well
+     */
     Volume ofAll(Volume resolution) {
         Volume output = Volume.NONE;
         for (int group = 0; group < groups.count(); group++) {
@@ -83,7 +88,11 @@ final class OutputEstimator {
         return new Volume((double) product.rows(), product.bytes());
     }
 
-    /** @param gap the mean distance between two tries */
+    /**
+     * Estimates a key's output from a sample of its candidates.
+     *
+     * @param gap the mean distance between two sampled candidates
+     */
     private Volume bySample(int group, long gap) {
         Members outer = groups.members().on(outerSide);
         Members inner = groups.members().on(outerSide.other());
@@ -93,7 +102,7 @@ final class OutputEstimator {
             windows.enter(group);
         }
         Volume passed = Volume.NONE;
-        // The lesser of two draws is distributed as the rest of a gap that began earlier.
+        // The first skip is the lesser of two draws, which is distributed as the remainder of a gap that began earlier.
         long skip = Math.min(random.nextLong(2 * gap - 1), random.nextLong(2 * gap));
         for (int i = outer.starts()[group]; i < outer.starts()[group + 1]; i++) {
             int row = outer.positions()[i];

@@ -9,15 +9,15 @@ import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.spec.JoinSpec;
 
 /**
- * Accounts for every pair of a left and a right spool. Each term is counted in another place, so a piece, a key or a
- * slice that is dropped or doubled leaves a balance.
+ * Checks that every pair of a left and a right buffer is accounted for. Each term is counted in a different place, so
+ * an output batch, a key or a slice that is dropped or doubled fails the task.
  *
  * <pre>
- *   left rows x right rows  =  pairs of different keys  +  pairs that fail the condition  +  pairs emitted
- *   from the blocks' headers   from the groups' sizes      by the band and the filter        from the pieces
+ *   left rows x right rows    =  pairs of different keys  +  pairs that fail the condition  +  pairs emitted
+ *   from the frames' headers     from the groups' sizes      by the band and the filter        from the output
  * </pre>
  *
- * Without a condition no pair may fail, so the pieces must hold exactly the sum of the groups' products.
+ * Without a condition no pair may be rejected, so the output must have exactly the sum of the groups' products.
  */
 final class PairAccounting {
     private final JoinSpec spec;
@@ -41,7 +41,10 @@ final class PairAccounting {
         unaccounted -= spec.conditional() ? pairs : 0;
     }
 
-    /** The same pieces, which throw at their end if a balance is left. A semi or anti join has no pairs to count. */
+    /**
+     * Returns the same output, which throws at its end unless the counts reconcile. A semi or anti join has no pairs to
+     * count.
+     */
     OutputBatches checking(OutputBatches outputs) {
         return () -> {
             OutputBatch output = outputs.next();

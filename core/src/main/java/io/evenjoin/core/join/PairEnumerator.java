@@ -11,9 +11,13 @@ import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.spec.JoinSpec;
 
 /**
- * The kernel: the pairs of two batches, key by key, marking the rows that find a match. A large product leaves as one
- * unexpanded {@link Tile}; small ones, and all that must pass a condition, are listed: each outer row in turn beside
- * all the key's inner rows, or beside its {@link BandWindows window} of them.
+ * The join kernel: enumerates the pairs of two batches, key by key, and marks the rows that find a match.
+ *
+ * <pre>
+ *   a large product, no condition    one unexpanded Tile
+ *   a small product, or a filter     RowPairs: each outer row in turn beside all the key's inner rows
+ *   a band                           RowPairs: each outer row in turn beside its window of them (BandWindows)
+ * </pre>
  */
 final class PairEnumerator implements OutputBatches {
     private static final int FIRST_TRIES = 8;
@@ -106,13 +110,16 @@ final class PairEnumerator implements OutputBatches {
         group++;
     }
 
-    /** A semi or anti join needs one match, so a row's candidates go to the filter a few at first, then twice as many. */
+    /**
+     * Limits the candidates of a semi or anti join, which needs one match: a row's go to the filter a few at first,
+     * then twice as many each time.
+     */
     private void ration() {
         listLimit = Math.min(outerRows.length, listed + tries);
         tries = Math.min(outerRows.length, 2 * tries);
     }
 
-    /** Returns false if the list filled up first. */
+    /** Lists an outer row beside all inner rows. Returns false if the list filled up first. */
     private boolean listAll(int outerRow) {
         int innerFrom = inner.starts()[group];
         for (int count = inner.rows(group); innerDone < count; innerDone++) {

@@ -12,11 +12,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Unpacks a bucket that fits in memory into parts that each fit in a core's cache. The table's look-ups, and above all
- * the writer's reads of every column in key order, go all over a batch: in a whole bucket each would miss the cache.
+ * Partitions a bucket that fits in memory into parts that each fit in a core's cache, as in a radix hash join. The hash
+ * table's look-ups, and above all the writer's reads of every column in key order, are random accesses to a batch: in a
+ * whole bucket each would miss the cache.
  *
  * <pre>
- *   blocks --> a few thousand rows --+--> part 0 --> group, pair, write
+ *   frames --> a few thousand rows --+--> part 0 --> group, pair, write
  *                                    +--> part 1 --> group, pair, write
  *                                    +--> ...
  * </pre>
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
 record RadixPartitioner(JoinSpec spec, TaskResources resources, KeyOrder order) {
     private static final int MAX_PARTS = 256;
 
-    /** The spools that it is given are discarded, unless they are small enough to be the only part. */
+    /** Returns the parts. The given buffers are discarded, unless they are small enough to be the only part. */
     List<Both<SpillableBuffer>> partition(Both<SpillableBuffer> buffers) {
         long bytes = buffers.left().workingBytes() + buffers.right().workingBytes();
         int parts = (int) Math.min(MAX_PARTS, bytes / spec.tuning().cacheBytes() + 1);

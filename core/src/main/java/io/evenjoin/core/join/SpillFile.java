@@ -30,7 +30,7 @@ public final class SpillFile implements AutoCloseable {
             return stored;
         }
 
-        /** Told the size of each record, in memory and in the file. */
+        /** Called with the size of each record, in memory and in the file. */
         default void spilled(long plainBytes, long storedBytes) {}
     }
 

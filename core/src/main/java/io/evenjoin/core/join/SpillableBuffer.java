@@ -15,7 +15,9 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 
-/** One side's blocks in a task, in memory as far as they fit and on disk beyond. Rows are numbered from zero. */
+/**
+ * The frames of one side in a task, in memory as far as they fit and on disk beyond that. Rows are numbered from zero.
+ */
 public final class SpillableBuffer {
     private final List<ColumnType> columnTypes;
     private final Tuning tuning;
@@ -35,7 +37,7 @@ public final class SpillableBuffer {
 
     private record Deserialized(Batch batch) implements Content {}
 
-    /** The blocks {@code [from, to)}. */
+    /** The frames {@code [from, to)}, which are loaded into memory together. */
     record Slice(int from, int to, int firstRow, int rows) {}
 
     SpillableBuffer(JoinSpec spec, Side side, TaskResources resources) {
@@ -44,7 +46,7 @@ public final class SpillableBuffer {
         this.resources = resources;
     }
 
-    /** Rows that are unpacked already. */
+    /** Returns a buffer of rows that are already deserialised. */
     static SpillableBuffer of(JoinSpec spec, Side side, Batch batch, TaskResources resources) {
         SpillableBuffer buffer = new SpillableBuffer(spec, side, resources);
         if (batch.rows() > 0) {
@@ -56,7 +58,7 @@ public final class SpillableBuffer {
         return buffer;
     }
 
-    /** Takes in a fetch, and puts it in its stable order. */
+    /** Receives a fetch, and sorts its frames into their {@link Frame.Header#STABLE_ORDER stable order}. */
     public static Both<SpillableBuffer> receive(
             JoinSpec spec, Fetch fetch, Iterator<Frame> frames, TaskResources resources) {
         Both<SpillableBuffer> buffers = Both.of(side -> new SpillableBuffer(spec, side, resources));
@@ -68,8 +70,8 @@ public final class SpillableBuffer {
     }
 
     /**
-     * All the rows, a few blocks at a time. Each batch is valid until the next is asked for. Where one ends must not depend
-     * on the memory granted, or a mapper that reads them would not repeat its blocks.
+     * Returns all the rows, a few frames at a time. Each batch is valid until the next is asked for. Where one ends
+     * must not depend on the memory granted, or a rerun of a mapper that reads them would make other frames.
      */
     public Iterator<Batch> batches() {
         BatchBuilder builder = new BatchBuilder(columnTypes, (int) Math.min(rows(), 2L * tuning.batchRows()));
@@ -117,7 +119,7 @@ public final class SpillableBuffer {
         return entries.stream().map(Entry::header).toList();
     }
 
-    /** Cuts the rows into slices that need at most this much memory each, or are a single block. */
+    /** Divides the rows into slices that need at most this much memory each, or are a single frame. */
     List<Slice> slices(long maxWorkingBytes) {
         List<Slice> slices = new ArrayList<>();
         int firstRow = 0;
@@ -139,7 +141,7 @@ public final class SpillableBuffer {
         return slices;
     }
 
-    /** Loading the same slice again returns the same batch. */
+    /** Loads a slice into memory. Loading the same slice again returns the same batch. */
     Batch load(Slice slice) {
         if (!slice.equals(loadedSlice)) {
             loaded = null;
@@ -153,7 +155,7 @@ public final class SpillableBuffer {
         return loaded;
     }
 
-    /** Gives the memory back. */
+    /** Drops the rows and releases their memory. */
     void discard() {
         for (Entry entry : entries) {
             if (entry.content() instanceof Held held) {

@@ -1,14 +1,14 @@
 package io.evenjoin.core.join;
 
 /**
- * What a task gives the join: the memory that it was granted, of which a third holds packed blocks; a file for whatever
- * does not fit; and a way to learn that it has been killed.
+ * What a task gives the join: the memory that it was granted, of which a third holds serialised frames; a spill file
+ * for whatever does not fit; and a way to learn that it has been killed.
  */
 public final class TaskResources implements AutoCloseable {
-    /** Hashes, table cells, group numbers and positions. */
+    /** The kernel's memory for each row: hashes, hash table cells, group ids and positions. */
     private static final int KERNEL_BYTES_PER_ROW = 32;
 
-    /** A batch's columns are Java arrays. */
+    /** Working memory is capped, because a batch's columns are Java arrays. */
     private static final long MAX_WORKING_BYTES = 1 << 30;
 
     private final long memoryBytes;
@@ -23,7 +23,7 @@ public final class TaskResources implements AutoCloseable {
         this.stopIfKilled = stopIfKilled;
     }
 
-    /** The memory with which rows of this size are joined without spilling. */
+    /** Returns the memory that it takes to join rows of this size without spilling. */
     public static long memoryFor(long rows, long bytes) {
         return 3 * Math.max(bytes + bytes / 8 + 1024, workingBytes(rows, bytes) / 2 + 1);
     }
@@ -32,7 +32,7 @@ public final class TaskResources implements AutoCloseable {
         return bytes + rows * KERNEL_BYTES_PER_ROW;
     }
 
-    /** The memory for unpacked rows and the kernel's arrays. */
+    /** Returns the memory for deserialised rows and the kernel's arrays. */
     long workingBytes() {
         return Math.min(memoryBytes - memoryBytes / 3, MAX_WORKING_BYTES);
     }
@@ -55,7 +55,10 @@ public final class TaskResources implements AutoCloseable {
         return spillFile;
     }
 
-    /** Every loop that can run long without yielding a piece calls this, for each block or each outer row. */
+    /**
+     * Throws if the task has been killed. Every loop that can run long without output calls this, for each frame or
+     * outer row.
+     */
     void stopIfKilled() {
         stopIfKilled.run();
     }

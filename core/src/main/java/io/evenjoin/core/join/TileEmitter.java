@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Emits the pairs of one tile and the padding that it owns, and counts them for its outcome. */
+/** Emits the pairs of one tile and the padding that it owns, and counts them for its {@link TileOutcome}. */
 final class TileEmitter {
     private final JoinSpec spec;
     private final TilePlan tile;
@@ -48,7 +48,7 @@ final class TileEmitter {
         this.tile = tile;
     }
 
-    /** The same pieces, whose bytes are counted as they pass. */
+    /** Returns the same output, and counts its bytes as it is consumed. */
     OutputBatches measuring(OutputBatches outputs) {
         return counting(outputs, output -> bytesEmitted += output.bytes());
     }
@@ -57,12 +57,12 @@ final class TileEmitter {
         return counters.on(side);
     }
 
-    /** So far. */
+    /** Returns the pairs and bytes emitted so far. */
     Volume emitted() {
         return new Volume((double) pairs, bytesEmitted);
     }
 
-    /** Notes what the tile has left undone. */
+    /** Records what the tile has left to a later stage or round. */
     void leave(List<KeyCount> keys, Remainder undone) {
         deferred = keys;
         remainder = undone;
@@ -117,6 +117,10 @@ final class TileEmitter {
         });
     }
 
+    /**
+     * Pads a side that this tile owns. For a side that is in other tiles too, it only records the matched rows, from
+     * which the driver's {@code PaddingPlanner} plans the padding.
+     */
     private OutputBatches settle(BufferJoin join, Side side) {
         if (!spec.type().tracksMatches(side)) {
             return OutputBatches.NONE;

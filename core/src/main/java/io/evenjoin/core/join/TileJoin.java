@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Joins one {@link TilePlan}. Every path ends in the same {@link BufferJoin}; they differ in who pads.
+ * Runs one {@link TilePlan} on a worker. Every kind that joins or pads ends in the same {@link BufferJoin}; they differ
+ * in who pads.
  *
  * <pre>
- *   blocks --> spools --+-- bucket: in parts, as far as its budget goes ------+--> pairs --+--> owned side: padding
- *                       +-- chunks of a hot key, if within their budget ------+            +--> shared side: its matches
- *                       +-- rows to pad, with their matches from other tiles -+
+ *   frames --+-- Bucket: in parts, as far as its budget goes --+--> pairs --+--> a side that it owns: padding
+ *            +-- Chunks: if within their budget ---------------+            +--> a shared side: its matches
+ *            +-- Padding: with the matches from other tiles ---+
+ *            +-- Packed: stored as it is
  * </pre>
  */
 public final class TileJoin {
@@ -43,7 +45,7 @@ public final class TileJoin {
                         : join(SpillableBuffer.receive(spec, tile.fetch(), frames, resources)));
     }
 
-    /** Call once the pieces are exhausted. */
+    /** Returns the tile's counts and matches. Call it once the output is exhausted. */
     public TileOutcome outcome() {
         return emitter.outcome(resources.spilledBytes());
     }

@@ -14,12 +14,12 @@ import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * What became of a tile's rows.
+ * What became of a tile's rows, as its task reports it to the driver.
  *
  * @param pairs the pairs emitted, apart from packed ones
  * @param matched for a side that this tile does not own, the rows that found a match here
- * @param deferred the keys left for the next round
- * @param bytesEmitted the sum of its pieces' {@link io.evenjoin.core.result.OutputBatch#bytes}
+ * @param deferred the hot keys that a bucket found and left for the next round
+ * @param bytesEmitted the sum of its output's {@link io.evenjoin.core.result.OutputBatch#bytes bytes}
  */
 public record TileOutcome(
         long pairs,
@@ -41,18 +41,18 @@ public record TileOutcome(
     }
 
     /**
-     * One side's rows. Each is counted where it happens, so that the sums can be checked.
+     * The row counts of one side. Each is counted where it happens, so that the sums can be checked.
      *
-     * @param unpaired emitted beside padding
-     * @param settled owned here, and found to need no such row
+     * @param unpaired the rows that were emitted beside padding
+     * @param omitted the rows that this tile owns and that need not be emitted so
      */
     public record Rows(long received, long unpaired, long settled, long deferred) implements Serializable {}
 
     /**
-     * What a tile left undone, because it would have gone over its budget. A hot key's tile leaves all or nothing.
+     * What a tile left undone because it would have exceeded its budget. A hot key's tile leaves all or nothing.
      *
      * @param fromRank where in its {@link KeyOrder} a bucket stopped
-     * @param output at least this much is left to emit
+     * @param output a lower bound on what is left to emit
      */
     public record Remainder(long fromRank, Volume output) implements Serializable {
         public static final Remainder NONE = new Remainder(KeyOrder.END, Volume.NONE);
@@ -63,8 +63,8 @@ public record TileOutcome(
     }
 
     /**
-     * The plan that emits the same rows again, if there were any to emit. What the tile decided depends on its memory and
-     * on a sample, so this plan has the decisions as facts, and no budget.
+     * Returns the plan that emits the same rows again, or nothing if the tile was left undone. What the tile deferred
+     * depended on its memory and on a sample, so this plan has those decisions fixed, and no budget.
      */
     public Optional<TilePlan> replayOf(TilePlan tile) {
         if (tile instanceof TilePlan.Bucket) {

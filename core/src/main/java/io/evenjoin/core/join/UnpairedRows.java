@@ -11,7 +11,11 @@ import io.evenjoin.core.spec.JoinType.Unpaired;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** The rows of a slice that are emitted beside padding, once all their matches are known. */
+/**
+ * Emits the rows of a slice that have no partner in the result, once all their matches are known: the padded rows of an
+ * outer join, and all rows of a semi or anti join. All padding is made here, for buckets, tiles and padding tasks
+ * alike.
+ */
 final class UnpairedRows implements OutputBatches {
     private final Side side;
     private final SpillableBuffer buffer;

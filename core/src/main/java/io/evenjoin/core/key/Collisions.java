@@ -17,7 +17,7 @@ final class Collisions {
     private final GroupTable table;
     private final Map<ByteBuffer, Integer> groups = new TreeMap<>();
 
-    /** Some rows' keys, beside those of the rows that began their groups. */
+    /** The key columns of some rows, and those of the first rows of the groups that their hashes led to. */
     record Candidates(List<Column> own, List<Column> first, int[] firstRows) {
         boolean agree() {
             for (int part = 0; part < own.size(); part++) {
@@ -60,7 +60,7 @@ final class Collisions {
         }
     }
 
-    /** Each part as a flag for null, its value or its length, and its bytes. */
+    /** Encodes a key for the search tree: for each part a null flag, its value or its length, and its bytes. */
     private static ByteBuffer encode(List<Column> key, int row) {
         ByteBuffer bytes = ByteBuffer.allocate(key.stream()
                 .mapToInt(part -> 1 + Long.BYTES + (part instanceof BytesColumn values ? values.length(row) : 0))

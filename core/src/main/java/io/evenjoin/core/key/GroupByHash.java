@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Numbers the distinct rows of batch after batch, from zero. Null is a value like any other. As in {@link KeyGroups},
- * hashes are looked up first and keys compared afterwards.
+ * Assigns a group id, from zero, to each distinct row of a series of batches. Null is a value like any other. As in
+ * {@link KeyGroups}, hashes are looked up first and keys compared afterwards.
  */
 public final class GroupByHash {
     private final Key key;
@@ -35,7 +35,7 @@ public final class GroupByHash {
         return keys.sizeBytes();
     }
 
-    /** The row of each number. */
+    /** Returns the distinct rows, by group id. */
     public Batch keys() {
         return new Batch(size(), keys.build().columns());
     }
@@ -54,7 +54,7 @@ public final class GroupByHash {
         return groupIds;
     }
 
-    /** The known keys all differ, so they keep their numbers. */
+    /** Rebuilds the table with more capacity. The known keys all differ, so they keep their ids. */
     private void rebuild(int capacity) {
         Batch known = keys();
         hashes = new long[capacity];

@@ -1,8 +1,8 @@
 package io.evenjoin.core.key;
 
 /**
- * Numbers distinct hashes in the order that they come. A cell is one word, the hash's upper half above its group's
- * number plus one, so a look-up touches one cache line.
+ * An open-addressing hash table that gives each distinct hash a group id, in order of arrival. A cell is one word, the
+ * hash's upper half above the id plus one, so a look-up touches one cache line.
  */
 final class GroupTable {
     static final int NO_ROW = -1;
@@ -65,12 +65,12 @@ final class GroupTable {
         return result;
     }
 
-    /** For each group, the row that began it, in whichever call to {@link #insert} that was. */
+    /** Returns each group's first row, in whichever call to {@link #insert} that was. */
     int[] firstRows() {
         return firstRows;
     }
 
-    /** For each of these groups, the inserted row that began it, or {@link #NO_ROW}. */
+    /** Returns the first row of each of these groups, or {@link #NO_ROW}. */
     int[] firstRowOfEach(int[] ofRows) {
         int[] result = new int[ofRows.length];
         for (int row = 0; row < ofRows.length; row++) {

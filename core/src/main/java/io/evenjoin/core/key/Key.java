@@ -25,7 +25,7 @@ public record Key(List<Part> parts, List<Integer> required) implements Serializa
         return parts.stream().map(part -> batch.column(part.column())).toList();
     }
 
-    /** The rows that can match nothing, having a null where a value is needed, or {@code null} if there is none. */
+    /** Returns the rows that can match nothing because of a null, or {@code null} if there are none. */
     public boolean[] unmatchable(Batch batch) {
         boolean[] result = null;
         for (Part part : parts) {

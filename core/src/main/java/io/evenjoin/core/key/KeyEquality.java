@@ -9,7 +9,9 @@ import io.evenjoin.core.batch.Words;
 final class KeyEquality {
     private KeyEquality() {}
 
-    /** Whether each row of {@code own} has the value that {@code first} has at its first row, if it has one. */
+    /**
+     * Whether each row of {@code own} equals the first row of its group in {@code first}. Rows in no group are skipped.
+     */
     static boolean holds(Column own, Column first, int[] firstRows) {
         boolean agree = own instanceof BytesColumn values
                 ? bytesAgree(values, (BytesColumn) first, firstRows)

@@ -29,7 +29,7 @@ public record KeyGroups(int count, Both<Members> members) {
         }
     }
 
-    /** Neither batch may have a row that is {@link Key#unmatchable}, unless the other batch is empty. */
+    /** Groups two batches. Neither may have a row that is {@link Key#unmatchable}, unless the other batch is empty. */
     public static KeyGroups of(Both<Batch> batches, Both<Key> keys, KeyHash routingHash) {
         Side build = batches.left().rows() < batches.right().rows() ? Side.LEFT : Side.RIGHT;
         Side probe = build.other();
@@ -54,7 +54,7 @@ public record KeyGroups(int count, Both<Members> members) {
         return (long) members.left().rows(group) * members.right().rows(group);
     }
 
-    /** Of all the groups. */
+    /** Returns the pairs of all groups. */
     public long pairs() {
         long pairs = 0;
         for (int group = 0; group < count; group++) {
@@ -63,7 +63,7 @@ public record KeyGroups(int count, Both<Members> members) {
         return pairs;
     }
 
-    /** Each group divided into so many, by the part that each of its rows' positions is given. */
+    /** Divides each group into so many, by the part that each row's position is mapped to. */
     public KeyGroups divided(int parts, Both<IntUnaryOperator> partOfRow) {
         int divided = Math.multiplyExact(count, parts);
         return new KeyGroups(divided, Both.of(side -> {

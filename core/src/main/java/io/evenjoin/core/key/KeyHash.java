@@ -29,7 +29,7 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
     private static final int PRIME_BITS = 61;
     private static final long PRIME = (1L << PRIME_BITS) - 1;
 
-    /** These two keep every sum below 2^63. */
+    /** These two widths keep every sum below 2^63. */
     private static final int LOW_BITS = 60;
 
     private static final int TAG_WEIGHT_BITS = 52;
@@ -43,12 +43,18 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         return new KeyHash(seed, random.nextLong(1L << LOW_BITS), random.nextLong(1L << TAG_WEIGHT_BITS));
     }
 
-    /** Its seed is positive, and small enough for readers that take every JSON number as a double. */
+    /**
+     * Returns a function with a random seed, which is positive and small enough for readers that take every JSON number
+     * as a double.
+     */
     public static KeyHash random() {
         return of(new SecureRandom().nextLong(1, 1L << 53));
     }
 
-    /** A function for a table inside a task, all of whose rows may agree in some bits of this one. */
+    /**
+     * Returns an independent function for a hash table inside a task, whose rows may all agree in some bits of this
+     * one.
+     */
     KeyHash remixed() {
         return new KeyHash(Key.mix(~seed), point, tagWeight);
     }
@@ -110,7 +116,7 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         return add(hash, Words.get(bytes, at) & Words.mask(to - at), LAST_WORD + to - at);
     }
 
-    /** 2^61 is 1 modulo the prime, so the product's upper bits are simply added to its lower ones. */
+    /** Adds one word. 2^61 is 1 modulo the prime, so the product's upper bits are simply added to its lower ones. */
     private long add(long hash, long word, long tag) {
         long low = hash * point;
         long high = Math.multiplyHigh(hash, point) << (Long.SIZE - PRIME_BITS) | low >>> PRIME_BITS;

@@ -2,7 +2,10 @@ package io.evenjoin.core.key;
 
 import java.io.Serializable;
 
-/** Finds a key among a few chosen ones by its routing hash. Nearly empty, since nearly every look-up misses. */
+/**
+ * A hash set that finds a key among a few chosen ones by its routing hash. It is kept sparse, because nearly every
+ * look-up misses.
+ */
 public final class KeyIndex implements Serializable {
     public static final int ABSENT = -1;
 
@@ -21,7 +24,7 @@ public final class KeyIndex implements Serializable {
         }
     }
 
-    /** The place of this hash among those given, or {@link #ABSENT}. */
+    /** Returns the index of this hash among those given, or {@link #ABSENT}. */
     public int indexOf(long hash) {
         return cells[cellOf(hash)] - 1;
     }

@@ -28,13 +28,16 @@ public final class LoadCap {
     /** The usual cap, as a multiple of the average load. With the errors of the estimates, the load then ends below 1.25. */
     private static final double USUAL_CAP = 1.15;
 
-    /** The cap for a task that is holding its stage up. The promise is 2. */
+    /** The cap for a task that is holding up its stage. The promised bound is 2. */
     private static final double URGENT_CAP = 1.6;
 
     /** Workers whose loads differ by less than this factor are equally good choices. */
     private static final double TIE = 1.05;
 
-    /** The cap holds for each of these, since a guess at the output may be right for some tasks and not for others. */
+    /**
+     * The measures of load. The cap holds for each, because a guess at the output may be right for some tasks and wrong
+     * for others.
+     */
     private static final List<ToDoubleFunction<TaskCost>> MEASURES = List.of(
             TaskCost::rows,
             TaskCost::load,
@@ -114,12 +117,15 @@ public final class LoadCap {
                 .or(worker -> ratio(worker, task, 1, liveWorkers) <= TIE * best);
     }
 
-    /** All of a worker's cores may take such a task at once, before any of them is assigned. */
+    /**
+     * Applies a cap. It leaves room for a task on each of a worker's cores, which may all take one before any is
+     * assigned.
+     */
     private Predicate<Worker> within(double cap, int task, int liveWorkers) {
         return worker -> worker.equals(preferred(task)) || ratio(worker, task, coresPerWorker, liveWorkers) <= cap;
     }
 
-    /** A worker's load over the average, once it has this many tasks like this one. */
+    /** Returns a worker's load divided by the average, once it has this many tasks like this one. */
     private double ratio(Worker worker, int task, int copies, int liveWorkers) {
         int sharers = Math.min(placedWorkers, liveWorkers);
         int added = worker.equals(owners[task]) ? copies - 1 : copies;
@@ -131,7 +137,10 @@ public final class LoadCap {
         return ratio;
     }
 
-    /** The same for this stage's rows alone. They may emit more than all the earlier stages, which no estimate has told. */
+    /**
+     * Like {@link #ratio}, for this stage's input rows alone. They may emit more than all earlier stages, unforeseen by
+     * any estimate.
+     */
     private double stageRatio(Worker worker, int task, int liveWorkers) {
         double rows = stageRows.getOrDefault(worker, 0.0)
                 + coresPerWorker * (double) tasks.get(task).rows();

@@ -12,22 +12,29 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Chooses the preferred worker of each task of a stage, heaviest task first, each to the least loaded worker.
+ * Chooses the preferred worker of each task of a stage: heaviest task first, each to the least loaded worker.
  *
- * <p>Rows and bytes are evened out together: a task goes where there is least of what it has most of. A worker that earlier
- * stages have overloaded starts with its excess.
+ * <p>Rows and bytes are evened out together: a task goes where there is least of the measure that it has most of. A
+ * worker that earlier stages have overloaded starts with its excess.
  *
- * <p>Products and other tasks are evened out separately. A product's pairs take far less time than as many rows do, so
- * this makes both the load and the time even. {@link LoadCap} limits what a worker may take over from the others.
+ * <p>Products and other tasks are evened out as separate groups. A product's pairs take far less time than as many rows
+ * do, so this makes both the load and the time even. {@link LoadCap} limits what a worker may take over from the
+ * others.
  */
 final class Placement {
-    /** How uneven homes may get for the sake of reading from a local disk. */
+    /** How far above its fair part a worker may be loaded for the sake of data locality. */
     private static final Volume LOCALITY_SLACK = new Volume(1.05, 1.05);
 
-    /** A task counts as at least this part of an average one, or one worker would get all the light ones, and their waits. */
+    /**
+     * A task counts as at least this part of an average one. Otherwise one worker would get all the small tasks, and
+     * their overheads.
+     */
     private static final double LEAST_TURN = 0.25;
 
-    /** A worker gets less than the others only if it would else end above this many times the average. That costs time. */
+    /**
+     * A worker gets less than the others only if it would otherwise end above this multiple of the average, because
+     * that lengthens the stage.
+     */
     private static final double TOLERATED_EXCESS = 1.25;
 
     private final List<TaskCost> tasks;
@@ -77,7 +84,7 @@ final class Placement {
         List<Integer> homeless = new ArrayList<>();
         for (int task : heaviestFirst(ofClass, sizes)) {
             int location = leastLoaded(locationsOf(task), sizes[task], turns, average);
-            // An idle holder is as good as any worker, even where there are too few tasks to go round.
+            // An idle local worker is as good as any, even if there are fewer tasks than workers.
             if (location >= 0
                     && (turns[location].equals(Volume.NONE)
                             || !turns[location].plus(sizes[task]).exceeds(LOCALITY_SLACK))) {
@@ -90,7 +97,7 @@ final class Placement {
         homeless.forEach(task -> settle(task, leastLoaded(everyone, sizes[task], turns, average), sizes[task], turns));
     }
 
-    /** By task, as parts of one worker's share of the class. */
+    /** Returns each task's load as a fraction of one worker's fair part of the group. */
     private Volume[] sizesInShares(int[] ofClass) {
         Volume leastTurn = total(ofClass).times(LEAST_TURN / Math.max(1, ofClass.length));
         Volume share = sum(Arrays.stream(ofClass).mapToObj(task -> load(task).atLeast(leastTurn)))
@@ -101,7 +108,7 @@ final class Placement {
         return sizes;
     }
 
-    /** By worker, how far an even share of the class would take it above what is tolerated. */
+    /** Returns how far a fair part of the group would take each worker above the tolerated load, in the same unit. */
     private Volume[] excessesInShares(int[] ofClass) {
         Volume share = total(ofClass).times(1.0 / workers.size());
         Volume tolerated = sum(Arrays.stream(totalLoads))
@@ -120,7 +127,7 @@ final class Placement {
         homes[task] = worker;
     }
 
-    /** Between workers that are level in this class, the job's total decides. */
+    /** Returns the best candidate for a task, or -1 if there is none. The load in the whole job breaks ties. */
     private int leastLoaded(int[] candidates, Volume size, Volume[] turns, Volume average) {
         int best = -1;
         double bestScore = Double.MAX_VALUE;
@@ -150,7 +157,7 @@ final class Placement {
                 .toList();
     }
 
-    /** Even an empty task takes a turn. */
+    /** Returns a task's load, plus one row so that empty tasks are distributed too. */
     private Volume load(int task) {
         return tasks.get(task).volume().plus(new Volume(1, 0));
     }

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Which workers a job has had, and which of them all along. An executor that replaces a lost one on the same host is the
- * same worker, under its first name: else a machine could hide any load by restarting.
+ * Records which workers a job has had, and which of them were up throughout. An executor that replaces a lost one on
+ * the same host counts as the same worker, under its first name. Otherwise a machine could hide any load by restarting.
  */
 public final class WorkerHistory {
     private final Set<Worker> workers = new LinkedHashSet<>();
@@ -23,7 +23,7 @@ public final class WorkerHistory {
         atStart.forEach(this::enrol);
     }
 
-    /** Takes the executors that are up now. A replacement may be seen before its predecessor is missed. */
+    /** Records the executors that are up now. A replacement may appear before its predecessor is known to be lost. */
     public void note(List<Worker> executors) {
         throughout.retainAll(new HashSet<>(executors));
         for (Worker executor : executors) {
@@ -44,7 +44,7 @@ public final class WorkerHistory {
         return List.copyOf(workers);
     }
 
-    /** An executor that came and went unnoticed is a worker of its own. */
+    /** Returns the worker that an executor counts as. One that came and went unnoticed is a worker of its own. */
     public Worker workerOf(String name) {
         return byExecutor.getOrDefault(name, new Worker(name, ""));
     }

@@ -16,12 +16,15 @@ import java.math.BigInteger;
 import java.util.Collection;
 import java.util.List;
 
-/** Predicts a join from its profile and one more pass over the keys, which makes the frequent keys' counts exact. */
+/**
+ * Makes the {@link Forecast} of a join from its profile and one more pass over the keys, which counts the frequent keys
+ * exactly.
+ */
 public record Forecaster(Planner planner, Profile profile) {
     private static final int SAMPLED_ROWS = 1 << 17;
     private static final int MAX_COUNTED_KEYS = 1 << 14;
 
-    /** What the second pass must count. */
+    /** Returns the keys that the second pass must count. */
     public ExactKeyCounts.Request request() {
         return new ExactKeyCounts.Request(planner.spec().hash(), frequentKeys(), oneIn());
     }
@@ -61,7 +64,7 @@ public record Forecaster(Planner planner, Profile profile) {
                 Math.max(1, (profile.rows().left() + profile.rows().right()) / SAMPLED_ROWS));
     }
 
-    /** An outer join has each row of its outer side at least once. */
+    /** Returns a lower bound on the result: an outer join has each row of its outer side at least once. */
     private BigInteger keptRows() {
         Both<Long> kept = Both.of(side -> padding(side, profile.rows().on(side)));
         return BigInteger.valueOf(planner.spec().type().emitsPairs() ? Math.max(kept.left(), kept.right()) : 0);

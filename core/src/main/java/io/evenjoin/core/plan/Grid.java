@@ -6,7 +6,7 @@ import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.task.TaskLimits;
 
 /**
- * How many chunks each side of a hot key is cut into.
+ * How many chunks each side of a hot key is divided into.
  *
  * <pre>
  *                right chunks
@@ -23,7 +23,7 @@ public record Grid(int leftChunks, int rightChunks) {
     /** A key is hot in one table if its other side is a single chunk and has this many times fewer rows. */
     private static final int FEW_PARTNERS_RATIO = 32;
 
-    /** One side of a key. */
+    /** The rows and bytes of one side of a key. */
     public record Size(long rows, double bytes) {}
 
     public static Grid of(Size left, Size right, double pairs, TaskLimits limits) {
@@ -34,7 +34,7 @@ public record Grid(int leftChunks, int rightChunks) {
         Size smaller = leftIsLarger ? right : left;
         int few = chunks(Math.rint(Math.sqrt(tiles * smaller.bytes() / Math.max(1, larger.bytes()))), smaller);
         int many = chunks(Math.ceil(tiles / few), larger);
-        // A few fat rows cannot be cut as finely as their bytes ask; then the other side must be.
+        // A side of a few wide rows cannot have as many chunks as its bytes call for, so the other side gets more.
         few = chunks(Math.ceil(tiles / many), smaller);
         return leftIsLarger ? new Grid(many, few) : new Grid(few, many);
     }

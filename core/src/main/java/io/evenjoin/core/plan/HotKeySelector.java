@@ -9,23 +9,23 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Chooses the hot keys of the first round from the profile's estimates. Each costs a parcel from every mapper, as much as
- * a whole bucket, so there is a limit for each reason to be hot.
+ * Chooses the hot keys of the first round from the profile's estimates. A hot key costs a shuffle block from every
+ * mapper, as a whole bucket does, so the number of keys is limited for each reason to be hot.
  *
  * <pre>
- *   reason      if it is left in its bucket
- *   rows        the bucket is heavy, and stays so
- *   pairs       the bucket passes it on: a second round, but of a few parcels, since one mapper then has all its rows
- *   doubt       the same, if it does have partners that the sample missed; most have none
+ *   reason       what happens if the key is left in its bucket
+ *   ROWS         the bucket is too large
+ *   PAIRS        the bucket defers the key: a second round, but a cheap one, as one mapper then has all its rows
+ *   UNCERTAIN    the same, if it has partners that the sample missed; most such keys have none
  * </pre>
  *
- * @param unseen a key may have about this many rows more than its estimate says
+ * @param unseen how many rows a key may have beyond its estimate
  */
 record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
     private static final int MIN_KEY_LIMIT = 1024;
     private static final int MAX_DOUBTFUL_KEYS = 64;
 
-    /** What the keys that are hot by their pairs alone may cost: half a second for each of a thousand workers. */
+    /** The shuffle blocks that keys hot by their pairs alone may add: half a second for each of a thousand workers. */
     private static final int MAX_PRODUCT_BLOCKS = 500_000;
 
     private enum Reason {
@@ -35,7 +35,7 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
         NONE
     }
 
-    /** Heaviest first, each with the rows that it may have. */
+    /** Returns the hot keys, heaviest first, each with its unseen rows added. */
     List<KeyCount> of(List<KeyCount> estimates) {
         Map<Reason, List<KeyCount>> byReason = estimates.stream().collect(groupingBy(this::reason));
         return byReason.entrySet().stream()
@@ -47,8 +47,8 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
     }
 
     /**
-     * Unseen rows are not assumed on both sides at once: they grow with the mappers, and on a large cluster their product
-     * would make every key hot that was seen at all.
+     * Classifies a key. Unseen rows are assumed on one side at a time: they grow with the mappers, and on a large
+     * cluster their product would make every sampled key hot.
      */
     private Reason reason(KeyCount key) {
         double rows = (double) key.leftRows() + (double) key.rightRows();

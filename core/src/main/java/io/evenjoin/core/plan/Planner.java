@@ -20,26 +20,36 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Decides the routes of a round: how many buckets, which keys are hot, and how finely the mappers cut them. That is all
- * that rests on estimates. Tiles are laid out afterwards, by {@link Tiler}, from what the mappers counted.
+ * Decides the {@link Routes} of a round: how many buckets there are, which keys are hot, and into how many
+ * sub-partitions the mappers divide them. Only this rests on estimates. {@code Tiler} lays out the tiles afterwards,
+ * from what the mappers counted.
  *
- * @param rowBytes a guess at the size of each side's rows
+ * @param rowBytes the estimated size of a row of each side
  */
 public record Planner(JoinSpec spec, Both<Double> rowBytes) {
-    /** Parcels of a quarter of a chunk can be grouped into even chunks, whatever the exact counts turn out to be. */
+    /**
+     * A shuffle block should be a quarter of a chunk, so that blocks can be grouped into even chunks whatever the exact
+     * counts are.
+     */
     private static final int BLOCKS_PER_CHUNK = 4;
 
-    /** A little of the half is left for later rounds. */
+    /** The shuffle may send 1.5 times a hash join's bytes. Replication may add 45%; 5% is kept for later rounds. */
     private static final double MAX_COPIED = 0.45;
 
-    /** In eighths of a core's share. Odd, since a few tiles more than two or four for each core would be very uneven. */
+    /**
+     * The tile sizes to try, in eighths of a core's load. They are odd, because a few tiles more than two or four for
+     * each core would be very uneven.
+     */
     private static final List<Integer> TILE_SIZES = List.of(1, 3, 5);
 
     private static final long BUCKET_BYTES = 24 << 20;
-    /** Each bucket costs every mapper's worker a block to serve. Beyond this many, that outweighs small buckets' gain. */
+    /**
+     * Each bucket costs every mapper a shuffle block. Beyond this many buckets, that outweighs the gain from small
+     * ones.
+     */
     private static final int CHEAP_BUCKETS = 1000;
 
-    /** For each core. What a bucket passes on may be few rows with many pairs. */
+    /** The fewest buckets for each core in a later round. Deferred rows may be few and still have many pairs. */
     private static final int MIN_LATER_BUCKETS = 4;
 
     public Routes firstRound(Profile profile) {
@@ -57,9 +67,9 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     }
 
     /**
-     * Routes only what the round before passed on.
+     * Returns the routes for the rows that the previous round deferred.
      *
-     * @param cuts by hash, for the keys that are cut by range
+     * @param cuts the range boundaries of the keys that are range-partitioned, by hash
      * @param joinedBelow see {@link Routes}
      */
     public Routes laterRound(
@@ -73,9 +83,9 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     }
 
     /**
-     * About how many rows a tile of this key has on each side. A narrow band has few tiles, all along the diagonal.
+     * Estimates the rows on each side of one of this key's tiles. A narrow band has few tiles, all along the diagonal.
      *
-     * @param passingPairs those that the join's condition lets through
+     * @param passingPairs the key's pairs that pass the join's condition
      */
     public Both<Double> tileRows(KeyCount key, double passingPairs, TaskLimits limits) {
         Both<Grid.Size> sizes = sizes(key);
@@ -87,14 +97,15 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         return Both.of(side -> (double) key.rows(side) / Math.min(most, grid.chunks(side)));
     }
 
-    /** The most rows that a parcel of this side of the key should have. */
+    /** Returns the most rows that a shuffle block of this side of the key should have. */
     public long blockRows(KeyCount key, Side side, TaskLimits limits) {
         return Math.max(1, key.rows(side) / grid(key, limits).chunks(side) / BLOCKS_PER_CHUNK);
     }
 
     /**
-     * The limits of these keys' tiles. Tiles four times as large copy half as many bytes, and are harder to spread evenly;
-     * so they grow only if that keeps the job within 1.5 times the bytes of a plain hash shuffle.
+     * Returns the limits for these keys' tiles, raised if that keeps the job within 1.5 times the bytes of a plain hash
+     * shuffle. Tiles four times as large replicate half as many bytes, but are harder to place evenly, so they grow no
+     * more than they must.
      */
     public TaskLimits sparingBytes(TaskLimits limits, Collection<KeyCount> keys, double inputBytes) {
         return TILE_SIZES.stream()
@@ -162,8 +173,9 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     }
 
     /**
-     * Enough that each fits in memory and that every core gets several, but no more: the shuffle has a block for every
-     * mapper and bucket. Past the limit, a bucket splits itself where it is joined.
+     * Chooses the number of buckets: enough that each fits in memory and every core gets several, but no more, because
+     * the shuffle has a block for every mapper and bucket. A bucket that is still too large is partitioned again by its
+     * task.
      */
     private int buckets(Profile profile) {
         int cores = spec.tuning().cores();

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Exact counts of some chosen keys, and of one in {@code oneIn} of the others. Picking those by hash picks the same
- * keys on both sides, so their result, scaled up, estimates that of all the others.
+ * Exact counts of some chosen keys, and of one in {@code oneIn} of the others. Those are picked by hash and so are the
+ * same on both sides; their result, scaled up, estimates that of all the others.
  */
 public record ExactKeyCounts(
         Map<Long, KeyCount> chosen, Map<Long, String> labels, Map<Long, KeyCount> others, Both<Long> nullKeys)

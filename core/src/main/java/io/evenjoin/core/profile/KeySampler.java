@@ -52,7 +52,10 @@ public final class KeySampler {
         rows += batch.rows();
     }
 
-    /** Lists only keys that were sampled twice: nearly every key that was sampled once is cold. */
+    /**
+     * Returns the profile. It lists only keys that were sampled at least twice, because nearly every key that was
+     * sampled once is cold.
+     */
     public Profile profile() {
         List<KeyCount> keys = repeatedKeys();
         keys.sort(Comparator.comparingLong(count -> -count.rows(side)));

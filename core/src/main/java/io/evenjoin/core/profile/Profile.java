@@ -9,15 +9,16 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What is believed about the keys before any row moves. It affects speed only: any profile gives the same result.
+ * Estimates of the keys' frequencies, made before any row moves. They affect speed only: any profile gives the same
+ * result.
  *
- * @param unseenRows a key may have about this many rows more than its estimate says
+ * @param unseenRows how many rows a key may have beyond its estimate
  * @param keys estimates for the frequent keys
  */
 public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys) implements Serializable {
     public static final Profile EMPTY = new Profile(new Both<>(0L, 0L), new Both<>(0L, 0L), List.of());
 
-    /** Takes the rows of one side that this describes for a fair part of that many. */
+    /** Extrapolates the profile of a sample of one side to a table of this many rows. */
     public Profile scaledTo(long allRows) {
         double factor = (double) allRows / (double) Math.max(1, rows.left() + rows.right());
         return new Profile(
@@ -29,7 +30,7 @@ public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> key
                         .toList());
     }
 
-    /** The profile of all the rows that these describe. */
+    /** Returns the profile of all the rows that these describe. */
     public static Profile merge(Collection<Profile> parts) {
         Map<Long, KeyCount> keys = new HashMap<>();
         parts.forEach(part -> part.keys.forEach(key -> keys.merge(key.hash(), key, KeyCount::plus)));

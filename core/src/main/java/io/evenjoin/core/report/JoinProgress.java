@@ -1,6 +1,6 @@
 package io.evenjoin.core.report;
 
-/** Told how far a job has come, at the start of each stage and several times a second. */
+/** A listener for a job's progress. It is called at the start of each stage and several times a second. */
 @FunctionalInterface
 public interface JoinProgress {
     JoinProgress NONE = (stage, fractionOfJob) -> {};

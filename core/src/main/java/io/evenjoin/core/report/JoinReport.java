@@ -24,23 +24,26 @@ public record JoinReport(
         long seed) {
     private static final double PROMISED_RATIO = 2.0;
 
-    /** In a smaller job, the least task is too large a part of a worker's share. */
+    /**
+     * The least average load for which the bound is promised. In a smaller job, one task is too large a part of a
+     * worker's load.
+     */
     private static final long MIN_PROMISED_ROWS = 100_000;
 
     /**
-     * The busiest worker's load, in rows, over the average of the workers that were up for the whole job. If those are no majority,
-     * the average is of all: a lone survivor would else be its own average.
+     * Returns the busiest worker's load, in rows, divided by the average of the workers that were up for the whole job.
+     * If those are not a majority, the average is of all workers, or a lone survivor would be its own average.
      */
     public double loadRatio() {
         return ratio(WorkerLoad::load);
     }
 
-    /** The same in bytes, where another worker may be the busiest. */
+    /** Like {@link #loadRatio}, in bytes, where another worker may be the busiest. */
     public double byteLoadRatio() {
         return ratio(WorkerLoad::loadBytes);
     }
 
-    /** What to tell the user, if the job was large enough for the load bound and missed it. */
+    /** Returns a warning for the user, if the job was large enough for the load bound and missed it. */
     public Optional<String> loadWarning() {
         boolean missed = Math.max(loadRatio(), byteLoadRatio()) > PROMISED_RATIO;
         return missed && average(WorkerLoad::load) >= MIN_PROMISED_ROWS

@@ -12,12 +12,12 @@ public record RowCounts(
         this(left, right, hotInBoth, hotInOne, cold, padding, PackedRowCounts.NONE);
     }
 
-    /** The rows of the join. */
+    /** Returns the rows of the join, with packed products expanded. */
     public BigInteger result() {
         return packed.pairs().add(BigInteger.valueOf(flat()));
     }
 
-    /** The rows in its files. */
+    /** Returns the rows in the result's files. */
     public long stored() {
         return Math.addExact(flat(), packed.stored());
     }

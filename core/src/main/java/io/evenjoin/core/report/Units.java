@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 
-/** Quantities as people read them. */
+/** Formats counts, sizes, times and ratios for people. */
 public final class Units {
     private static final List<String> BYTE_UNITS = List.of("B", "kB", "MB", "GB", "TB", "PB", "EB", "ZB");
 
     private Units() {}
 
-    /** A long or a BigInteger, with its thousands apart. */
+    /** Formats a long or a BigInteger with thousands separators. */
     public static String count(Number count) {
         return String.format(Locale.ROOT, "%,d", count);
     }

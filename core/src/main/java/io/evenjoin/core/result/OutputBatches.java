@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** A stream of pieces that makes each only when asked. Unlike an iterator it never looks ahead, so arrays are reused. */
+/** A lazy stream of output batches. Unlike an iterator it never looks ahead, so that arrays can be reused. */
 @FunctionalInterface
 public interface OutputBatches {
     OutputBatches NONE = () -> null;
 
-    /** The next piece, or {@code null} from the end on. */
+    /** Returns the next output batch, or {@code null} at the end and after it. */
     OutputBatch next();
 
-    /** The pieces of each item in turn. An item is not opened until the one before it is exhausted. */
+    /** Concatenates the output of each item. An item is not opened until the previous one is exhausted. */
     static <T> OutputBatches ofEach(Iterable<T> items, Function<T, OutputBatches> open) {
         Iterator<T> remaining = items.iterator();
         return new OutputBatches() {

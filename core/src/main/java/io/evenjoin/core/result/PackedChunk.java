@@ -5,10 +5,10 @@ import io.evenjoin.core.batch.Side;
 import java.util.List;
 
 /**
- * Some of one side's rows of a giant key. They pair with all the other side's chunks of the same product, whichever
+ * Some rows of one side of a packed key. They pair with all the other side's chunks of the same product, whichever
  * tasks store those.
  *
- * @param product a positive number that stands for the key
+ * @param product a positive number that identifies the key
  */
 public record PackedChunk(long product, Side side, Batch batch) implements OutputBatch {
     @Override

@@ -5,8 +5,8 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.KeyGroups;
 
 /**
- * Every row of a left chunk beside every row of a right chunk, unexpanded. Either chunk may have from two to millions
- * of rows; a consumer cuts the tile as it likes and emits its rows in any order.
+ * The product of a left and a right chunk, unexpanded. Either chunk may have from two to millions of rows; a consumer
+ * divides the tile as it likes and emits its rows in any order.
  */
 public record Tile(Chunk left, Chunk right) implements OutputBatch {
     /** Some of one side's rows of a key: those at {@code positions[from .. to)} of the batch. */

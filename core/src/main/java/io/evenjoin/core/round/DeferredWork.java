@@ -23,13 +23,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a round passes on to the next, and where those rows are.
+ * The rows that a round defers to the next: where they are now, and the routes that they will take.
  *
  * <pre>
- *   a hot key whose parcels are too coarse        --&gt; more lanes
- *   a key that a bucket found heavy               --&gt; lanes of its own
- *   the keys after a bucket's budget ran out      --&gt; new buckets, by another hash
- *   a bucket that is too heavy to be fetched      --&gt; the same, but lanes for a key that has most of it
+ *   what is deferred                                    its route in the next round
+ *   a hot key whose shuffle blocks are too large        more sub-partitions
+ *   a hot key that a bucket's task discovered           sub-partitions of its own
+ *   the keys left when a bucket's budget ran out        new buckets, by another hash
+ *   a bucket that is too large for a task to fetch      the same, but sub-partitions for its dominant keys
  * </pre>
  */
 final class DeferredWork {
@@ -51,6 +52,7 @@ final class DeferredWork {
         Arrays.fill(joinedBelow, KeyOrder.END);
     }
 
+    /** Defers a hot key that must be repartitioned before it can be tiled. */
     void addHotKey(KeyCount key, Both<List<ShuffleBlock>> blocks, Tiling decision, TaskLimits limits) {
         keys.put(key.hash(), key);
         if (decision instanceof Tiling.CutByRange byRange) {
@@ -65,7 +67,7 @@ final class DeferredWork {
         }
     }
 
-    /** A bucket that no task fetches. Its pieces are routed again where they lie. */
+    /** Defers a whole bucket that no task fetches. Its parts are routed again on the workers that have them. */
     void addBucket(Fetch bucket, TaskLimits limits) {
         int partition = bucket.spans().get(0).partition();
         joinedBelow[partition] = 0;
@@ -78,7 +80,7 @@ final class DeferredWork {
         }
     }
 
-    /** What a bucket's task left. Its worker has kept a copy of the bucket, if it could. */
+    /** Defers the rows that a bucket's task did not join. Its worker has cached the bucket, if it could. */
     void addRestOf(Fetch bucket, TileOutcome outcome, String worker) {
         for (KeyCount part : outcome.deferred()) {
             KeyCount key = keys.merge(part.hash(), part, KeyCount::plus);

@@ -10,14 +10,19 @@ import io.evenjoin.core.task.TaskLimits;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The job's size as far as it is known. It grows as heavy keys are found, and the limits of a task grow with it. */
+/**
+ * The job's input and output as far as they are known. The {@link TaskLimits} follow from them, and so grow as hot keys
+ * are discovered.
+ */
 final class JobSize {
     private final JoinSpec spec;
     private final ShuffleCounts input;
     private final Map<Long, Double> pairsByKey = new HashMap<>();
     private Volume emitted = Volume.NONE;
 
-    /** @param input the first round's */
+    /**
+     * @param input the counts of the first round
+     */
     JobSize(JoinSpec spec, ShuffleCounts input) {
         this.spec = spec;
         this.input = input;
@@ -27,7 +32,9 @@ final class JobSize {
         return (double) input.bytesRouted();
     }
 
-    /** A later count of the same key replaces the earlier one, which may have been an estimate. */
+    /**
+     * Records a key's pairs. A later count of the same key replaces the earlier one, which may have been an estimate.
+     */
     void learn(long hash, double pairs) {
         pairsByKey.put(hash, pairs);
     }
@@ -40,7 +47,11 @@ final class JobSize {
         emitted = emitted.plus(new Volume((double) outcome.rowsEmitted(), outcome.bytesEmitted()));
     }
 
-    /** @param expected the output that is known to be still to come */
+    /**
+     * Returns the limits of a task for the job as it is known now.
+     *
+     * @param expected the output that is known to be still to come
+     */
     TaskLimits limits(Volume expected) {
 
         long rows = input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT);

@@ -16,16 +16,20 @@ import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Finds the one owner for the padding of rows that no single tile owns.
+ * Plans the tasks that pad unmatched rows which no single tile owns, above all those of a hot key that is split over
+ * several tiles. Such a row may have its only match in any of them, so no tile may pad it. Each tile reports a bitmap
+ * of its matched rows instead, and this class gives every shuffle block, with the union of its bitmaps, to exactly one
+ * {@link TilePlan.Padding} task. That task emits the rows through {@code UnpairedRows}.
  *
  * <pre>
- *   a left parcel's rows    a b c d
+ *   rows of a left block    a b c d
  *   matched in tile 1       1 0 0 0
  *   matched in tile 2       1 0 1 0
- *   in either               1 0 1 0   -->  one task, where the parcel lies, pads b and d
+ *   union                   1 0 1 0   -->  one task, on the worker that has the block, pads b and d
  * </pre>
  *
- * Without a condition every such row is matched, and no task is needed.
+ * The matched rows of a semi join are emitted in the same way. A block with no row to emit gets no task; in an outer
+ * join without a condition, that holds for every block of a key that has partners.
  */
 final class PaddingPlanner {
     private final JoinType type;
@@ -53,7 +57,7 @@ final class PaddingPlanner {
                 matched.computeIfAbsent(id, any -> new RoaringBitmap()).or(rows));
     }
 
-    /** Call once, when all the matches are in. */
+    /** Returns the padding tasks. Call it once, after all tiles have reported their matches. */
     List<Task> tasks() {
         List<Task> tasks = new ArrayList<>();
         for (Side side : Side.values()) {

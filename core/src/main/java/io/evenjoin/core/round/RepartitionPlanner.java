@@ -14,26 +14,32 @@ import io.evenjoin.core.tiling.Chunking;
 import java.util.List;
 
 /**
- * The tree's next level: the mappers that deal one side of a hot key into more lanes.
+ * Plans the mappers that divide one side of a deferred hot key into more sub-partitions, which is the next level of the
+ * tree join. There are two ways:
  *
  * <pre>
- *   in place    each holder deals its own parcels       nothing crosses the network
- *   gathered    a few mappers fetch from the holders    the rows cross it once more, and make far fewer parcels
+ *   in place    each worker repartitions its own blocks     nothing crosses the network
+ *   gathered    a few mappers fetch all the blocks          the rows cross it once more, and make far fewer blocks
  * </pre>
  *
- * A cut by range makes a parcel for every mapper and lane: millions of a few rows each, if a thousand holders made it.
+ * Range partitioning makes a shuffle block for every mapper and sub-partition. In place on a thousand workers, that
+ * would be millions of blocks of a few rows each.
  */
 record RepartitionPlanner(Planner planner, TaskLimits limits, ShuffleCounts counts) {
-    /** With fewer rows, fetching a parcel takes longer than moving them. */
+    /** The smallest efficient shuffle block. With fewer rows, the request takes longer than the transfer. */
     private static final long GOOD_BLOCK_ROWS = 1024;
 
-    /** Half a core's share of the input. */
+    /** A gathering mapper reads at most this many tasks' input, which is half of a core's. */
     private static final int MAX_GATHERED_TASKS = 4;
 
-    /** Gathering must save at least this factor of parcels. */
+    /** Gathering is chosen only if it divides the number of blocks by at least this. */
     private static final int MIN_GAIN = 4;
 
-    /** @param subPartitionsByRange zero for a cut by position, where a mapper with few rows fills only one lane */
+    /**
+     * Returns the input of each mapper.
+     *
+     * @param subPartitionsByRange zero when partitioning by position, where a mapper with few rows makes only one block
+     */
     List<Source> sources(KeyCount key, Side side, List<ShuffleBlock> blocks, int subPartitionsByRange) {
         long locations = blocks.stream().map(counts::location).distinct().count();
         long gatheredRows = Math.min(MAX_GATHERED_TASKS * limits.taskRows(), subPartitionsByRange * GOOD_BLOCK_ROWS);

@@ -27,7 +27,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Everything that follows one routing: its tiles, their padding, and what is passed on. */
+/**
+ * One round after its routing: it plans tasks from the shuffle's exact counts, and runs them in up to three stages.
+ *
+ * <pre>
+ *   join      the buckets, the tiles of hot keys, and the padding of rows that have no partners at all
+ *   spread    the tiles that were over their output budget in "join", each divided into shares (TileBudgets)
+ *   pad       the padding of rows that were in several tiles, now that all their matches are known (PaddingPlanner)
+ * </pre>
+ *
+ * A stage without tasks is skipped. Whatever the round does not join ends up in its {@link DeferredWork}.
+ */
 final class Round {
     private final Planner planner;
     private final JobSize jobSize;
@@ -36,13 +46,15 @@ final class Round {
     private final Map<KeyCount, Both<List<ShuffleBlock>>> hotKeys = new LinkedHashMap<>();
     private final TaskLimits limits;
     private final Tiler tiler;
+    /** Pads the rows with null keys, and those of hot keys that the other side lacks, in the stage "join". */
     private final PaddingPlanner withoutPartners;
+    /** Pads the unmatched rows of keys that are split over several tiles or shares, in the stage "pad". */
     private final PaddingPlanner afterTiles;
     private final TileBudgets budgets;
     private final DeferredWork deferredWork;
     private final List<Declined> declined = new ArrayList<>();
 
-    /** A tile that emitted nothing, since it found that it would emit this much. */
+    /** A tile that emitted nothing because its estimated output was over its budget. */
     private record Declined(TilePlan.Chunks tile, Volume output) {}
 
     Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting) {
@@ -75,7 +87,7 @@ final class Round {
         }
         tiles.addAll(withoutPartners.tasks());
         List<Task> tasks = new ArrayList<>(Task.merge(tiles, limits));
-        // Hot tasks start first: how long they take is least known, and buckets fill the gaps.
+        // The tasks of hot keys start first, because their duration is least certain. Buckets fill the gaps.
         tasks.sort(Comparator.comparingDouble(task -> -task.cost().load()));
         List<Task> buckets = bucketTasks();
         // Only on one worker do buckets share the products' tasks, which are too heavy for a fast worker to take over.
@@ -91,7 +103,7 @@ final class Round {
         return deferredWork;
     }
 
-    /** Returns the key's expected output. */
+    /** Adds a hot key's pairs to the job's size, and returns the key's expected output. */
     private Volume learn(KeyCount key, Both<List<ShuffleBlock>> blocks) {
         double pairs = Tiler.pairs(planner.spec(), key, blocks);
         jobSize.learn(key.hash(), pairs);
@@ -106,6 +118,7 @@ final class Round {
         return tasks;
     }
 
+    /** Plans the tiles that were over their budgets again, under limits that have grown by the output they found. */
     private List<Task> sharesOfDeclined() {
         TaskLimits known =
                 jobSize.limits(declined.stream().map(Declined::output).reduce(Volume.NONE, Volume::plus));
@@ -116,7 +129,10 @@ final class Round {
         return Task.merge(tasks, known);
     }
 
-    /** No share has all of a row's partners, so the padding that the tile owned must wait for them all. */
+    /**
+     * Returns the shares of a tile, and moves the tile's padding to the stage "pad": no share sees all of a row's
+     * partners.
+     */
     private List<Task> inPlaceOf(TilePlan.Chunks tile, List<Task> shares) {
         for (Side side : Side.values()) {
             if (shares.size() > 1 && tile.owns(side)) {
@@ -126,6 +142,7 @@ final class Round {
         return shares;
     }
 
+    /** Returns the tasks that join a hot key in this round: none if it has only padding, or is deferred. */
     private List<Task> tilesOf(KeyCount key, Both<List<ShuffleBlock>> blocks) {
         if (key.leftRows() == 0 || key.rightRows() == 0) {
             withoutPartners.add(Side.LEFT, blocks.left());

@@ -6,20 +6,20 @@ import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 
 /**
- * The adaptive multistage join, as the driver runs it.
+ * The driver's main loop: it runs {@link Round rounds} until none defers any rows.
  *
  * <pre>
- *   profile --> route 1 --> exact counts --+-- cold: buckets -------------+--> join 1 --> pad 1
- *                                          +-- hot in one: chunks in place +       |
- *                                          +-- hot in both: tiles --------+       | what proved too heavy
- *                                          |                                      v
- *                                          +-- too coarse, or too heavy -----> route 2 --> ... --> join 2 --> pad 2
+ *   profile --> route 1 --> exact counts --+-- cold: buckets ---------------+--> join 1 --> spread 1 --> pad 1
+ *                                          +-- hot in one: chunks in place -+      |
+ *                                          +-- hot in both: tiles ----------+      | over a bucket's budget
+ *                                          |                                       v
+ *                                          +-- blocks or buckets too large --> route 2 --> join 2 --> ...
  * </pre>
  *
  * Most joins end after the first round, and have nothing to pad after their tiles.
  */
 public final class Rounds {
-    /** Twice what halving the largest key down to one row would take. A planner that made no progress would else hang. */
+    /** Stops a planner that makes no progress. Halving the largest key down to one row would take half as many. */
     private static final int MAX_ROUNDS = 128;
 
     private Rounds() {}

@@ -19,17 +19,18 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The job's books, kept from the winning attempts. A round closes only if they balance:
+ * Counts the job's rows from the results of the winning attempts, and fails the job unless the counts reconcile. For
+ * each round it checks that:
  *
  * <ul>
- *   <li>the rows that it routed are those that the round before passed on;
+ *   <li>the rows that it routed are those that the previous round deferred;
  *   <li>the buckets received all that was routed to them;
  *   <li>the hot keys' tiles cover exactly their products, less what a band rules out;
  *   <li>the packed keys' chunks hold exactly their rows;
- *   <li>each row that may need padding was padded, found not to need it, or passed on, exactly once.
+ *   <li>each row that may need padding was padded, found not to need it, or deferred, exactly once.
  * </ul>
  *
- * Each task has already accounted for its own pairs, and the commit compares these totals with the files.
+ * Each task has already checked its own pairs, and the commit compares these totals with the files.
  */
 public final class RowAccounting {
     private final JoinSpec spec;
@@ -80,6 +81,7 @@ public final class RowAccounting {
         packed = packed.plus(new PackedRowCounts(0, key.pairs()));
     }
 
+    /** Counts rows whose padding is decided: they were emitted unpaired, or need not be. */
     void settled(Side side, long rows) {
         rowsOwed[side.ordinal()] -= rows;
     }
@@ -137,7 +139,7 @@ public final class RowAccounting {
                 packed);
     }
 
-    /** Heaviest first. */
+    /** Returns the hot keys of all rounds, heaviest first. */
     public List<HotKey> hotKeys() {
         return hotKeys.stream().sorted(HotKey.HEAVIEST_FIRST).toList();
     }
@@ -151,9 +153,9 @@ public final class RowAccounting {
     }
 
     /**
-     * The bytes sent, over those of a plain hash shuffle, which sends each routed row once.
+     * Returns the bytes sent, divided by those of a plain hash shuffle, which sends each routed row once.
      *
-     * @param refetchedBytes those that the mappers of later rounds fetched from other workers
+     * @param refetchedBytes the bytes that the mappers of later rounds fetched from other workers
      */
     public double sentRatio(long refetchedBytes) {
         long plain = rounds.get(0).bytesRouted();

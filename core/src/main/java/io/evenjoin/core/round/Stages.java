@@ -9,22 +9,25 @@ import io.evenjoin.core.task.TaskCost;
 import java.io.Serializable;
 import java.util.List;
 
-/** The cluster, as the rounds see it. Each call runs one stage to its end, through whatever fails on the way. */
+/**
+ * The stages that the rounds run on a cluster. Each call runs one stage to its end, and recovers from failures itself.
+ */
 public interface Stages {
-    /** Rows of an earlier round that one mapper routes again. */
+    /** The input of one mapper of a later round: some deferred rows in the previous round's shuffle. */
     record Source(Fetch fetch, TaskCost cost) {}
 
     /** The winning attempt of a task, with an outcome for each of its tiles. */
     record Finished(String worker, List<TileOutcome> outcomes) implements Serializable {}
 
-    /** Reads both tables and routes them. */
+    /** Scans both tables and routes their rows into the first round's shuffle. */
     ShuffleCounts routeInput(Routes routes);
 
+    /** Routes deferred rows into the next round's shuffle, with one mapper for each source. */
     ShuffleCounts routeAgain(Routes routes, List<Source> sources);
 
-    /** Told after each routing how many pairs the heavy keys that are known by then have in all, in whichever round. */
+    /** Called after each routing with the total pairs of all the hot keys that are known so far. */
     default void expect(double pairs) {}
 
-    /** Returns one result for each task, in order. */
+    /** Runs tasks that join or pad, and returns one result for each, in order. */
     List<Finished> join(String stage, List<Task> tasks);
 }

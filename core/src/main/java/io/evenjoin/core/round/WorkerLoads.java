@@ -13,7 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Each worker's measured load. A mapper that ran again counts for the worker that ran it last. */
+/** The measured load of each worker. A mapper that ran again counts for the worker that ran it last. */
 public final class WorkerLoads {
     private final List<ShuffleCounts> routings = new ArrayList<>();
     private final Map<String, Load> ofTiles = new HashMap<>();
@@ -50,14 +50,14 @@ public final class WorkerLoads {
         ofTiles.merge(worker, load, Load::plus);
     }
 
-    /** By worker name, in rows and in bytes. */
+    /** Returns the loads in rows and in bytes, by worker name. */
     public Map<String, Volume> volumes() {
         Map<String, Volume> volumes = new HashMap<>();
         all().forEach((worker, load) -> volumes.put(worker, load.volume()));
         return volumes;
     }
 
-    /** Every worker that the job has had, idle ones included. */
+    /** Returns the load of every worker that the job has had, idle ones included. */
     public List<WorkerLoad> report(WorkerHistory history) {
         Map<Worker, Load> loads = new LinkedHashMap<>();
         history.workers().forEach(worker -> loads.put(worker, Load.NONE));

@@ -5,18 +5,18 @@ import java.io.Serializable;
 import java.util.Arrays;
 
 /**
- * Where a parcel's rows lie along a band; every array is indexed by bound. The extremes are facts, and decide which tiles
- * exist. The sample only sizes them.
+ * Statistics of the band values in one shuffle block; every array is indexed by bound. The extremes are exact, and
+ * decide which tiles exist. The sample only decides their sizes.
  */
 public record BandStats(long[] least, long[] greatest, long[][] sample) implements Serializable {
-    /** That of any parcel in a join without a band. */
+    /** The statistics of every block in a join without a band. */
     public static final BandStats NONE = new BandStats(new long[0], new long[0], new long[0][]);
 
     static final class Builder {
         private static final int MAX_SAMPLE = 64;
         private static final int MIN_SAMPLE = 4;
 
-        /** The driver holds every parcel's sample, and small parcels are many. */
+        /** The sample grows with the block, because the driver holds every block's sample and small blocks are many. */
         private static final int ROWS_PER_SAMPLE = 32;
 
         private final long[] least;
@@ -32,7 +32,7 @@ public record BandStats(long[] least, long[] greatest, long[][] sample) implemen
             Arrays.fill(greatest, Long.MIN_VALUE);
         }
 
-        /** Keeps a reservoir in shuffled order, so that any prefix of it is a fair sample too. */
+        /** Adds a row. The reservoir is kept in shuffled order, so that any prefix of it is a uniform sample too. */
         void add(long[][] valuesByBound, int row) {
             long place = Long.remainderUnsigned(Key.mix(valuesByBound[0][row] + Key.mix(rows)), rows + 1);
             for (int bound = 0; bound < sample.length; bound++) {

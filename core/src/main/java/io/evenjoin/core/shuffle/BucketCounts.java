@@ -13,21 +13,25 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What the mappers put in each bucket. It is kept for ranges of mappers, so that a bucket that is too heavy for one task can
- * be fetched in pieces. A range is a single mapper, unless that would take too much of the driver's memory.
+ * The rows and bytes that the mappers put in each bucket. They are kept for ranges of mappers, so that a bucket that is
+ * too large for one task can be fetched in parts. A range is a single mapper, unless that would take too much of the
+ * driver's memory.
  */
 public final class BucketCounts {
-    /** Of 24 bytes each. */
+    /** The most statistics that are kept for ranges. Each takes 24 bytes. */
     private static final int MAX_RANGE_STATS = 2 << 20;
 
-    /** A key is made hot if it has at least this part of a heavy bucket's bytes. */
+    /** A key becomes hot if it has at least this part of an oversized bucket's bytes. */
     private static final double DOMINANT_PART = 1.0 / 16;
 
     private final Routes routes;
     private final int mappers;
     private final int rangeMappers;
     private final Both<RowStats[]> totals;
-    /** By range, then as {@link MapReport.Sent} has them, by bucket; null for a range that has not read that side. */
+    /**
+     * The statistics by range of mappers, then by bucket as in {@link MapReport.Sent}; null for a range that has not
+     * read that side.
+     */
     private final Both<long[][]> byRange;
 
     private final Map<Integer, Map<Long, Long>> dominantKeys = new HashMap<>();
@@ -60,7 +64,7 @@ public final class BucketCounts {
         return fetch(bucket, 0, mappers, totals.map(stats -> stats[bucket]));
     }
 
-    /** The bucket in pieces of at most this size, or of one range. Each begins with a range that has rows in it. */
+    /** Divides a bucket into parts of at most this size, or of one range. Each begins with a range that has rows. */
     public List<Fetch> parts(int bucket, Volume most) {
         List<Fetch> parts = new ArrayList<>();
         for (int from = 0; from < mappers; from += rangeMappers) {
@@ -75,7 +79,7 @@ public final class BucketCounts {
         return parts;
     }
 
-    /** The keys that are known to have a good part of the bucket, each with the rows that it may have. */
+    /** Returns the keys that are known to have a large part of the bucket, each with an upper bound on its rows. */
     public List<KeyCount> dominantKeys(int bucket) {
         Fetch all = whole(bucket);
         return dominantKeys.getOrDefault(bucket, Map.of()).entrySet().stream()

@@ -8,7 +8,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the key that has most of a bucket's bytes, by the majority vote of Boyer and Moore. A bucket that is still too
- * heavy after its keys have been hashed anew must have such a key, which the profile cannot see: it reads no payload.
+ * large after its keys have been hashed again must have such a key. The profile cannot find it, because it reads only
+ * the key columns.
  */
 final class DominantKeys {
     private static final int MAX_REPORTED = 64;
@@ -29,7 +30,7 @@ final class DominantKeys {
         }
     }
 
-    /** By hash, the bytes that each key has at least. */
+    /** Returns a lower bound on the bytes of each bucket's candidate key, by hash, for the largest candidates. */
     Map<Long, Long> heaviest() {
         return IntStream.range(0, leads.length)
                 .filter(bucket -> leads[bucket] > 0)

@@ -12,9 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Some parcels of one round's shuffle, and what they must add up to on each side. */
+/**
+ * The shuffle blocks that a task reads from one round's shuffle.
+ *
+ * @param blocks how many blocks the spans cover
+ * @param expected what they must add up to on each side
+ */
 public record Fetch(int round, List<Span> spans, int blocks, Both<RowStats> expected) implements Serializable {
-    /** The parcels that mappers {@code [fromMapper, toMapper)} put in a slot. */
+    /** The blocks that mappers {@code [fromMapper, toMapper)} wrote for a partition. */
     public record Span(int partition, int fromMapper, int toMapper) implements Serializable {}
 
     public long rows() {
@@ -29,7 +34,7 @@ public record Fetch(int round, List<Span> spans, int blocks, Both<RowStats> expe
         return expected.left().volume().plus(expected.right().volume());
     }
 
-    /** Hands over every block, and then throws unless they add up to what the mappers first reported. */
+    /** Passes every frame to the consumer, and then throws unless they add up to what the mappers first reported. */
     public void receive(Iterator<Frame> frames, Consumer<Frame> taker) {
         Map<Side, RowStats> received = new EnumMap<>(Map.of(Side.LEFT, RowStats.NONE, Side.RIGHT, RowStats.NONE));
         frames.forEachRemaining(frame -> {

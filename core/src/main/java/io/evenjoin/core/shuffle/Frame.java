@@ -8,13 +8,25 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.zip.CRC32C;
 
-/** The unit of the shuffle: some packed rows that one mapper put in one slot. */
+/**
+ * Some serialised rows that one mapper wrote for one partition. A shuffle block is a sequence of frames, then an end
+ * marker.
+ *
+ * <pre>
+ *   frame  = header crc:4 payload crc:4
+ *   header = side:1 partition:4 mapper:4 firstRow:8 rows:4 bytes:8 checksum:8 payloadLength:4
+ * </pre>
+ */
 public record Frame(Header header, byte[] payload) {
     private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES + 3 * Long.BYTES;
 
-    /** @param firstRow how many rows this mapper had already put in this slot */
+    /**
+     * @param firstRow the position of the frame's first row in its shuffle block
+     */
     public record Header(Side side, int partition, int mapper, long firstRow, RowStats stats) {
-        /** The same whatever order blocks arrive in, so it gives each row a position that a rerun agrees on. */
+        /**
+         * An order of frames that does not depend on their arrival, so that a rerun gives each row the same position.
+         */
         public static final Comparator<Header> STABLE_ORDER = Comparator.comparingInt(Header::partition)
                 .thenComparingInt(Header::mapper)
                 .thenComparingLong(Header::firstRow);
@@ -24,7 +36,7 @@ public record Frame(Header header, byte[] payload) {
         }
     }
 
-    /** A block without rows, which follows a parcel's last one. If it arrives, so has the whole parcel. */
+    /** Returns the end marker of a shuffle block: a frame without rows. If it arrives, so has the whole block. */
     public static Frame endOfBlock(int partition, int mapper) {
         return new Frame(new Header(Side.LEFT, partition, mapper, 0, RowStats.NONE), new byte[0]);
     }
@@ -33,7 +45,7 @@ public record Frame(Header header, byte[] payload) {
         return header.rows() == 0;
     }
 
-    /** The header has a checksum of its own, so that a damaged length is never believed. */
+    /** Writes the frame. The header has a checksum of its own, so that a damaged length is never used. */
     public void writeTo(DataOutput output) throws IOException {
         writeChecked(
                 output,

@@ -10,9 +10,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The key that mappers saw on a hot route. A route is chosen by hash, so two keys may share one. Tiles compare the keys
- * and do not mind; but a product can be stored without pairing its rows only if they are known to have one key.
+ * The key value that mappers saw on a hot route. A route is chosen by hash, so two keys may share one. That does not
+ * matter to tiles, which compare keys; but a product can be packed only if all its rows are known to have one key.
  *
+ * @param label the key as text, for reports
  * @param parts the key's values, with null for a null; or null, unless all the route's rows are known to have them
  */
 public record HotKeyValue(String label, byte[][] parts) implements Serializable {
@@ -32,7 +33,7 @@ public record HotKeyValue(String label, byte[][] parts) implements Serializable 
         return parts != null;
     }
 
-    /** Having also seen that row. */
+    /** Returns what is known after that row has been seen too. */
     HotKeyValue and(Key key, Batch batch, int row) {
         for (int part = 0; isOneKey() && part < parts.length; part++) {
             if (!has(batch.column(key.parts().get(part).column()), row, parts[part])) {

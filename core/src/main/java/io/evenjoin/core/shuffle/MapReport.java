@@ -6,22 +6,22 @@ import java.io.Serializable;
 import java.util.Map;
 
 /**
- * What one mapper read and where it put it.
+ * What one mapper read, and how much it wrote for each partition.
  *
  * @param hotKeyValues the hot keys that it saw, by hash
- * @param dominantKeys the bytes that the heaviest keys of its buckets have at least, by hash
+ * @param dominantKeys a lower bound on the bytes of its buckets' largest keys, by hash
  */
 public record MapReport(
         int mapper, long bytesRead, Both<Sent> sent, Map<Long, HotKeyValue> hotKeyValues, Map<Long, Long> dominantKeys)
         implements Serializable {
-    /** One side's rows. Arrays, not objects: a large job reports millions of these counts. */
+    /** The counts of one side. They are in arrays and not objects, because a large job reports millions of them. */
     public record Sent(
             long rowsRead, long rowsDropped, int[] partitions, long[] stats, Map<Integer, BandStats> bandStats)
             implements Serializable {
         static final int STATS_WORDS = 3;
         static final Sent NOTHING = new Sent(0, 0, new int[0], new long[0], Map.of());
 
-        /** The tally of {@code partitions[index]}. */
+        /** Returns the statistics of {@code partitions[index]}. */
         public RowStats stats(int index) {
             return RowStats.in(stats, index);
         }

@@ -18,8 +18,9 @@ import java.util.Queue;
 import java.util.stream.IntStream;
 
 /**
- * Turns one task's batches of one side into blocks. Where a block ends depends on the rows and the plan, never on the
- * memory that happens to be free, so a rerun over the same rows makes the same blocks with the same fingerprints.
+ * The map side of the shuffle: turns one task's batches of one side into frames. Where a frame ends depends on the rows
+ * and the plan, never on the memory that happens to be free, so a rerun over the same rows makes the same frames with
+ * the same checksums.
  */
 public final class Mapper implements Iterator<Frame> {
     private static final long BYTES_PER_PARTITION = 12 << 10;
@@ -58,7 +59,9 @@ public final class Mapper implements Iterator<Frame> {
         Arrays.fill(sent, RowStats.NONE);
     }
 
-    /** Enough for blocks of a few hundred rows; more would only leave the cache. */
+    /**
+     * Returns a mapper's memory: enough for frames of a few hundred rows. A larger buffer would only miss the cache.
+     */
     public static long memoryBytes(JoinSpec spec, Routes routes) {
         long wanted = PartitionBuffer.COPIES * Math.max(MIN_BUFFER_BYTES, routes.buckets() * BYTES_PER_PARTITION);
         return Math.min(wanted, spec.tuning().taskMemoryBytes() / 3);
@@ -112,7 +115,9 @@ public final class Mapper implements Iterator<Frame> {
         bytesRead += batch.sizeBytes(0, batch.rows());
     }
 
-    /** The fingerprint covers every byte and its position, so that a rerun with any other value is noticed. */
+    /**
+     * Queues a frame. Its checksum covers every byte and its position, so that a rerun with any other value is noticed.
+     */
     private void send(int partition, int rows, long bytes, byte[] payload) {
         long firstRow = sent[partition].rows();
         long checksum = input.exact() ? Key.mix(firstRow << Integer.SIZE ^ Frame.checksum(payload)) : 0;

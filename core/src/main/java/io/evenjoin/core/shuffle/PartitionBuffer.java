@@ -8,14 +8,15 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Collects rows bound for many slots, then sorts them by slot and packs them. The sort moves one column at a time, read
- * in order and written at one point for each slot, which stays in the cache where appending whole rows would not.
+ * Collects rows for many partitions, then sorts them by partition and serialises them. The sort moves one column at a
+ * time, reading in order and writing at one point for each partition. That stays in the cache, which appending whole
+ * rows would not.
  */
 public final class PartitionBuffer {
-    /** The slot of a row that goes nowhere. */
+    /** The partition of a row that is dropped. */
     public static final int DROP = -1;
 
-    /** The rows, their sorted copy and their packed blocks. */
+    /** How many times the buffer holds its rows: as added, sorted, and serialised. */
     public static final int COPIES = 3;
 
     private final BatchBuilder rows;
@@ -26,7 +27,7 @@ public final class PartitionBuffer {
     private final int frameRows;
     private int[] partitions = new int[0];
 
-    /** Takes {@code payload} rows for a slot. */
+    /** Takes the serialised rows of one frame. */
     @FunctionalInterface
     public interface Output {
         void accept(int partition, int rows, long bytes, byte[] payload);
@@ -87,7 +88,7 @@ public final class PartitionBuffer {
         return next;
     }
 
-    /** A receiver loads whole blocks, so fat rows go few to a block. */
+    /** Ends a frame early if its rows are wide, because a receiver loads whole frames. */
     private int endOfFrame(Batch batch, int from, int limit) {
         int count = Math.min(limit - from, frameRows);
         while (count > 1 && batch.sizeBytes(from, from + count) > capacityBytes / 4) {

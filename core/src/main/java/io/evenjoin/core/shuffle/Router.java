@@ -14,7 +14,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Gives each row of one side of one mapper its slot: a function of the routes, the row's key and its position. */
+/**
+ * Assigns a partition to each row of one side of one mapper, as a function of the routes, the row's key and its
+ * position.
+ */
 final class Router {
     private final JoinSpec spec;
     private final Routes routes;
@@ -59,12 +62,15 @@ final class Router {
         return partitions;
     }
 
-    /** None in the first round, where nearly every job ends and the vote would slow every row. */
+    /**
+     * Returns the {@link DominantKeys}. The first round has none, because nearly every job ends there and the vote
+     * would slow every row.
+     */
     Map<Long, Long> dominantKeys() {
         return dominantKeys.heaviest();
     }
 
-    /** By hash. */
+    /** Returns the hot keys that were seen, by hash. */
     Map<Long, HotKeyValue> hotKeyValues() {
         return IntStream.range(0, hotKeyValues.length)
                 .filter(hot -> hotKeyValues[hot] != null)
@@ -72,7 +78,7 @@ final class Router {
                 .collect(Collectors.toMap(hot -> routes.hotRoutes().get(hot).hash(), hot -> hotKeyValues[hot]));
     }
 
-    /** By slot. */
+    /** Returns the band statistics, by partition. */
     Map<Integer, BandStats> bandStats() {
         Map<Integer, BandStats> built = new HashMap<>();
         bandStats.forEach((partition, stats) -> built.put(partition, stats.build()));
@@ -108,7 +114,7 @@ final class Router {
         return partition;
     }
 
-    /** Only packing needs the keys compared. */
+    /** Records the key on a hot route. Only a packed result needs later rows compared with it. */
     private void see(int hot, Batch batch, int row) {
         if (hotKeyValues[hot] == null) {
             String label = labeller.of(batch, row);
@@ -120,7 +126,10 @@ final class Router {
         }
     }
 
-    /** One row proves that a key exists. Keys are compared, not hashes, lest a colliding key lose its only row. */
+    /**
+     * Drops all but one right row of each hot key in the batch, which is enough to prove that the key exists. It
+     * compares keys and not hashes, so that a colliding key keeps its row.
+     */
     private void dropRepeatsOfHotKeys(Batch batch) {
         int[] hotRows = new int[batch.rows()];
         int count = 0;

@@ -8,36 +8,40 @@ import java.io.Serializable;
 import java.util.List;
 
 /**
- * The frozen plan of one round's shuffle: which slot each row goes to. A row is written once, to the disk of the worker
- * that read it; a chunk that several tiles need is simply fetched by each.
+ * The partitioning of one round's shuffle: which partition each row goes to. A row is written once, to the disk of the
+ * worker that read it; a chunk that several tiles need is fetched by each of them.
  *
  * <pre>
- *   slots:  | bucket 0 | bucket 1 | ... | null keys | key A left lanes | key A right lanes | key B ...
+ *   | bucket 0 | bucket 1 | ... | left null keys | right null keys | hot key A | hot key B | ...
+ *                                                                 /             \
+ *                                                  left sub-partitions | right sub-partitions
  * </pre>
  *
- * @param buckets zero after the first round, unless a bucket has handed on more than some keys
- * @param joinedBelow for each bucket of the round before, the {@link KeyOrder rank} up to which it has joined its keys
+ * @param buckets their number; zero in a later round, unless a bucket has deferred more than single keys
+ * @param joinedBelow for each bucket of the previous round, the {@link KeyOrder rank} below which it joined its keys
  */
 public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int partitions, long[] joinedBelow)
         implements Serializable {
     public record HotRoute(long hash, Both<SubPartitions> subPartitions) implements Serializable {}
 
-    /** The slots of one side of a hot key. */
+    /** The sub-partitions of one side of a hot key, which are consecutive partitions of the shuffle. */
     public sealed interface SubPartitions extends Serializable {
         int firstPartition();
 
         int count();
 
         /**
+         * Returns a row's sub-partition, counted from the first.
+         *
          * @param ordinal how many rows of this key the mapper has seen before this one
-         * @param value the row's place along the band, if there is one
+         * @param value the row's value in the band's first bound, if there is a band
          */
         int subPartitionOf(long ordinal, long value);
     }
 
     /**
-     * A mapper fills the first lane with {@code runRows} rows, then the next, and so on around. So rows spread by their
-     * position, identical or not, and a mapper with few of them sends one block.
+     * Round-robin partitioning in runs of {@code runRows} rows. Rows are distributed by their position, identical or
+     * not, and a mapper with few of them writes only one block.
      */
     public record ByPosition(int firstPartition, int count, long runRows) implements SubPartitions {
         @Override
@@ -46,7 +50,10 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         }
     }
 
-    /** Each lane ends at a cut. The rows of a value that is cut more than once spread over the lanes in between. */
+    /**
+     * Range partitioning: each sub-partition ends at a boundary. The rows of a value that is a boundary more than once
+     * are distributed over the sub-partitions in between.
+     */
     public record ByRange(int firstPartition, long[] cuts) implements SubPartitions {
         @Override
         public int count() {
@@ -61,12 +68,12 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         }
     }
 
-    /** The first slot after the buckets and the null keys. */
+    /** Returns the first partition after the buckets and the null keys. */
     public static int firstHotPartition(int buckets) {
         return buckets + 2;
     }
 
-    /** The bucket of a key that is not hot, or {@link PartitionBuffer#DROP} if the round before has joined it. */
+    /** Returns the bucket of a cold key, or {@link PartitionBuffer#DROP} if the previous round has joined the key. */
     public int coldPartition(long hash) {
         boolean waits = round == 1
                 || (buckets > 0
@@ -75,7 +82,7 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         return waits ? bucketOf(hash, round, buckets) : PartitionBuffer.DROP;
     }
 
-    /** Keys that shared a bucket in one round are unlikely to in the next. */
+    /** Hashes a key to a bucket, differently in each round so that keys which shared a bucket are separated. */
     static int bucketOf(long hash, int round, int buckets) {
         return Key.reduce(round == 1 ? hash : Key.mix(hash + round), buckets);
     }

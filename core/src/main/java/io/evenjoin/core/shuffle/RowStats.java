@@ -5,21 +5,21 @@ import io.evenjoin.core.batch.Volume;
 import java.io.Serializable;
 
 /**
- * A count of rows that both the sender and the receiver keep. If a rerun of the sender routed other rows than the run
- * that was planned on, the two disagree.
+ * The row count, size and checksum of some shuffled rows, which the sender and the receiver both compute. They disagree
+ * if a rerun of the sender routed other rows than the run that the plan rests on.
  *
  * @param bytes the rows' size as a batch
  */
 public record RowStats(long rows, long bytes, long checksum) implements Serializable {
     public static final RowStats NONE = new RowStats(0, 0, 0);
 
-    /** The one at this index of an array that has three words for each. */
+    /** Reads the statistics at this index of an array that has three words for each. */
     static RowStats in(long[] words, int index) {
         int at = index * MapReport.Sent.STATS_WORDS;
         return new RowStats(words[at], words[at + 1], words[at + 2]);
     }
 
-    /** So many result rows, at the mean width of each side that has any. */
+    /** Returns the volume of so many result rows, at the mean width of each side that has any rows. */
     public static Volume output(Both<RowStats> sides, double rows) {
         Both<Double> widths = sides.map(side -> (double) side.bytes / (double) Math.max(1, side.rows));
         return new Volume(rows, rows * (widths.left() + widths.right()));

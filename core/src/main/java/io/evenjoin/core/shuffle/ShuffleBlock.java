@@ -2,7 +2,10 @@ package io.evenjoin.core.shuffle;
 
 import java.io.Serializable;
 
-/** All the rows that one mapper put in one slot: the least that a task can fetch. A chunk is made of parcels. */
+/**
+ * The counts of one shuffle block: the rows that one mapper wrote for one partition. It is the least that a task can
+ * fetch, so chunks are made of whole blocks.
+ */
 public record ShuffleBlock(Id id, RowStats stats, BandStats bandStats) {
     public record Id(int partition, int mapper) implements Serializable {}
 

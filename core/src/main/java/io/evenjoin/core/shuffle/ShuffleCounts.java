@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * The exact content of one round's shuffle, gathered on the driver from the mappers' reports. Everything after the
- * routing is planned from these facts. A mapper's first report is the truth that its reruns are held to.
+ * routing is planned from these counts. A mapper's first report stands, and its reruns are checked against it.
  */
 public final class ShuffleCounts {
     private final Routes routes;
@@ -28,7 +28,7 @@ public final class ShuffleCounts {
     private final long[] rowsDropped = new long[2];
     private final long[] bytesRouted = new long[2];
 
-    /** What a mapper read, and the worker that last ran it, which holds its parcels. */
+    /** What a mapper read, and the worker that last ran it, which has its shuffle blocks. */
     public record MapperInput(String worker, long rows, long bytes) {}
 
     public ShuffleCounts(Routes routes, int mappers) {
@@ -123,7 +123,7 @@ public final class ShuffleCounts {
         return blocks(new Span(partition, 0, mapperInputs.length));
     }
 
-    /** None for a bucket, whose parcels are only summed up. */
+    /** Returns the blocks of a span. It returns none for a bucket, of which only sums are kept. */
     public List<ShuffleBlock> blocks(Span span) {
         return List.copyOf(blocksByPartition
                 .getOrDefault(span.partition(), Collections.emptyNavigableMap())
@@ -131,7 +131,7 @@ public final class ShuffleCounts {
                 .values());
     }
 
-    /** The parcels that were given to {@link #fetch}, which puts the left side's first. */
+    /** Returns the blocks that a fetch was made from. It relies on {@link #fetch} putting the left side's first. */
     public Both<List<ShuffleBlock>> blocks(Fetch fetch) {
         List<ShuffleBlock> all =
                 fetch.spans().stream().flatMap(span -> blocks(span).stream()).toList();
@@ -142,7 +142,7 @@ public final class ShuffleCounts {
         return new Both<>(all.subList(0, left), all.subList(left, all.size()));
     }
 
-    /** The bytes that this worker must get from others. A bucket counts in full. */
+    /** Returns the bytes that this worker must fetch from others. A bucket counts in full. */
     public long bytesSent(Fetch fetch, String worker) {
         return fetch.bytes()
                 - fetch.spans().stream()
@@ -159,7 +159,7 @@ public final class ShuffleCounts {
                 .toList();
     }
 
-    /** Fetches exactly these parcels, in as few spans as can be. */
+    /** Returns a fetch of exactly these blocks, in as few spans as possible. */
     public Fetch fetch(Both<List<ShuffleBlock>> blocks) {
         List<Span> spans = new ArrayList<>(spans(blocks.left()));
         spans.addAll(spans(blocks.right()));

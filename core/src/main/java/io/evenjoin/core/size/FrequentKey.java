@@ -13,20 +13,33 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * A frequent key that is sampled.
+ * A frequent key that was picked for sampling.
  *
- * @param share its part in the rows and the pairs of all heavy keys, from 0 to 1
+ * @param share its part of the rows and the pairs of all frequent keys, from 0 to 1
  */
 record FrequentKey(KeyCount count, double share) implements Serializable {
-    /** Half are picked for their pairs and half for their rows, since under a narrow window it is rows that make pairs. */
+    /**
+     * How many keys to pick: half for their pairs and half for their rows, because under a narrow band the pairs grow
+     * with the rows.
+     */
     private static final int PICKS = 32;
 
-    /** A key with fewer rows on a side shares its row groups, so a block of it alone may weigh too much. */
+    /**
+     * The fewest rows on each side of a key whose tiles are sampled. A smaller key shares its row groups, so a sample
+     * of it alone would overestimate.
+     */
     private static final int MIN_PRODUCT_ROWS = 128;
 
-    /** @param unpairedRowBytes of a row of each side that is written without a partner */
+    /**
+     * A key with what its sample showed.
+     *
+     * @param unpairedRowBytes the stored bytes of a row of each side that is written without a partner
+     */
     record Measured(FrequentKey key, Selectivity selectivity, Both<Double> unpairedRowBytes) implements Serializable {
-        /** Its padded rows, or its rows in a semi or anti join, or its chunks if it is packed. */
+        /**
+         * Returns the size of the key's padded rows, of its rows in a semi or anti join, or of its chunks if it is
+         * packed.
+         */
         StoredSize unpaired(JoinSpec spec) {
             StoredSize size = StoredSize.NONE;
             for (Side side : Side.values()) {
@@ -76,12 +89,12 @@ record FrequentKey(KeyCount count, double share) implements Serializable {
         return (double) key.leftRows() * (double) key.rightRows();
     }
 
-    /** Of having been picked. The key stands for the inverse of so many keys. */
+    /** Returns the probability that the key was picked. It stands for the inverse of that many keys. */
     double chance() {
         return Math.min(1, PICKS * share);
     }
 
-    /** Its part in the rows that are sampled, and in the blocks that are weighed. */
+    /** Returns the key's part of the rows that are sampled. */
     double budget() {
         return Math.max(share, 1.0 / PICKS);
     }

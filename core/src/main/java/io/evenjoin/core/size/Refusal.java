@@ -17,16 +17,20 @@ import java.util.stream.Collectors;
  * @param reportArguments those of an {@code evenjoin sql} that counts the same join's rows by group
  */
 public record Refusal(List<String> arguments, List<String> reportArguments) {
-    /** For a join that came from no command line. */
+    /** The refusal of a join that did not come from the command line. */
     public static final Refusal UNQUOTED = new Refusal(List.of("..."), List.of("..."));
 
     private static final int MAX_KEYS = 5;
     private static final String AS_IT_IS =
             "To write it as it is, make room, or give a high enough --max-output-rows, which replaces any prediction.";
 
-    /** @param hotKeys heaviest first */
+    /**
+     * Returns the error for a result that is too large.
+     *
+     * @param hotKeys heaviest first
+     */
     public EvenJoinException error(String breach, JoinSpec join, List<HotKey> hotKeys) {
-        // A semi or anti join's size owes nothing to pairs.
+        // The size of a semi or anti join does not depend on its pairs.
         List<HotKey> culprits = hotKeys.stream()
                 .filter(key -> join.type().emitsPairs() && key.pairs().signum() > 0)
                 .limit(MAX_KEYS)
@@ -68,7 +72,10 @@ public record Refusal(List<String> arguments, List<String> reportArguments) {
         return ways;
     }
 
-    /** Which part of a composite key is the placeholder, or how a shortened value goes on, only the user knows. */
+    /**
+     * Returns the value to suggest. Only the user knows which part of a composite key is the placeholder, or how a
+     * shortened value goes on.
+     */
     private static String placeholder(HotKey key) {
         return key.value().contains(", ") || key.value().endsWith("...") ? "VALUE" : quoted(key.value());
     }
@@ -86,7 +93,7 @@ public record Refusal(List<String> arguments, List<String> reportArguments) {
                 + words.stream().map(Refusal::quoted).collect(Collectors.joining(" "));
     }
 
-    /** As one word for a shell. */
+    /** Quotes a word for a shell. */
     private static String quoted(String word) {
         return word.matches("[\\w./:=,@+-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
     }

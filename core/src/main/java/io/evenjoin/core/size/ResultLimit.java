@@ -12,9 +12,12 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 
-/** The most that a result may store. A refusal in advance rests on a prediction's least size, never on its likely one. */
+/**
+ * The most rows and bytes that a result may store. A refusal in advance rests on a forecast's lower bound, never on its
+ * estimate.
+ */
 public record ResultLimit(long maxRows, long maxBytes) {
-    /** How far the profile's estimates may fall short. */
+    /** The factor by which the profile's estimates may fall short. */
     private static final double MARGIN = 4;
 
     public static ResultLimit ofRows(long maxRows) {
@@ -30,8 +33,8 @@ public record ResultLimit(long maxRows, long maxBytes) {
     }
 
     /**
-     * Whether a prediction might show that the result is over it. None tells how many rows packing stores, and the profile
-     * does not tell what a condition lets through.
+     * Whether a forecast might show that the result is over the limit. A forecast does not tell how many rows a packed
+     * result stores, and the profile does not tell what passes a condition.
      */
     public boolean isThreatenedBy(Planner planner, Profile profile, int maxSideRows) {
         JoinSpec spec = planner.spec();
@@ -52,12 +55,13 @@ public record ResultLimit(long maxRows, long maxBytes) {
     }
 
     /**
-     * The same for a join under a condition, once its rows are routed. Then a narrow window is known to have few pairs.
+     * Whether a forecast might show that for a join with a condition, once its rows are routed. By then a narrow band
+     * is known to have few pairs.
      *
-     * @param pairs those that the heavy keys' tiles will test
+     * @param pairs the candidate pairs of the hot keys' tiles
      */
     public boolean isThreatenedBy(Planner planner, double pairs) {
-        // Only the rows of one side are repeated. They shrink to under half, and the least size is half of that.
+        // Only the rows of one side are repeated. They compress to under half, and the lower bound is half of that.
         double bytes =
                 pairs * Math.max(planner.rowBytes().left(), planner.rowBytes().right()) / 4;
         JoinSpec spec = planner.spec();
@@ -66,13 +70,13 @@ public record ResultLimit(long maxRows, long maxBytes) {
                 && (pairs > (double) maxRows || bytes > (double) maxBytes);
     }
 
-    /** Whether the result is expected to be over it. That is no ground for a refusal. */
+    /** Whether the result is expected to be over the limit. That is no ground for a refusal. */
     public boolean isLikelyBreachedBy(SizeForecast prediction) {
         return prediction.estimatedBytes() > (double) maxBytes
                 || prediction.estimatedRows().compareTo(BigInteger.valueOf(maxRows)) > 0;
     }
 
-    /** In what way the result is certain to be over it, if it is. */
+    /** Says how the result is certain to be over the limit, if it is. */
     public Optional<String> breachIn(SizeForecast prediction) {
         BigInteger rows = prediction.leastRows();
         if (prediction.leastBytes() > (double) maxBytes) {

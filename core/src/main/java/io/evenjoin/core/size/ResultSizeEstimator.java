@@ -19,20 +19,20 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Measures a result without making it, by joining and writing samples of the real rows.
+ * Estimates the size of a result without making it, by joining and writing samples of the real rows.
  *
  * <pre>
- *   light keys   all rows of a few keys -----------------> joined and written --------------------------+
- *   null keys    a few rows -----------------------------> written -------------------------------------+--> scaled up
- *   heavy keys   random rows of some --> Selectivity --+-> pairs that pass, rows left alone ------------+
- *                                                      +-> Blocks around such pairs --> bytes of a pair +
+ *   rare keys        all rows of a few keys -------------> joined and written ---------------------+
+ *   null keys        a few rows -------------------------> written --------------------------------+--> scaled up
+ *   frequent keys    random rows --> Selectivity --+-----> pairs that pass, unpaired rows ---------+
+ *                                                  +-----> TileSamples --> the bytes of a pair ----+
  * </pre>
  */
 public final class ResultSizeEstimator {
     private static final int LIGHT_ROWS = 1 << 16;
     private static final int HEAVY_ROWS = 1 << 15;
 
-    /** The driver gets no more from one scan, however much wider the rows are than was thought. */
+    /** The most bytes that the driver gets from one scan, however much wider the rows are than expected. */
     private static final long SCAN_BYTES = 256 << 20;
 
     private final Planner planner;
@@ -61,7 +61,7 @@ public final class ResultSizeEstimator {
                 spec, new KeyIndex(heavy.stream().mapToLong(KeyCount::hash).toArray()), stages);
     }
 
-    /** A generous guess at a product's bytes, which tells whether weighing is worth its time. */
+    /** Returns a generous guess at a product's bytes, which tells whether an estimate is worth its time. */
     public static double roughBytes(KeyCount key, Both<Double> rowBytes, int maxSideRows) {
         long shorterSide = Math.min(maxSideRows, Math.min(key.leftRows(), key.rightRows()));
         return FrequentKey.isProduct(key)
@@ -90,7 +90,7 @@ public final class ResultSizeEstimator {
         return estimate.prediction();
     }
 
-    /** Each key gets blocks in proportion to its pairs, and at least one if it has any. */
+    /** Gives each key tile samples in proportion to its pairs, and at least one if it has any. */
     private Map<Measured, List<TileSample>> tileSamplesOf(List<Measured> keys) {
         double pairs = keys.stream()
                 .mapToDouble(key -> key.storedPairs(spec) / key.key().chance())
@@ -129,7 +129,10 @@ public final class ResultSizeEstimator {
                 .iterator();
     }
 
-    /** Light keys must be the same on both sides, so both have one rate. */
+    /**
+     * Requests a sample of the rows outside the frequent keys. Both sides have one rate, because they must take the
+     * same rare keys.
+     */
     private Both<SampleRequest> ofRest(SampleRequest.Rows rows) {
         Both<Double> rates = Both.of(side -> fitting(side, LIGHT_ROWS)
                 / Math.max(

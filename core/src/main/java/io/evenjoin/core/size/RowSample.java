@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * A random sample of rows, packed. A row is in it if the hash of its id, as a fraction, is below the rate. So a sample
- * that grows too large can lower its rate and stay random, and samples of different tasks can be merged.
+ * A random sample of rows, serialised. A row is in it if the hash of its id, as a fraction, is below the rate. So a
+ * sample that grows too large can lower its rate and stay random, and samples of different tasks can be merged.
  *
  * @param ids each row's position in its table; or its key's hash, where a key's rows are taken all or none
  */
@@ -26,7 +26,7 @@ public record RowSample(List<ColumnType> columnTypes, double rate, long[] ids, b
         return (double) (Key.mix(id + 1) >>> 11) * 0x1p-53 < rate;
     }
 
-    /** The rows of all parts in order, at this rate or at the lowest of theirs. */
+    /** Merges samples in order, at this rate or at the lowest of theirs. */
     static RowSample merge(List<ColumnType> columnTypes, double most, List<RowSample> parts) {
         double rate = parts.stream().mapToDouble(RowSample::rate).reduce(most, Math::min);
         BatchBuilder rows = new BatchBuilder(columnTypes, 0);
@@ -47,7 +47,7 @@ public record RowSample(List<ColumnType> columnTypes, double rate, long[] ids, b
         return ids.length;
     }
 
-    /** How many rows it was drawn from, about. */
+    /** Estimates how many rows the sample was drawn from. */
     double allRows() {
         return ids.length == 0 ? 0 : ids.length / rate;
     }
@@ -70,7 +70,7 @@ public record RowSample(List<ColumnType> columnTypes, double rate, long[] ids, b
         return most >= rate ? this : merge(columnTypes, most, List.of(this));
     }
 
-    /** With about so many rows at most. */
+    /** Thins the sample to about this many rows at most. */
     RowSample within(int most) {
         return rows() <= most ? this : atRate(rate * most / rows());
     }

@@ -18,17 +18,17 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Takes the rows of some draws from a scan task.
+ * Takes the requested samples from the rows of one scan task.
  *
- * @param heavyKeys those that are not light
- * @param maxBytes what one task may take. Beyond it, the largest sample halves its rate.
+ * @param heavyKeys the frequent keys; all others are rare
+ * @param maxBytes the most that one task may take; beyond it, the largest sample halves its rate
  */
 public record RowSampler(JoinSpec spec, KeyIndex heavyKeys, List<SampleRequest> requests, long maxBytes)
         implements Serializable {
     /** A row's position in its table is its task's number, followed by so many bits for the rows before it there. */
     private static final int ROW_BITS = 40;
 
-    /** Reads no further than it has to. */
+    /** Returns the task's samples. It reads no more batches than it has to. */
     public Map<SampleRequest, RowSample> take(int task, Side side, Iterator<Batch> batches) {
         long position = (long) task << ROW_BITS;
         long end = position + (1L << ROW_BITS);
@@ -88,7 +88,7 @@ public record RowSampler(JoinSpec spec, KeyIndex heavyKeys, List<SampleRequest> 
         return spec.band().bounds().get(0).values(side, batch);
     }
 
-    /** One draw's rows so far. */
+    /** The rows taken for one request so far. */
     private static final class Sample {
         private final JoinSpec spec;
         private final SampleRequest request;

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** The rows that a prediction has drawn from the tables, on the driver. */
+/** Collects the scan tasks' samples on the driver, and merges them. */
 final class SampleCollector {
-    /** What one side of a sample should take in memory. It is thinned if it takes more than twice that. */
+    /** The intended size of one side of a sample. It is thinned if it takes more than twice that. */
     static final long SIDE_BYTES = 8 << 20;
 
     private final JoinSpec spec;
@@ -25,7 +25,7 @@ final class SampleCollector {
         this.stages = stages;
     }
 
-    /** Scans both tables. */
+    /** Scans both tables for the requested samples. */
     void take(String stage, Stream<Both<SampleRequest>> wanted, long taskBytes) {
         List<SampleRequest> requests = wanted.flatMap(both -> Stream.of(both.left(), both.right()))
                 .distinct()

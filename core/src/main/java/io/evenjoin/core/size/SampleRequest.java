@@ -4,17 +4,17 @@ import io.evenjoin.core.batch.Side;
 import java.io.Serializable;
 
 /**
- * Some rows of one side that are wanted for a sample.
+ * Says which rows of one side to sample.
  *
- * @param hash the key's, if the rows are those of one key
- * @param rate the chance of each such row, or for light keys of each key, to be taken
- * @param from with {@code to}, the inclusive range of places that one key's rows must lie in
+ * @param hash the key's hash, if the rows are those of one key
+ * @param rate the probability that each such row, or each rare key, is taken
+ * @param from with {@code to}, the inclusive range of positions or band values that one key's rows must lie in
  */
 public record SampleRequest(Rows rows, long hash, Side side, double rate, long from, long to) implements Serializable {
     public enum Rows {
-        /** A row's place is its position in the table. */
+        /** Rows of one key, in a range of positions in the table. */
         OF_KEY,
-        /** A row's place is its value in the band's first bound. */
+        /** Rows of one key, in a range of values in the band's first bound. */
         OF_KEY_ALONG_BAND,
         OF_LIGHT_KEYS,
         UNMATCHABLE

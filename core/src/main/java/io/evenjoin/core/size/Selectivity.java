@@ -18,9 +18,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * What a join's condition leaves of one key, from all pairs of a random sample of each side's rows.
+ * How many of one key's pairs and rows pass the join's condition, estimated from all pairs of a random sample of each
+ * side.
  *
- * @param leastPairs a bound that fails with a chance of one in a billion
+ * @param leastPairs a lower bound that fails with a probability of one in a billion
  * @param matchedRows the rows that have a partner
  * @param examples the ids of some random pairs that pass
  */
@@ -34,7 +35,10 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
     private static final long ENOUGH_PAIRS = 100_000;
     private static final long ENOUGH_TESTS = 1 << 24;
 
-    /** One in a billion, shared among three bounds for each of up to 32 keys and five sizes of a sample. */
+    /**
+     * The odds against a wrong bound: a billion to one, shared among three bounds for each of up to 32 keys and five
+     * sample sizes.
+     */
     private static final double LOG_OF_ODDS = Math.log(5e11);
 
     static Selectivity of(JoinSpec spec, PairFilter filter, KeyCount key, Both<RowSample> sample) {
@@ -78,7 +82,7 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
             partners = sample.map(side -> new int[side.rows()]);
         }
 
-        /** As an inner join, since a semi join would stop at a row's first partner. */
+        /** Counts the pairs as an inner join, because a semi join would stop at a row's first partner. */
         void count(JoinSpec spec, PairFilter filter) {
             PairFilter counting = candidates -> {
                 tested += candidates.count();
@@ -118,8 +122,9 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
         }
 
         /**
-         * The share that passes is a two-sample U-statistic. By Hoeffding (1963, section 5b), it is at least as
-         * concentrated as the mean of as many independent pairs as the smaller sample has rows.
+         * Returns a lower bound on the pairs. The fraction that passes is a two-sample U-statistic. By Hoeffding (1963,
+         * section 5b), it is at least as concentrated as the mean of as many independent pairs as the smaller sample
+         * has rows.
          */
         private double leastPairs() {
             Both<Double> draws = sample.map(side -> side.rate() == 1 ? Double.POSITIVE_INFINITY : side.rows());
@@ -136,8 +141,8 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
         }
 
         /**
-         * A row may have partners only outside the other side's sample. How many do is estimated from the rows that
-         * found just one or two (Chao and Lin, 2012).
+         * Estimates the matched rows. A row may have partners only outside the other side's sample; how many do is
+         * estimated from the rows that found just one or two (Chao and Lin, 2012).
          */
         private double matchedRows(Side side) {
             int[] found = partners.on(side);

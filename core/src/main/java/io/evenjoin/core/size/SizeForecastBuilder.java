@@ -9,11 +9,14 @@ import java.math.BigInteger;
 import java.util.List;
 
 /**
- * Adds up what the samples show. In the likely size a sampled key stands for others like it. Under a condition, the least
- * size counts only the keys that were tested.
+ * Adds up the samples' results to a {@link SizeForecast}. In the estimate, a sampled key stands for others like it.
+ * Under a condition, the lower bound counts only the keys that were tested.
  */
 final class SizeForecastBuilder {
-    /** The cheapest of the blocks is hardly ever above the median, and half of all blocks cost at least the median. */
+    /**
+     * The part of the pairs that is sure to cost the lowest sampled rate. That rate is hardly ever above the median,
+     * and half of all tiles cost at least the median.
+     */
     private static final double CERTAIN_SHARE = 0.5;
 
     private final JoinSpec spec;
@@ -23,7 +26,9 @@ final class SizeForecastBuilder {
     private double productPairs;
     private double leastRate = Double.POSITIVE_INFINITY;
 
-    /** @param rest the result of the light keys and the null keys */
+    /**
+     * @param rest the result of the rare keys and the null keys
+     */
     SizeForecastBuilder(JoinSpec spec, Forecast forecast, List<KeyCount> heavyKeys, StoredSize rest) {
         this.spec = spec;
         this.forecast = forecast;
@@ -36,7 +41,7 @@ final class SizeForecastBuilder {
     }
 
     void add(Measured key, List<TileSample.Rates> tileSamples) {
-        // If a pair is too rare to show in a block, its rows have hardly any other partner.
+        // If no pair passes in any tile sample, the rows of a pair have hardly any other partner.
         double rate = tileSamples.stream()
                 .mapToDouble(TileSample.Rates::likely)
                 .filter(each -> each > 0)

@@ -17,32 +17,37 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * A likeness of one of a key's tiles: the rows that lie around one pair that passes. A thin sample cannot be weighed in
- * its place, since a row costs less the more partners it has and the more it is like its neighbours.
+ * A sample that resembles one of a key's tiles: all the rows that lie around one pair that passes. A sparse sample
+ * cannot show the bytes of a pair, because a row costs less the more partners it has and the more it is like its
+ * neighbours.
  *
  * <pre>
- *   the key's rows, by position or along the band    ..x....x...x..[..x...X....x..]..x....x..
- *   x: in the sample     X: a row of the pair                       the block's rows, all of them
+ *   the key's rows, by position or along the band       ..x....x...x..[..x...X....x..]..x....x..
+ *   x: in the key's sample     X: a row of the pair                    the tile sample
  * </pre>
  *
- * @param tileRows on each side of the planned tile, of which the block may have only some
+ * @param tileRows the rows on each side of the planned tile, of which the sample may have only some
  */
 record TileSample(Both<SampleRequest> requests, Both<Integer> rows, Both<Double> tileRows, double taskPairs)
         implements Serializable {
     private static final int MAX_LISTED_ROWS = 1 << 16;
     private static final int SUB_PARTITIONS = 8;
 
-    /** The least rate must hold even if the real tiles turn out so many times smaller on each side. */
+    /** The lower bound must hold even if the real tiles turn out smaller on each side by these factors. */
     private static final int[] SHRINKS = {2, 4, 16, 64};
 
     /**
-     * The bytes of a pair.
+     * The stored bytes of a pair.
      *
-     * @param least in the most favourable tile and row group
+     * @param least the bytes in the most favourable tile and row group
      */
     record Rates(double likely, double least) implements Serializable {}
 
-    /** @param pairs those of the key that pass */
+    /**
+     * Chooses the tile samples of one key.
+     *
+     * @param pairs the key's pairs that pass the condition
+     */
     record Factory(Planner planner, TaskLimits limits, int maxSideRows, KeyCount key, double pairs) {
         TileSample around(Both<Long> example, Both<RowSample> sample) {
             Both<Double> tileRows = planner.tileRows(key, pairs, limits);
@@ -84,7 +89,7 @@ record TileSample(Both<SampleRequest> requests, Both<Integer> rows, Both<Double>
         }
     }
 
-    /** Both are zero if no pair of the block passes. */
+    /** Estimates the bytes of a pair by writing the sample. Both rates are zero if none of its pairs passes. */
     Rates estimate(TrialJoin trialJoin, PairFilter filter, Both<RowSample> taken) {
         if (!trialJoin.spec().conditional()) {
             StoredSize likely = trialJoin.tileSample(
@@ -99,8 +104,9 @@ record TileSample(Both<SampleRequest> requests, Both<Integer> rows, Both<Double>
     }
 
     /**
-     * Listed pairs repeat the rows of one side, and cost up to twenty times less once those are few enough for the writer
-     * to see the repeats. A band's tiles are made by halving, so their size is known only within a factor of two.
+     * Estimates the bytes of listed pairs. They repeat the rows of one side, and cost up to twenty times less once
+     * those are few enough for the writer to see the repeats. A band's tiles are made by halving, so their size is
+     * known only within a factor of two.
      */
     private Rates estimateListed(TrialJoin trialJoin, PairFilter filter, Both<RowSample> taken) {
         JoinSpec spec = trialJoin.spec();
@@ -115,12 +121,15 @@ record TileSample(Both<SampleRequest> requests, Both<Integer> rows, Both<Double>
                         .bytesPerRow())
                 .filter(each -> each > 0)
                 .reduce(whole, Math::min);
-        // In a tile larger than was drawn, the rows that are not repeated count for less.
+        // In a tile larger than the sample, the rows that are not repeated count for less.
         Both<Double> drawn = Both.of(side -> Math.min(1, taken.on(side).rows() / tileRows.on(side)));
         return new Rates(half > 0 ? Math.sqrt(whole * half) : whole, least * Math.min(drawn.left(), drawn.right()));
     }
 
-    /** The middle rows. Under a band they come as after a cut by range: lane by lane, and in the table's order within each. */
+    /**
+     * Returns the middle rows. Under a band they are ordered as after range partitioning: by sub-partition, and in the
+     * table's order within each.
+     */
     private static Both<Batch> part(JoinSpec spec, Both<RowSample> taken, int shrink, int subPartitions) {
         return Both.of(side -> {
             Batch all = taken.on(side).batch();

@@ -17,12 +17,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Joins sampled rows with the real kernel, and weighs what comes out. */
+/** Joins sampled rows with the real kernel, and measures the stored size of the output. */
 record TrialJoin(JoinSpec spec, TileSizeEstimator estimator) implements Serializable {
-    /** Where hardly any pair passes, a block is given up after so many. */
+    /** A tile sample in which hardly any pair passes is abandoned after this many candidates. */
     private static final long MAX_TESTED_PAIRS = 1 << 26;
 
-    /** The whole result of some keys, from all their rows. */
+    /** Returns the size of the whole result of some keys, from all their rows. */
     StoredSize whole(PairFilter filter, Both<Batch> batches) {
         Both<BitSet> matched = Both.of(side -> new BitSet());
         OutputBatches pairs = BatchJoin.pairs(spec, filter, batches, matched);
@@ -40,14 +40,14 @@ record TrialJoin(JoinSpec spec, TileSizeEstimator estimator) implements Serializ
         return size;
     }
 
-    /** The bytes of a row that is written once, without a partner. */
+    /** Returns the stored bytes of a row that is written once, without a partner. */
     double unpairedRowBytes(Side side, Batch batch) {
         return estimator
                 .estimate(unpaired(side, batch, IntStream.range(0, batch.rows())), 0)
                 .bytesPerRow();
     }
 
-    /** The first pairs of a block of one key. */
+    /** Returns the size of the first row group of a tile sample's pairs. */
     StoredSize tileSample(PairFilter filter, Both<Batch> batches, double taskRows) {
         long[] tested = {0};
         // The kernel returns only with pairs that pass, so at the limit some are let through, and dropped.

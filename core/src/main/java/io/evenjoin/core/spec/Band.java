@@ -15,12 +15,16 @@ import java.util.List;
  *                                           second bound:  left.click  &lt;= right.(shown + 2)
  * </pre>
  *
- * Rows are sorted and cut by their value in the first bound. A second bound, if any, points the other way.
+ * Rows are sorted and range-partitioned by their value in the first bound. A second bound, if any, points the other
+ * way.
  */
 public record Band(List<Bound> bounds) implements Serializable {
     public static final Band NONE = new Band(List.of());
 
-    /** The lesser side's column is at most, or if strict below, the other's. Both are longs that are never null. */
+    /**
+     * One inequality: the lesser side's column is at most the other's, or below it if strict. Both are longs that are
+     * never null.
+     */
     public record Bound(Side lesser, Both<Integer> columns, boolean strict) implements Serializable {
         public long[] values(Side side, Batch batch) {
             return ((LongColumn) batch.column(columns.on(side))).values();

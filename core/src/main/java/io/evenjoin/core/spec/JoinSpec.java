@@ -10,10 +10,10 @@ import java.io.Serializable;
 import java.util.List;
 
 /**
- * A join, with SQL's types and expressions taken out.
+ * Everything that core knows of a join. It has no SQL types or expressions.
  *
  * @param filtered whether pairs must also pass a condition that only the caller can evaluate
- * @param hash drawn at random for each job, so that nobody can choose keys that travel together
+ * @param hash the job's hash function, seeded at random so that nobody can choose keys that share a bucket
  */
 public record JoinSpec(
         JoinType type,
@@ -25,7 +25,7 @@ public record JoinSpec(
         Packing packing,
         KeyHash hash)
         implements Serializable {
-    /** Gives each row its routing hash, which decides where it goes and names its key in profiles and plans. */
+    /** Computes each row's routing hash, which decides its partition and identifies its key in profiles and plans. */
     public void hashKeys(Side side, Batch batch, long[] hashes) {
         hash.hash(keys.on(side), batch, hashes);
     }
@@ -39,7 +39,7 @@ public record JoinSpec(
         return filtered || band.exists();
     }
 
-    /** A semi or anti join on keys alone asks only whether a key exists on the right. */
+    /** Whether it only matters if a key exists on the right, as in a semi or anti join without a condition. */
     public boolean asksOnlyExistence() {
         return !type.emitsPairs() && !conditional();
     }
@@ -49,14 +49,14 @@ public record JoinSpec(
         return type.emitsPairs() || filtered;
     }
 
-    /** Whether a product of this size is stored as its chunks. Only one whose every pair matches can be. */
+    /** Whether a product of this size is packed, that is, output as its two sides. All its pairs must match. */
     public boolean packs(long leftRows, long rightRows) {
         return type.emitsPairs() && !conditional() && packing.pays(leftRows, rightRows);
     }
 
     /**
-     * How many pairs must be looked at, for a key with these counts; or, if it is packed, how many rows stored. Under a
-     * band, counts say nothing of that.
+     * Returns the candidate pairs of a key with these counts or, if it is packed, its stored rows. Under a band it
+     * returns zero, because counts say nothing of the pairs.
      */
     public double pairs(long leftRows, long rightRows) {
         if (packs(leftRows, rightRows)) {

@@ -2,7 +2,14 @@ package io.evenjoin.core.spec;
 
 import io.evenjoin.core.batch.Side;
 
-/** A join type is two questions: does it emit the matching pairs, and which rows does it emit alone? */
+/**
+ * The join types. The planner and the kernels never test for a particular one. They ask two questions: does it emit the
+ * matching pairs, and which rows of each side does it emit unpaired, that is once and beside padding?
+ *
+ * <p>To add a type, add a constant with its answers here. A type that emits no pairs must take its rows from the left
+ * side. Then map Spark's type to it in {@code EvenJoinNode}, add it to the command line's {@code JoinKind}, and give
+ * its definition in the simulation's {@code Job.trueResult}: {@code ExactnessTest} tries every constant.
+ */
 public enum JoinType {
     INNER(Unpaired.NONE, Unpaired.NONE),
     LEFT(Unpaired.UNMATCHED, Unpaired.NONE),
@@ -11,7 +18,7 @@ public enum JoinType {
     SEMI(Unpaired.MATCHED, Unpaired.NONE),
     ANTI(Unpaired.UNMATCHED, Unpaired.NONE);
 
-    /** Which of a side's rows are emitted once, beside padding. */
+    /** Which of a side's rows are emitted once, without a partner. */
     public enum Unpaired {
         NONE,
         MATCHED,

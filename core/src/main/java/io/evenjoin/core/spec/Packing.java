@@ -5,7 +5,8 @@ import java.io.Serializable;
 /**
  * Which products leave the join as their two sides' rows, and not as their pairs.
  *
- * @param aggregated whether they are summed up rather than stored
+ * @param minPairs the pairs of the smallest such product, or a negative number for none
+ * @param aggregated whether they go to a partial aggregate, and not to a packed result
  */
 public record Packing(long minPairs, boolean aggregated) implements Serializable {
     public static final Packing NONE = new Packing(-1);
@@ -18,7 +19,7 @@ public record Packing(long minPairs, boolean aggregated) implements Serializable
         this(minPairs, false);
     }
 
-    /** Whether a product's chunks need never meet. */
+    /** Whether the result is packed, so that a product's chunks need never meet in one task. */
     public boolean storesChunks() {
         return exists() && !aggregated;
     }

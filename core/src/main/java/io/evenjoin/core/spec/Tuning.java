@@ -7,11 +7,11 @@ import java.io.Serializable;
  *
  * @param cores how many tasks the cluster runs at once
  * @param taskMemoryBytes what one task may ask of the memory manager
- * @param batchRows the most rows in a scanned batch, a shuffle block or a list of pairs
- * @param minTaskRows work is never cut smaller than this, and no smaller key is hot
- * @param maxFanOut the most lanes that one task deals a key's side into in one round
+ * @param batchRows the most rows in a scanned batch, a frame or a list of pairs
+ * @param minTaskRows work is never divided more finely than this, and no smaller key is hot
+ * @param maxFanOut the most sub-partitions that one mapper divides a key's side into in one round
  * @param sampleStride the profile looks at one row in this many
- * @param maxBuckets the most buckets of a round; one that then exceeds a task's memory splits itself, through the disk
+ * @param maxBuckets the most buckets of a round; one that then exceeds a task's memory is partitioned again on disk
  */
 public record Tuning(
         int cores,
@@ -34,12 +34,15 @@ public record Tuning(
         }
     }
 
-    /** With the usual limit on buckets. */
+    /** Uses the default limit on buckets. */
     public Tuning(int cores, long taskMemoryBytes, int batchRows, int minTaskRows, int maxFanOut, int sampleStride) {
         this(cores, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, usualMaxBuckets(cores));
     }
 
-    /** The shuffle has a block for every mapper and bucket, so buckets cannot grow in number as the input does. */
+    /**
+     * Returns the default limit on buckets. They cannot grow with the input, because the shuffle has a block for every
+     * mapper and bucket.
+     */
     public static int usualMaxBuckets(int cores) {
         return Math.max(4096, 4 * cores);
     }
@@ -49,7 +52,7 @@ public record Tuning(
         return batchRows * 160L;
     }
 
-    /** A smaller product is cheaper to list than to handle as a tile. */
+    /** The fewest pairs of a product that is output as a tile. A smaller one is cheaper to list. */
     public int minTilePairs() {
         return batchRows / 4;
     }

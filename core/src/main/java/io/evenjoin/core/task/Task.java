@@ -10,9 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Tiles that one worker joins one after another. */
+/** One task of a join stage: tiles that a worker joins one after another, and their expected cost. */
 public record Task(List<TilePlan> tiles, TaskCost cost) {
-    /** A parcel from another machine takes about a millisecond, however few rows it has. */
+    /** The most shuffle blocks in a merged task. A remote block takes about a millisecond, however few rows it has. */
     private static final int MAX_MERGED_BLOCKS = 1024;
 
     public static Task of(TilePlan tile, double pairs, List<String> locations) {
@@ -26,7 +26,7 @@ public record Task(List<TilePlan> tiles, TaskCost cost) {
                 new TaskCost(fetch.rows(), output.rows(), (double) fetch.bytes() + output.bytes(), locations));
     }
 
-    /** For a tile that may emit nothing of this. */
+    /** Returns a task whose output is a guess, so that only its input is certain. */
     public static Task ofGuessed(TilePlan tile, Volume output, List<String> locations) {
         TaskCost guess = of(tile, output, locations).cost();
         return new Task(
@@ -35,7 +35,7 @@ public record Task(List<TilePlan> tiles, TaskCost cost) {
                         guess.rows(), guess.pairs(), guess.bytes(), tile.fetch().volume(), locations));
     }
 
-    /** Merges light tasks that want the same worker, since each task costs a launch and a file. */
+    /** Merges small tasks that prefer the same workers, because each task costs a launch and a file. */
     public static List<Task> merge(List<Task> tasks, TaskLimits limits) {
         List<Task> result = new ArrayList<>();
         Map<List<String>, Task> open = new LinkedHashMap<>();

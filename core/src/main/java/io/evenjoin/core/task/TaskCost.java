@@ -8,15 +8,15 @@ import java.util.List;
  * What a task is expected to add to a worker's load.
  *
  * @param rows the rows that it reads
- * @param pairs the rows that it emits
- * @param bytes the size of both, or zero if nothing is known of it
- * @param certain the part of all that which is no guess
- * @param locations the workers or hosts that have its rows on their own disks
+ * @param pairs the rows that it emits, padded ones included
+ * @param bytes the size of its input and output, or zero if that is unknown
+ * @param certain the part of the load that is not a guess
+ * @param locations the workers or hosts that have its input on their own disks
  */
 public record TaskCost(long rows, double pairs, double bytes, Volume certain, List<String> locations) {
     private static final int PRODUCT_RATIO = 4;
 
-    /** Of a task that reads these rows, and emits none. */
+    /** The cost of a task that reads these rows and emits none. */
     public TaskCost(Fetch fetch, List<String> locations) {
         this(fetch.rows(), 0, (double) fetch.bytes(), locations);
     }
@@ -29,7 +29,7 @@ public record TaskCost(long rows, double pairs, double bytes, Volume certain, Li
         this(rows, pairs, 0, locations);
     }
 
-    /** Of both tasks, where this one would run. */
+    /** Returns the cost of both tasks together, with this one's locations. */
     TaskCost plus(TaskCost other) {
         return new TaskCost(
                 rows + other.rows, pairs + other.pairs, bytes + other.bytes, certain.plus(other.certain), locations);
@@ -43,7 +43,7 @@ public record TaskCost(long rows, double pairs, double bytes, Volume certain, Li
         return (double) rows + pairs;
     }
 
-    /** Whether its load is mostly pairs, which take far less time each than rows do. */
+    /** Whether the load is mostly pairs, each of which takes far less time than a row that is read. */
     public boolean isProduct() {
         return pairs > (double) PRODUCT_RATIO * (double) rows;
     }

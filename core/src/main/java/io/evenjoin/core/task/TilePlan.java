@@ -12,15 +12,18 @@ import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Some left rows and some right rows that one task joins in one go. */
+/**
+ * A unit of work: some shuffle blocks, and what to do with their rows. Besides the tile of a hot key, which gives it
+ * its name, it may be a bucket, rows to pad, or a chunk to store. {@code TileJoin} runs each of them.
+ */
 public sealed interface TilePlan extends Serializable {
     Fetch fetch();
 
     /**
-     * A bucket of the hash shuffle. It holds all the rows of its keys, so it pads them itself.
+     * A bucket of the hash shuffle. It has all the rows of its keys, so it pads them itself.
      *
-     * @param deferred keys that are passed on whatever their size, as when an earlier run is replayed
-     * @param joinedBelow likewise, it passes on all the keys from this {@link KeyOrder place} on
+     * @param deferred the hashes of keys to defer whatever their size, when an earlier run is replayed
+     * @param joinedBelow likewise, the {@link KeyOrder rank} from which all keys are deferred
      */
     record Bucket(Fetch fetch, Budget budget, List<Long> deferred, long joinedBelow) implements TilePlan {
         public Bucket(Fetch fetch, Budget budget) {
@@ -29,19 +32,23 @@ public sealed interface TilePlan extends Serializable {
     }
 
     /**
-     * How much a bucket may do. It passes the rest on to the next round.
+     * The limits on a bucket's work. What would exceed them is deferred to the next round.
      *
-     * @param keyPairs the pairs of one key that it may look at
+     * @param keyPairs the most candidate pairs of one key
+     * @param keyOutput the most output of one key
+     * @param output the most output of the whole bucket
      */
     record Budget(double keyPairs, Volume keyOutput, Volume output) implements Serializable {
         public static final Budget UNLIMITED = new Budget(Double.POSITIVE_INFINITY, Volume.UNLIMITED, Volume.UNLIMITED);
     }
 
     /**
-     * A left chunk and a right chunk of a hot key.
+     * A tile of a hot key: a left chunk and a right chunk.
      *
-     * @param shared whether a side's rows are in other tiles too; then this one reports their matches and pads nothing
-     * @param budget if it finds that it would emit more, it emits nothing and reports how much
+     * @param shared whether a side's rows are in other tiles too; if so, this tile reports their matches and does not
+     *     pad them
+     * @param share the part of the tile's pairs to join, usually all
+     * @param budget the most output; a tile that estimates more emits nothing and reports its estimate
      */
     record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, TileShare share, Volume budget) implements TilePlan {
         public Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared) {
@@ -54,16 +61,17 @@ public sealed interface TilePlan extends Serializable {
     }
 
     /**
-     * Rows of one side whose fate is known: those with null keys or no partners, and those whose tiles have all reported.
+     * Rows of one side to pad, whose matches are all known: they have null keys or no partners, or all their tiles have
+     * finished.
      *
-     * @param matched each parcel's rows that found a match
+     * @param matched the rows of each shuffle block that found a match
      */
     record Padding(Fetch fetch, Map<ShuffleBlock.Id, RoaringBitmap> matched) implements TilePlan {}
 
-    /** One chunk of a giant key, to be stored as it is. All its rows have partners. */
+    /** One chunk of a packed key, which is stored without being paired. All its rows have partners. */
     record Packed(Fetch fetch, long product) implements TilePlan {}
 
-    /** Whether this is the one owner of the padding of its rows on that side. */
+    /** Whether this tile alone decides the padding of its rows on that side. */
     default boolean owns(Side side) {
         return !(this instanceof Chunks chunks && chunks.shared().on(side));
     }

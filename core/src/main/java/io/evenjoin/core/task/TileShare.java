@@ -9,9 +9,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * One of several tasks' part of a tile's pairs. Each side's rows are dealt into stripes by their position, and a share pairs
- * each left stripe with one right stripe. So every row has an equal part of its partners in each share, and it does not
- * matter which rows make the output: a few wide ones, or a few that pass a condition with all the others.
+ * One task's part of a tile whose output is too large for one task. Each side's rows are assigned to stripes by their
+ * position, and a share pairs each left stripe with one right stripe, as in a Latin square. Every row thus has an equal
+ * part of its partners in each share. The output is even whichever rows make it: a few wide ones, or a few that pass a
+ * condition with all the others.
  *
  * <pre>
  *                 right stripe
@@ -24,13 +25,16 @@ import java.util.stream.LongStream;
 public record TileShare(int index, int count) implements Serializable {
     public static final TileShare WHOLE = new TileShare(0, 1);
 
-    /** Rows of the two sides meet in this share if they have the same. Each run of rows starts at another stripe. */
+    /**
+     * Returns a row's group in this share; a left and a right row meet here if their groups are equal. The stripes are
+     * rotated for each run of {@code count} rows, so that a periodic pattern in the rows cannot favour one.
+     */
     public int group(Side side, long position) {
         long first = Key.reduce(Key.mix(2 * (position / count) + side.ordinal()), count);
         return (int) ((first + position + side.of(index, 0)) % count);
     }
 
-    /** How many of the pairs of so many rows are in this share. */
+    /** Returns how many pairs are in this share, of a tile with so many rows on each side. */
     public long area(Both<Long> rows) {
         Both<long[]> sizes = Both.of(side -> groupSizes(side, rows.on(side)));
         return IntStream.range(0, count)

@@ -11,7 +11,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** An even sample of some parcels' rows along a band, indexed by bound. Each sampled row stands for as many rows. */
+/**
+ * A uniform sample of the band values in some shuffle blocks.
+ *
+ * @param values by bound, then by sampled row
+ * @param rowsEach how many rows each sampled row stands for
+ */
 record BandSample(Band band, Side side, long[][] values, double rowsEach) {
     static BandSample of(Band band, Side side, List<ShuffleBlock> blocks, int maxSize) {
         long rows = ShuffleCounts.total(blocks).rows();
@@ -39,8 +44,8 @@ record BandSample(Band band, Side side, long[][] values, double rowsEach) {
     }
 
     /**
-     * Values that divide this side into lanes of about equal load. A value with more than one lane's load repeats, and so
-     * gets several.
+     * Returns range boundaries that divide this side into sub-partitions of about equal load. A value with more than
+     * one sub-partition's load is repeated, and so gets several.
      */
     long[] cuts(BandSample other, TaskLimits limits, int subPartitionsPerTask, int maxSubPartitions) {
         double[] tasks = Arrays.stream(partners(other))
@@ -62,7 +67,9 @@ record BandSample(Band band, Side side, long[][] values, double rowsEach) {
         return Arrays.copyOf(cuts, made);
     }
 
-    /** For each sampled row, the other side's rows less those that fail either bound; few fail both. */
+    /**
+     * Estimates each sampled row's partners: the other side's rows, less those that fail either bound. Few fail both.
+     */
     private double[] partners(BandSample other) {
         int count = other.values[0].length;
         double[] partners = new double[values[0].length];

@@ -22,18 +22,23 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Lays out a hot key's tiles under a band, by halving: drop the parcels that cannot match the other side, and if the
- * rest is too heavy for a task, cut the larger side in two.
+ * Lays out one hot key's tiles under a band, by recursive halving: it drops the shuffle blocks that cannot match the
+ * other side, and if the rest is too large for a task, it divides the larger side in two.
  *
  * <pre>
- *            right, by time                  Parcels from unsorted files all span the whole day, and would give a full
- *           +---+                            grid. That is noticed early, and the key is cut by range in the next round.
- *    left,  | t | t                          Sorted files need no such round.
- *    by     +---+---+---+
- *    time       | t | t |   a burst of       A burst has several lanes of one value, and so becomes a small full grid.
- *               | t | t |   equal times
- *               +---+---+---+
+ *               right, by time
+ *             +---+
+ *    left,    | t |
+ *    by time  +---+---+---+
+ *                 | t | t |     A burst of equal times has several sub-partitions,
+ *                 | t | t |     and so becomes a small full grid.
+ *                 +---+---+---+
+ *                         | t |
+ *                         +---+
  * </pre>
+ *
+ * Blocks from sorted files give such a diagonal at once. Blocks from unsorted files all span the whole range, and would
+ * give a full grid; that is noticed early, and the key is range-partitioned in the next round.
  */
 final class BandTiler {
     private static final int SUB_PARTITIONS_PER_TASK = 8;
@@ -43,12 +48,14 @@ final class BandTiler {
     /** Tiles may read each row this many times, beyond what their pairs justify. */
     private static final int TOLERATED_COPIES = 3;
 
-    /** A square tile whose pairs all match reads two edges of rows. One that reads this many is too sparse to justify them. */
+    /**
+     * A square tile whose pairs all match reads twice its edge in rows. Tiles may read this many edges for their pairs.
+     */
     private static final int TOLERATED_EDGES = 8;
 
     private static final int TOLERATED_OVERLOAD = 2;
 
-    /** Cutting cannot separate long intervals, so from this round on the tiles are taken as they come. */
+    /** Range partitioning cannot separate long intervals, so from this round on any layout is accepted. */
     private static final int LAST_ROUND = 5;
 
     private final JoinSpec spec;
@@ -62,7 +69,7 @@ final class BandTiler {
 
     private record Tile(Both<List<ShuffleBlock>> blocks, double pairs) {}
 
-    /** For one key. */
+    /** X */
     BandTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts) {
         this.spec = spec;
         this.limits = limits;
@@ -70,7 +77,7 @@ final class BandTiler {
         band = spec.band();
     }
 
-    /** An estimate, from the parcels' samples. */
+    /** Estimates the pairs within the band, from the blocks' samples. */
     static double pairs(JoinSpec spec, Both<List<ShuffleBlock>> blocks) {
         if (!spec.visitsPairs() || blocks.left().isEmpty() || blocks.right().isEmpty()) {
             return 0;
@@ -80,7 +87,8 @@ final class BandTiler {
     }
 
     Tiling tile(KeyCount key, Both<List<ShuffleBlock>> unsorted) {
-        // Lanes by range are in order already, and within each the mappers' order lets a part be fetched in one span.
+        // Range sub-partitions are in order already. Within each, the mappers' order lets a part be fetched as one
+        // span.
         Both<List<ShuffleBlock>> blocks = counts.routes().cutsByRange(key.hash())
                 ? unsorted
                 : unsorted.map(each -> each.stream()
@@ -134,7 +142,7 @@ final class BandTiler {
         }
         Side larger = largerDivisibleSide(blocks);
         boolean indivisible = blocks.on(larger).size() == 1;
-        // Estimates are most of the planning's time, and rows that are too many by themselves need none.
+        // Estimating pairs takes most of the planning time, and is skipped if the rows alone are too many.
         if (indivisible || rows(blocks) <= limits.taskRows()) {
             double pairs = pairs(spec, blocks);
             double overload = Math.max((double) rows(blocks) / (double) limits.taskRows(), pairs / limits.taskPairs());
@@ -150,7 +158,9 @@ final class BandTiler {
         }
     }
 
-    /** The side's parcels whose best value in each bound passes against the other side's best. */
+    /**
+     * Returns the side's blocks that may match: in each bound, their best value passes against the other side's best.
+     */
     private List<ShuffleBlock> canMatch(Side side, Both<List<ShuffleBlock>> blocks) {
         List<ShuffleBlock> kept = new ArrayList<>(blocks.on(side));
         for (int i = 0; i < band.bounds().size(); i++) {

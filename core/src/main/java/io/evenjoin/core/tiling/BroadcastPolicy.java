@@ -5,18 +5,19 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import java.util.List;
 
 /**
- * Chooses the keys of a round whose hot side stays where it was read. Offer the heaviest first.
+ * Chooses which of a round's keys that are hot in one table are joined by broadcast, so that their hot side stays where
+ * it was read. Offer the heaviest keys first.
  *
  * <pre>
- *   broadcast        every holder asks the partners' few workers, once for each key, and waits for the answer
- *   narrow grid      a few tiles ask every holder, all at once
+ *   broadcast              every worker with hot rows fetches the partners, once for each key, and waits for them
+ *   partial replication    a few tiles fetch from every worker, all at once
  * </pre>
  *
- * The partners of many keys often lie on one worker, as in a sorted table of dimensions. It would answer keys x holders
- * requests while all others wait, so a round has only so many to give out.
+ * The partners of many keys often lie on one worker, as in a sorted dimension table. That worker would answer keys x
+ * workers requests while all the others wait, so a round's broadcast requests are limited.
  */
 public final class BroadcastPolicy {
-    /** A parcel from another machine takes about a millisecond, however few rows it has: as long as this many bytes. */
+    /** The fixed cost of fetching a remote shuffle block, about a millisecond, expressed in bytes. */
     private static final long BLOCK_BYTES = 64 << 10;
 
     private static final int MAX_REQUESTS = 2048;
@@ -28,7 +29,7 @@ public final class BroadcastPolicy {
         this.counts = counts;
     }
 
-    /** Whether to send the partners to each of the chunks in place, rather than both to the grid's tiles. */
+    /** Decides whether to send the partners to each chunk in place, rather than both sides to the grid's tiles. */
     boolean admit(List<ShuffleBlock> hot, List<ShuffleBlock> partners, Chunking inPlace, Chunking grid) {
         int moreCopies = inPlace.count() - grid.count();
         int otherWorkers = (int) hot.stream().map(counts::location).distinct().count() - 1;

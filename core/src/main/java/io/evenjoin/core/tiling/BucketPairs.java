@@ -6,16 +6,16 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
- * Tells from the buckets' sizes alone how many pairs they hold at least. A key adds its left and its right rows to the same
- * bucket, and other keys fall there by chance; so the two sides' sizes vary together by exactly the pairs. (The shuffle is
- * a sketch of Alon, Matias and Szegedy that we get for nothing.)
+ * Estimates a lower bound on the buckets' pairs from their row counts alone. A key adds its left and its right rows to
+ * the same bucket, and other keys fall there by chance, so the covariance of the two sides' counts measures the pairs.
+ * The shuffle is in effect an AMS sketch (Alon, Matias and Szegedy).
  *
  * <pre>
  *   pairs  =  the sum over the buckets of  (left - mean left) x (right - mean right)
  * </pre>
  *
- * Too high a figure would let buckets keep keys that overload them. So it takes off the noise, and believes only the
- * least of several groups of buckets, which a few giant keys cannot raise.
+ * An overestimate would let buckets keep keys that overload them. So the noise is subtracted, and only the lowest of
+ * several groups of buckets counts, which a few giant keys cannot raise.
  */
 final class BucketPairs {
     private static final int GROUPS = 4;
@@ -34,7 +34,7 @@ final class BucketPairs {
                                 .orElseThrow();
     }
 
-    /** The median term of that sum: about half the pairs of an ordinary bucket, whatever a few others hold. */
+    /** Returns the median term of the sum: about half the pairs of an ordinary bucket, whatever a few others hold. */
     static double median(List<Both<Long>> rowsByBucket) {
         Both<Double> usual = Both.of(side -> median(rowsByBucket.stream().mapToDouble(rows -> rows.on(side))));
         return median(rowsByBucket.stream()

@@ -14,22 +14,28 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Makes a task of each bucket that has rows, with a budget for its output. A bucket whose input alone is too heavy is not
- * joined: the next round hashes its keys anew.
+ * Makes a task of each non-empty bucket, with a budget for its output. A bucket whose input alone is too large gets no
+ * task: the next round hashes its keys again.
  */
 public final class BucketTasks {
-    /** Half a core's share. */
+    /** A bucket may have the input and the load of this many tasks, which is half of a core's. */
     private static final int MAX_TASKS = 4;
 
-    /** Where a core has only a few buckets, an ordinary one must still pass. In times the mean bucket. */
+    /**
+     * The least limits on input and output, as multiples of the mean bucket. An ordinary bucket must pass even if a
+     * core has only a few.
+     */
     private static final int MIN_INPUT = 3;
 
     private static final int MIN_OUTPUT = 6;
 
-    /** Even buckets emit about twice {@link BucketPairs#median} each, and the median of a few is rough. */
+    /**
+     * The least limit on output, as a multiple of {@link BucketPairs#median}. Even buckets emit about twice that, and
+     * the median of a few is rough.
+     */
     private static final int MEDIANS = 16;
 
-    /** From these rounds on a bucket is taken as it comes, which bounds the rounds. */
+    /** From these rounds on, a bucket's output and then its input are unlimited, which bounds the number of rounds. */
     private static final int LAST_OUTPUT_ROUND = 3;
 
     private static final int LAST_INPUT_ROUND = 4;
@@ -58,7 +64,7 @@ public final class BucketTasks {
                 .toList();
     }
 
-    /** Those that have no task. */
+    /** Returns the buckets that get no task because their input is too large. */
     public List<Fetch> tooHeavy() {
         return all.stream().filter(this::isTooHeavy).toList();
     }
@@ -70,8 +76,8 @@ public final class BucketTasks {
 
     private Budget budget() {
         if (spec.packing().aggregated() || all.isEmpty()) {
-            // A fold's tasks may run again long after this round, and what a bucket passes on depends on its memory.
-            // A missed key costs a fold only its rows.
+            // An aggregating task may run again long after this round, and what it deferred would depend on its memory.
+            // It needs no budget, because a missed hot key costs it only that key's rows.
             return Budget.UNLIMITED;
         }
         List<Both<Long>> rows =
@@ -89,7 +95,7 @@ public final class BucketTasks {
                         : Volume.UNLIMITED);
     }
 
-    /** At the width that pairs have in the median bucket. */
+    /** Returns the volume of so many pairs, at the width that pairs have in the median bucket. */
     private Volume output(double pairs) {
         return new Volume(
                 pairs,

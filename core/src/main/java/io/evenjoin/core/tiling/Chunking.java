@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** One side of a key, with its parcels grouped into chunks. No chunk is empty. */
+/** One side of a hot key, with its shuffle blocks grouped into chunks. No chunk is empty. */
 public record Chunking(List<List<ShuffleBlock>> chunks) {
-    /** At most {@code count} chunks, as even in rows and in bytes as the parcels allow. */
+    /** Groups blocks into at most {@code count} chunks, as even in rows and in bytes as the blocks allow. */
     public static Chunking even(List<ShuffleBlock> blocks, long count) {
         Volume total = ShuffleCounts.total(blocks).volume();
         double weight = blocks.stream()
@@ -28,7 +28,7 @@ public record Chunking(List<List<ShuffleBlock>> chunks) {
         return new Chunking(List.copyOf(chunks.values()));
     }
 
-    /** Chunks of about this size or less, each of them on one worker's disk. */
+    /** Groups blocks into chunks of about this size or less, each of which lies on one worker's disk. */
     public static Chunking inPlace(List<ShuffleBlock> blocks, Volume most, ShuffleCounts counts) {
         List<List<ShuffleBlock>> chunks = new ArrayList<>();
         blocks.stream()
@@ -40,7 +40,10 @@ public record Chunking(List<List<ShuffleBlock>> chunks) {
         return new Chunking(chunks);
     }
 
-    /** Two parts of two or more parcels. It cuts between lanes where it can, since a whole lane is one fetch. */
+    /**
+     * Divides two or more blocks in two, between sub-partitions where it can, because a whole sub-partition is one
+     * fetch.
+     */
     static List<List<ShuffleBlock>> halves(List<ShuffleBlock> blocks) {
         double total = (double) ShuffleCounts.total(blocks).rows();
         int best = 1;

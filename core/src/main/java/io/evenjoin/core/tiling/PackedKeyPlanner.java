@@ -15,7 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Stores a giant key without making its tiles. Every left row pairs with every right row, so no two chunks need to meet.
+ * Plans the tasks that store a hot key of a packed result. Every left row pairs with every right row, so no two chunks
+ * need to meet, and no tile is made.
  *
  * <pre>
  *   as tiles         R1   R2   R3          packed     worker 1:  L1, R1      Each chunk is stored once, by the
@@ -26,7 +27,7 @@ import java.util.List;
 record PackedKeyPlanner(TaskLimits limits, ShuffleCounts counts) {
     Tiling pack(KeyCount key, KeyPath path, Both<List<ShuffleBlock>> blocks) {
         int round = counts.routes().round();
-        // No other key has this round and this slot.
+        // The round and the key's first partition identify the product uniquely.
         long product = (long) round << Integer.SIZE | blocks.left().get(0).id().partition();
         Both<Chunking> chunks = blocks.map(ofSide -> Chunking.inPlace(ofSide, limits.input(limits.taskRows()), counts));
         List<Task> tasks = new ArrayList<>();

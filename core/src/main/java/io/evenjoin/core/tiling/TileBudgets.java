@@ -14,21 +14,25 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Keeps a hot key's tile from emitting much more than a task's part of the load. A grid is sized by the pairs that it must
- * look at, and neither a condition nor wide rows are spread evenly over those.
+ * Keeps a hot key's tile from emitting much more than a task's part of the load. A grid is sized by candidate pairs,
+ * and its output can still be uneven because of a condition or of wide rows. A tile with too much output is divided
+ * into {@link TileShare shares}, each of which is a task.
  *
  * <pre>
- *   no condition    the counts give its output  -------------------------------+--&gt; too much: cut into shares
- *   a condition     it gets a budget --&gt; it finds more, and emits nothing  ----+
+ *   no condition    the counts give the output ------------------------------------> shares in the stage "join"
+ *   a condition     the tile gets a budget --> estimates more, and emits nothing --> shares in the stage "spread"
  * </pre>
  */
 public record TileBudgets(JoinSpec spec, TaskLimits limits) {
     private static final int TOLERATED_OVERLOAD = 2;
 
-    /** An estimate from the parcels' samples may be this much too low without costing a stage. */
+    /** An estimate from the blocks' samples may be too low by this factor without costing another stage. */
     private static final double TOLERATED_ERROR = 1.5;
 
-    /** The output that so many candidate pairs of these rows are sure to make, or under a band are estimated to. */
+    /**
+     * Returns the output that so many candidate pairs of these rows are certain to make, or under a band are estimated
+     * to.
+     */
     public static Volume expectedOutput(JoinSpec spec, Both<RowStats> rows, double pairs) {
         if (spec.filtered() || !spec.type().emitsPairs()) {
             return Volume.NONE;
@@ -36,13 +40,13 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
         return isPacked(spec, rows) ? rows.left().plus(rows.right()).volume() : RowStats.output(rows, pairs);
     }
 
-    /** The tasks that stand for one tile. */
+    /** Returns the tasks for a tile: one, with a budget if its output is uncertain, or else its shares. */
     public List<Task> plan(Chunks tile, TaskCost cost) {
         Volume expected = expectedOutput(spec, tile.fetch().expected(), cost.pairs());
         if (!spec.conditional() && !isPacked(spec, tile.fetch().expected())) {
             return toShares(tile, expected, cost.locations());
         }
-        // A fold's tasks may run again long after this round, so they must decide nothing.
+        // An aggregating task may run again long after this round, so it must not defer anything.
         boolean decides = spec.conditional() && !spec.packing().aggregated();
         Chunks planned = decides ? tile.withBudget(budget(cost, tile.fetch(), expected)) : tile;
         return List.of(
@@ -51,7 +55,10 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
                         : Task.of(planned, expected, cost.locations()));
     }
 
-    /** The tile, or its shares, now that its output is known. Each share fetches all of the tile. */
+    /**
+     * Returns the tasks for a tile whose output is known: the whole tile, or its shares. Each share fetches all the
+     * tile's rows.
+     */
     public List<Task> toShares(Chunks tile, Volume output, List<String> locations) {
         double overload = output.over(limits.taskLoad().atLeast(tile.fetch().volume()));
         if (overload <= TOLERATED_OVERLOAD) {
@@ -70,8 +77,9 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
     }
 
     /**
-     * The room beyond the expected grows with the tile, so that a worker with many small tiles has no more of it. A tile
-     * that is expected to be too heavy finds out by how much.
+     * Returns a tile's output budget. The margin above the expected output grows with the tile, so that many small
+     * tiles give a worker no more margin than one large tile. The cap makes a tile that is expected to be too heavy
+     * report by how much.
      */
     private Volume budget(TaskCost cost, Fetch fetch, Volume expected) {
         double part = Math.max((double) cost.rows() / (double) limits.taskRows(), cost.pairs() / limits.taskPairs());

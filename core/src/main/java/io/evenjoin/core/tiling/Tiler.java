@@ -24,23 +24,25 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Lays out a hot key's tiles from the exact counts of its parcels.
+ * Lays out a hot key's tiles from the exact counts of its shuffle blocks.
  *
  * <pre>
- *   hot in both: the tree join            hot in one: broadcast                  hot in one: a narrow grid
+ *   hot in both: the tree join     hot in one: broadcast              hot in one: partial replication
  *
- *            R1   R2                      worker 1:  its own L x all R            L1 x all R
- *      L1  | t1 | t2 |                    worker 2:  its own L x all R            L2 x all R
- *      L2  | t3 | t4 |                    worker 3:  its own L x all R
+ *            R1   R2               worker 1:  its own L x all R       L1 x all R
+ *      L1  | t1 | t2 |             worker 2:  its own L x all R       L2 x all R
+ *      L2  | t3 | t4 |             worker 3:  its own L x all R
  *
- *   Parcels too coarse for the grid       Only R travels, to every holder.       Both travel, to few workers.
- *   are cut again in the next round.      {@link BroadcastPolicy} chooses between these two.
+ *   Both sides are replicated.     Only R moves, to every worker.     Both move, to a few workers.
  * </pre>
+ *
+ * {@link BroadcastPolicy} chooses between the last two. A key whose blocks are too large for its grid is repartitioned
+ * in the next round. {@link BandTiler} takes the keys of a join with a band.
  */
 public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts) {
     private static final int TOLERATED_OVERLOAD = 2;
 
-    /** The key has rows on both sides. */
+    /** Decides what this round does with a hot key that has rows on both sides. */
     public Tiling tile(KeyCount key, Both<List<ShuffleBlock>> blocks) {
         TaskLimits ofKey = limits.forKey(ShuffleCounts.total(blocks.left())
                 .plus(ShuffleCounts.total(blocks.right()))
@@ -74,7 +76,7 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
         return tiling(key, path, chunks, Optional.empty());
     }
 
-    /** How many pairs a key's tiles will look at. */
+    /** Returns how many candidate pairs a key's tiles will examine. */
     public static double pairs(JoinSpec spec, KeyCount key, Both<List<ShuffleBlock>> blocks) {
         return spec.band().exists() ? BandTiler.pairs(spec, blocks) : spec.pairs(key.leftRows(), key.rightRows());
     }
@@ -108,7 +110,10 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
         return new Tiling.Tiles(report, shared, tiles, BigInteger.ZERO);
     }
 
-    /** A key that a bucket passed on lies on one worker, and need not travel again. */
+    /**
+     * Returns the location of a tile whose blocks all come from one mapper, as those of a key that a bucket deferred
+     * do. Such a tile need not move again.
+     */
     private List<String> onlyLocation(List<ShuffleBlock> left, List<ShuffleBlock> right) {
         int mapper = left.get(0).id().mapper();
         boolean together = Stream.concat(left.stream(), right.stream())
@@ -123,7 +128,10 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
                 || largest.left() + largest.right() > TOLERATED_OVERLOAD * Math.max(limits.taskRows(), idealRows);
     }
 
-    /** Each round shrinks the parcels towards the planner's size, so this is what ends the tree. */
+    /**
+     * Whether repartitioning would make the blocks smaller. Each round brings them closer to the planner's size, so
+     * this ends the tree.
+     */
     private boolean canBeCutFiner(KeyCount key, Grid grid, Both<List<ShuffleBlock>> blocks) {
         for (Side side : Side.values()) {
             long wanted = planner.blockRows(key, side, limits);

@@ -8,18 +8,21 @@ import java.util.List;
 
 /** What a round does with a hot key that has rows on both sides. */
 public sealed interface Tiling {
+    /** X */
     /**
+     * The key is joined now, in these tasks.
+     *
      * @param shared whether a side's padding must wait for the matches of all the tiles
      * @param prunedPairs the part of the key's product that is in no tile, because a band rules it out
      */
     record Tiles(HotKey key, Both<Boolean> shared, List<Task> tasks, BigInteger prunedPairs) implements Tiling {}
 
-    /** Its chunks are stored, and never paired. */
+    /** The key's chunks are stored, and never paired. */
     record Packed(HotKey key, List<Task> tasks) implements Tiling {}
 
-    /** Its parcels are too coarse: deal them into more lanes, by position. */
+    /** The key's shuffle blocks are too large: the next round divides them into more sub-partitions, by position. */
     record CutFiner() implements Tiling {}
 
-    /** Its parcels overlap along the band: sort them into lanes that end at these values. */
+    /** The key's shuffle blocks overlap along the band: the next round range-partitions them at these values. */
     record CutByRange(Both<long[]> cuts) implements Tiling {}
 }

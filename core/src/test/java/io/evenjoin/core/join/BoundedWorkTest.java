@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The loops that can run long without yielding a piece. */
+/** Checks that the loops which can run long without output are not quadratic, and stop when their task is killed. */
 @Timeout(value = 60, threadMode = SEPARATE_THREAD)
 class BoundedWorkTest {
     private static final int ROWS = 1_000_000;

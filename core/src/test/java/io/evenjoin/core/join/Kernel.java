@@ -23,7 +23,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Joins inside one task, of rows that have a key and an interval. */
+/** Fixtures for joins inside one task, of rows that have a key and an interval. */
 final class Kernel {
     static final Band OVERLAP = overlap(false);
 

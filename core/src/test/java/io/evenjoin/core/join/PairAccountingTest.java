@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Plants faults between the kernel and the count of its pieces. */
+/** Drops and doubles the kernel's output batches, and checks that {@link PairAccounting} notices. */
 class PairAccountingTest {
     /** One key is large enough for a tile, and the others are listed. */
     private static final Batch ROWS = Kernel.rows(300, row -> row < 40 ? 0 : row / 4, row -> row, row -> row + 9);

@@ -24,7 +24,7 @@ class GroupByHashTest {
         }
     }
 
-    /** Keys whose hash is taken get their numbers after the others of their batch. */
+    /** Keys whose hash collides get their ids after the others of their batch. */
     @Test
     void tellsApartRowsThatShareAHash() {
         GroupByHash groupByHash = new GroupByHash(COLUMN_TYPES, Keys.COLLIDING);

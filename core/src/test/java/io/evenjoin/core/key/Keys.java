@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /** Batches that have nothing but keys. */
 final class Keys {
-    /** Looks only at a key's last word. */
+    /** A hash function that looks only at a key's last word, so that keys collide. */
     static final KeyHash COLLIDING = new KeyHash(1, 0, 0);
 
     private Keys() {}

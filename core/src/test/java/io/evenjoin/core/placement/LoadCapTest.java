@@ -52,7 +52,7 @@ class LoadCapTest {
         return (cap, task) -> cap.admitsUrgently(task, liveWorkers, Set.copyOf(available));
     }
 
-    /** Of 80 equal tasks, 20 of which are its own. */
+    /** Returns how many of 80 equal tasks the fast worker takes over, beyond its own 20. */
     private static int tasksTakenOver(int coresPerWorker, BiFunction<LoadCap, Integer, Predicate<Worker>> rule) {
         LoadCap cap = equalTasks(80, coresPerWorker);
         int taken = 0;

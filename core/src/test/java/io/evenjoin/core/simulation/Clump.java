@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Some keys that are all alike. A hostile pair of tables is a few of these.
+ * Some keys with the same sizes and distributions. An adversarial pair of tables is a few of these.
  *
  * @param aimed whether the keys were chosen, knowing the seed, to share one bucket
  * @param burst the part of each key's rows that all have the same time
@@ -22,7 +22,7 @@ record Clump(int keys, Both<Rows> sides, boolean aimed, double burst, double cro
     private static final int MAX_KEYS = 40_000;
     private static final int MAX_BUCKETS = 1024;
 
-    /** Enough for every clump of a pair of tables to have its own. */
+    /** Keys that share a bucket: enough that no two key sets of a join have one in common. */
     private static final long[] AIMED_KEYS = LongStream.iterate(1, run -> run + 1)
             .flatMap(Clump::aimedKeysOf)
             .limit(MAX_KEYS)
@@ -35,12 +35,12 @@ record Clump(int keys, Both<Rows> sides, boolean aimed, double burst, double cro
         }
     }
 
-    /** Keys of narrow rows, whose times and places are all over. */
+    /** Returns keys with narrow rows, whose times and places are uniform. */
     static Clump plain(int keys, int leftRows, int rightRows) {
         return new Clump(keys, new Both<>(new Rows(leftRows, 0, 0), new Rows(rightRows, 0, 0)), false, 0, 0);
     }
 
-    /** From a few giant keys to many single rows, and small enough for a quick test. */
+    /** Draws anything from a few giant keys to many single rows, small enough for a quick test. */
     static Clump draw(Random random) {
         while (true) {
             int rows = logUniform(random, 8000);
@@ -61,7 +61,9 @@ record Clump(int keys, Both<Rows> sides, boolean aimed, double burst, double cro
         }
     }
 
-    /** @param firstKey how many keys the earlier clumps have */
+    /**
+     * @param firstKey how many keys the earlier key sets have
+     */
     void addTo(List<Row> table, Side side, int firstKey, Random random) {
         Rows rows = sides.on(side);
         for (int key = firstKey; key < firstKey + keys; key++) {

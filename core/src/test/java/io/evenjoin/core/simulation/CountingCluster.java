@@ -35,8 +35,9 @@ import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * One-core workers that move no row: mappers and tiles report the counts that they would have. The driver's side is all
- * real, so it can be tried at a size that no test could hold. Every row of a key that has partners finds one.
+ * A simulated cluster of one-core workers that moves no rows: mappers and tiles report the counts that they would have.
+ * The driver's side is all real, so it can be tried at a size that no test could hold. Every row of a key that has
+ * partners finds one.
  */
 final class CountingCluster implements Stages {
     private static final long MAX_MAPPER_ROWS = 16_000_000;

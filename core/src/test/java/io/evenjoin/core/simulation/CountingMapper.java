@@ -67,13 +67,16 @@ final class CountingMapper {
         }
     }
 
-    /** Whatever was read and not put in a slot counts as dropped. */
+    /** Returns the report. Rows that were read and not put in a partition count as dropped. */
     MapReport report(Both<Long> rowsRead) {
         Both<MapReport.Sent> sent = Both.of(side -> sent(side, rowsRead.on(side)));
         return new MapReport(mapper, (rowsRead.left() + rowsRead.right()) * ROW_BYTES, sent, hotKeyValues, Map.of());
     }
 
-    /** Each side's rows lie evenly between their extremes, and pair where those overlap. Only right rows have a width. */
+    /**
+     * Estimates a tile's pairs. Each side's rows lie evenly between their extremes, and pair where those overlap. Only
+     * right rows are intervals.
+     */
     static long pairsInWindow(List<ShuffleBlock> blocks) {
         double density = WINDOW;
         long start = 0;

@@ -18,10 +18,10 @@ class FullScaleTest {
     private static final Both<Long> PRODUCTION = new Both<>(40_000_000_000L, 12_000_000_000L);
     private static final Both<Long> TWO_BILLION = new Both<>(2_000_000_000L, 2_000_000_000L);
 
-    /** Of a plain hash shuffle's bytes. */
+    /** The most bytes sent, as a multiple of a plain hash shuffle's. */
     private static final double MAX_SENT = 1.5;
 
-    /** At a millisecond each. The buckets alone cost a worker up to 4,000. */
+    /** The most remote shuffle blocks of one worker, at a millisecond each. The buckets alone cost it up to 4,000. */
     private static final int MAX_BLOCKS = 15_000;
 
     /** The whole product of the 3% key is too large for any grid to keep both bounds. */
@@ -42,7 +42,10 @@ class FullScaleTest {
         assertCheapAndEven(run(workload, job(condition, 400), tables));
     }
 
-    /** Too rare for a sample and in every bucket; frequent with a few partners; so large that the tiles must grow. */
+    /**
+     * The keys are too rare for a sample and in every bucket; frequent with a few partners; so large that the tiles
+     * must grow.
+     */
     @ParameterizedTest
     @CsvSource({"30000, 3000, 3000", "2000, 300000, 100", "1, 2.5e7, 2.5e7"})
     void soItDoesWithEqualKeys(int keys, double leftRows, double rightRows) {

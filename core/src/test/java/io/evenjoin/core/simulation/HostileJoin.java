@@ -15,12 +15,12 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * A join whose tables are made to overload a worker. It is a few dozen times smaller than the promise is for, and the
- * least task is shrunk with it.
+ * A join whose tables are made to overload a worker. It is a few dozen times smaller than the load bound is promised
+ * for, and the smallest task is shrunk with it.
  *
- * @param firstSpeed that of the first worker, where the others have 1
+ * @param firstSpeed the speed of the first worker, where the others have 1
  * @param blind whether the profile misses every key, as it misses small ones in a table of billions
- * @param shuffled whether the clumps' rows are mixed, or lie one after another in the files
+ * @param shuffled whether the key sets' rows are mixed, or lie one after another in the files
  */
 record HostileJoin(
         int workers,
@@ -31,7 +31,7 @@ record HostileJoin(
         boolean blind,
         boolean shuffled,
         List<Clump> clumps) {
-    /** The promise is for 100,000 rows of load a worker, which is this many least tasks. */
+    /** The bound is promised for 100,000 rows of load a worker, which is this many of the smallest tasks. */
     private static final int LEAST_TASKS_PER_WORKER = 25;
 
     private static final int MAX_CLUMPS = 5;
@@ -43,7 +43,7 @@ record HostileJoin(
         }
     }
 
-    /** It starts from ordinary keys, so that there is enough load to share. */
+    /** Draws a join. It has some ordinary keys, so that there is enough load to distribute. */
     static HostileJoin draw(Random random) {
         return new HostileJoin(
                 pick(random, 3, 4, 8, 8, 16, 32),
@@ -61,7 +61,7 @@ record HostileJoin(
                 List.of(pick(random, Clump.plain(8000, 1, 1), Clump.plain(100, 80, 80)), Clump.draw(random)));
     }
 
-    /** With one clump more, or one replaced. */
+    /** Returns this join with one key set added or replaced. */
     HostileJoin mutated(Random random) {
         List<Clump> changed = new ArrayList<>(clumps);
         if (changed.size() == MAX_CLUMPS || random.nextBoolean()) {

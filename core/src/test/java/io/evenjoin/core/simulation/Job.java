@@ -56,7 +56,7 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
         return Profile.merge(parts);
     }
 
-    /** The result by SQL's definition, in two loops, sorted. */
+    /** Returns the sorted result by SQL's definition, from a nested loop. */
     long[] trueResult() {
         LongStream.Builder result = LongStream.builder();
         List<Row> rightRows = tables.right().rows();

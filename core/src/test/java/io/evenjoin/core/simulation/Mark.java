@@ -1,6 +1,9 @@
 package io.evenjoin.core.simulation;
 
-/** A way through the engine that a simulated job was seen to take. */
+/**
+ * A path through the engine that a simulated job was seen to take. {@link ExactnessTest} requires that its cases take
+ * all of them.
+ */
 enum Mark {
     HOT_IN_BOTH,
     BROADCAST,

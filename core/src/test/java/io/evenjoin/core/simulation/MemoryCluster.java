@@ -42,7 +42,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Runs the real mappers and kernels on simulated workers. Blocks arrive in any order, and mappers run again. */
+/** A simulated cluster that runs the real mappers and kernels. Frames arrive in any order, and mappers run again. */
 final class MemoryCluster implements Stages {
     private static final double PAIR_TIME = 0.01;
 
@@ -53,7 +53,7 @@ final class MemoryCluster implements Stages {
     private final Consumer<OutputBatch> result;
     private final RowAccounting accounting;
     private final Scheduler scheduler;
-    /** By round, then by slot. */
+    /** The frames of each shuffle, by round and then by partition. */
     private final List<Map<Integer, List<Frame>>> shuffles = new ArrayList<>();
 
     private final Set<Mark> marks = EnumSet.noneOf(Mark.class);
@@ -191,7 +191,10 @@ final class MemoryCluster implements Stages {
         }
     }
 
-    /** The plan rests on the first run's report, and the tiles get the blocks of the last run. */
+    /**
+     * Runs the mappers, some more than once. The plan rests on the first run's report, and the tiles get the last run's
+     * frames.
+     */
     private ShuffleCounts route(
             Routes routes, List<TaskCost> costs, BiFunction<Integer, TaskResources, List<Mapper.Input>> inputs) {
         ShuffleCounts counts = new ShuffleCounts(routes, costs.size());
@@ -228,7 +231,7 @@ final class MemoryCluster implements Stages {
         return frames.iterator();
     }
 
-    /** A memory manager grants what it happens to have. */
+    /** Grants a random part of the memory that was asked for, as Spark's memory manager may. */
     private TaskResources resources() {
         long bytes = job.tuning().taskMemoryBytes();
         return new TaskResources(

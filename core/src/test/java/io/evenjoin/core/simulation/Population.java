@@ -45,7 +45,10 @@ record Population(Both<Long> rows, List<KeyCount> keys) {
         return all;
     }
 
-    /** What the samplers would say. Each lists only the keys that it sampled twice, so the rarer are missed or underrated. */
+    /**
+     * Returns the profile that the samplers would make. Each lists only the keys that it sampled twice, so rarer ones
+     * are missed or underestimated.
+     */
     Profile profile(Both<Integer> mappers) {
         Random random = new Random(1);
         Both<Double> strides = Both.of(side -> (double) rows.on(side) / mappers.on(side) / SAMPLES_PER_MAPPER);
@@ -69,7 +72,7 @@ record Population(Both<Long> rows, List<KeyCount> keys) {
         }
     }
 
-    /** The heaviest of the keys {@code floor(pow(u, power) * count)}, with some more rows each on both sides. */
+    /** Adds the heaviest of the keys {@code floor(pow(u, power) * count)}, each with some more rows on both sides. */
     private void addFalling(double count, double power, double leftRows, double rightRows, int partners) {
         for (int key = 0; key < Math.min(count, 20_000); key++) {
             double share = Math.pow((key + 1) / count, 1 / power) - Math.pow(key / count, 1 / power);

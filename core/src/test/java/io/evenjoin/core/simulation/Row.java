@@ -34,7 +34,7 @@ record Row(Long key, long twin, int id, long time, long end, long place, int wid
             ColumnType.BYTES,
             ColumnType.LONG,
             ColumnType.BYTES);
-    /** Only adds a key's parts before it mixes them, so that keys can be made to collide. */
+    /** A hash function that only adds a key's parts before it mixes them, so that keys can be made to collide. */
     static final KeyHash HASH = new KeyHash(1, 1, 1L << 40);
 
     static final int ID = 3;
@@ -78,7 +78,7 @@ record Row(Long key, long twin, int id, long time, long end, long place, int wid
         return ((LongColumn) batch.column(column)).values()[position];
     }
 
-    /** The id at a position, once the payload beside it is seen to be that row's. */
+    /** Returns the id at a position, after checking that the payload beside it is that row's. */
     static int idAt(Batch batch, int position) {
         int id = (int) valueAt(batch, ID, position);
         BytesColumn column = (BytesColumn) batch.column(PAYLOAD);

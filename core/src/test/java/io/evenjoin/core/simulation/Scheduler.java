@@ -19,7 +19,10 @@ import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
-/** Spark's scheduler: a free core takes a waiting task that prefers its worker, or else one that the cap allows it. */
+/**
+ * Simulates Spark's scheduler: a free core takes a waiting task that prefers its worker, or else one that the load cap
+ * allows it.
+ */
 final class Scheduler {
     /** A worker that has declined this many tasks asks for no more. */
     private static final int OFFERS = 8;

@@ -13,7 +13,7 @@ final class Seeds {
 
     private Seeds() {}
 
-    /** The case's result; a failure says how to replay it. */
+    /** Returns the result of each case. A failure says how to replay it. */
     static <T> List<T> check(int cases, Function<Random, T> property) {
         Long only = Long.getLong("seed");
         return (only == null

@@ -19,7 +19,7 @@ enum Skew {
     FEW_KEYS,
     MOSTLY_NULL;
 
-    /** Any two, but often a key that is hot in one table only. */
+    /** Draws the skews of both sides, often with a key that is hot in one table only. */
     static Both<Skew> pair(Random random) {
         Both<Skew> any = Both.of(side -> Seeds.pick(random, values()));
         return Seeds.pick(

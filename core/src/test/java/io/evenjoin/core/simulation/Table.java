@@ -47,7 +47,9 @@ record Table(Recipe recipe, List<List<Row>> files) {
         return files.stream().flatMap(List::stream).toList();
     }
 
-    /** Cut as the scan cuts a table: no file has more than its share of both the rows and the bytes. */
+    /**
+     * Divides rows into files as the scan divides a table: none has more than its part of both the rows and the bytes.
+     */
     static Table evenlyCut(List<Row> rows, int count) {
         List<List<Row>> files =
                 Stream.<List<Row>>generate(ArrayList::new).limit(count).toList();
@@ -60,7 +62,7 @@ record Table(Recipe recipe, List<List<Row>> files) {
         return new Table(null, files);
     }
 
-    /** Roughly, as a file's footer would have it. */
+    /** Estimates the bytes of rows, as a file's footer would. */
     static double bytes(List<Row> rows) {
         return rows.stream().mapToDouble(row -> NARROW_ROW_BYTES + row.width()).sum();
     }

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Counts the parcels that cross the network. Each costs both of its ends about a millisecond. */
+/** Counts the shuffle blocks that cross the network. Each costs its sender and its receiver about a millisecond. */
 final class Traffic {
     private final Map<String, Integer> fetched = new HashMap<>();
     private final Map<String, Integer> served = new HashMap<>();
@@ -13,7 +13,9 @@ final class Traffic {
     private int mostInTask;
     private int mostSpans;
 
-    /** @param locations one for each parcel of the task */
+    /**
+     * @param locations the location of each of the task's blocks
+     */
     void add(String worker, int spans, List<String> locations) {
         List<String> others =
                 locations.stream().filter(each -> !each.equals(worker)).toList();
@@ -24,7 +26,7 @@ final class Traffic {
         mostSpans = Math.max(mostSpans, others.isEmpty() ? 0 : spans);
     }
 
-    /** The most parcels that any one worker fetched or served. */
+    /** Returns the most blocks that any one worker fetched or served. */
     int busiest() {
         return Math.max(Collections.max(fetched.values()), Collections.max(served.values()));
     }
