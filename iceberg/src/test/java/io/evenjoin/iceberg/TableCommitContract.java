@@ -12,6 +12,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.iceberg.write.TableOutput;
 import io.evenjoin.spark.write.WriteRequest;
@@ -236,7 +237,8 @@ abstract class TableCommitContract {
     }
 
     private static JoinReport emptyReport() {
-        return new JoinReport(new RowCounts(0, 0, 0, 0, 0, 0), List.of(), List.of(), List.of(), 1, 0, 0, 1, 0);
+        return new JoinReport(
+                new RowCounts(0, 0, 0, 0, 0, 0, PackedRowCounts.NONE), List.of(), List.of(), List.of(), 1, 0, 0, 1, 0);
     }
 
     private static JoinProgress at(String stage, Runnable event) {

@@ -20,15 +20,15 @@ final class Accumulator {
     private static final int LOW = 1;
     private static final int HIGH = 2;
 
-    private final AggregateCall total;
+    private final AggregateCall call;
     private long[] states = new long[WORDS];
 
-    Accumulator(AggregateCall total) {
-        this.total = total;
+    Accumulator(AggregateCall call) {
+        this.call = call;
     }
 
-    AggregateCall total() {
-        return total;
+    AggregateCall call() {
+        return call;
     }
 
     void makeRoom(int groups) {
@@ -39,8 +39,8 @@ final class Accumulator {
 
     /** Adds each row's value to its group, so many times over. */
     void add(Chunk rows, int[] groups, long times) {
-        Column column = rows.batch().column(total.column().index());
-        long[] values = total.kind() == AggregateCall.Kind.COUNT ? null : ((LongColumn) column).values();
+        Column column = rows.batch().column(call.column().index());
+        long[] values = call.kind() == AggregateCall.Kind.COUNT ? null : ((LongColumn) column).values();
         boolean[] nulls = column.nulls();
         int[] positions = rows.positions();
         for (int i = 0, from = rows.from(); i < groups.length; i++) {
@@ -52,8 +52,8 @@ final class Accumulator {
     }
 
     /** Aggregates all these rows into group 0 of a new accumulator. */
-    static Accumulator of(AggregateCall total, Chunk rows) {
-        Accumulator whole = new Accumulator(total);
+    static Accumulator of(AggregateCall call, Chunk rows) {
+        Accumulator whole = new Accumulator(call);
         whole.add(rows, new int[rows.rows()], 1);
         return whole;
     }
@@ -82,10 +82,10 @@ final class Accumulator {
     }
 
     private void add(int at, long value, long times) {
-        switch (total.kind()) {
+        switch (call.kind()) {
             case EXACT_SUM -> merge(at, times, value * times, Math.multiplyHigh(value, times));
             case REAL_SUM -> {
-                double real = total.real() ? longBitsToDouble(value) : (double) value;
+                double real = call.real() ? longBitsToDouble(value) : (double) value;
                 merge(at, times, doubleToRawLongBits(real * (double) times), 0);
             }
             default -> merge(at, times, value, 0);
@@ -96,7 +96,7 @@ final class Accumulator {
         long before = states[at + LOW];
         boolean isFirst = states[at + COUNT] == 0;
         states[at + COUNT] = Math.addExact(states[at + COUNT], count);
-        states[at + LOW] = switch (total.kind()) {
+        states[at + LOW] = switch (call.kind()) {
             case COUNT -> 0;
             case EXACT_SUM -> {
                 states[at + HIGH] += high + (Long.compareUnsigned(before + low, before) < 0 ? 1 : 0);
@@ -110,6 +110,6 @@ final class Accumulator {
 
     /** NaN is the greatest double, as in SQL. */
     private boolean isLess(long a, long b) {
-        return total.real() ? Double.compare(longBitsToDouble(a), longBitsToDouble(b)) < 0 : a < b;
+        return call.real() ? Double.compare(longBitsToDouble(a), longBitsToDouble(b)) < 0 : a < b;
     }
 }

@@ -20,8 +20,8 @@ import java.util.Map;
  */
 final class AggregateInputs {
     private final OutputBatches outputs;
-    private final Side narrow;
-    private final List<AggregateCall> narrowTotals;
+    private final Side collapsed;
+    private final List<AggregateCall> collapsedCalls;
     private final int batchRows;
     private Tile tile;
     private Map<AggregateCall, Accumulator> ofPartners;
@@ -35,13 +35,13 @@ final class AggregateInputs {
      * @param times how many pairs each stands for; in a tile, one row of the collapsed side stands for all of them
      * @param ofPartners in a tile, the aggregates of the collapsed side's chunk
      */
-    record Strip(Both<Chunk> rows, long times, Map<AggregateCall, Accumulator> ofPartners) {}
+    record Input(Both<Chunk> rows, long times, Map<AggregateCall, Accumulator> ofPartners) {}
 
     AggregateInputs(OutputBatches outputs, PartialAggregate aggregate, int batchRows) {
         this.outputs = outputs;
-        narrow = aggregate.narrow();
-        narrowTotals = aggregate.totals().stream()
-                .filter(total -> total.column().side() == narrow)
+        collapsed = aggregate.collapsed();
+        collapsedCalls = aggregate.calls().stream()
+                .filter(call -> call.column().side() == collapsed)
                 .distinct()
                 .toList();
         this.batchRows = batchRows;
@@ -53,8 +53,8 @@ final class AggregateInputs {
     }
 
     /** Returns the next input, or null at the end and after it. */
-    Strip next() {
-        if (tile == null || rowsDone == tile.chunk(narrow.other()).rows()) {
+    Input next() {
+        if (tile == null || rowsDone == tile.chunk(collapsed.other()).rows()) {
             tile = null;
             OutputBatch output = outputs.next();
             if (output == null) {
@@ -62,31 +62,31 @@ final class AggregateInputs {
             }
             pairsTaken += (output instanceof PackedTile packed ? packed.tile() : output).rows();
             if (output instanceof RowPairs pairs) {
-                return new Strip(
+                return new Input(
                         Both.of(side -> new Chunk(pairs.batch(side), pairs.positions(side), 0, pairs.count())),
                         1,
                         Map.of());
             }
             tile = output instanceof PackedTile packed ? packed.tile() : (Tile) output;
-            ofPartners = narrowTotals.stream()
-                    .collect(toMap(total -> total, total -> Accumulator.of(total, tile.chunk(narrow))));
+            ofPartners = collapsedCalls.stream()
+                    .collect(toMap(call -> call, call -> Accumulator.of(call, tile.chunk(collapsed))));
             rowsDone = 0;
         }
         return nextOfTile();
     }
 
-    private Strip nextOfTile() {
-        Chunk wide = tile.chunk(narrow.other());
-        Chunk partners = tile.chunk(narrow);
-        int from = wide.from() + rowsDone;
-        int rows = Math.min(batchRows, wide.to() - from);
+    private Input nextOfTile() {
+        Chunk other = tile.chunk(collapsed.other());
+        Chunk partners = tile.chunk(collapsed);
+        int from = other.from() + rowsDone;
+        int rows = Math.min(batchRows, other.to() - from);
         rowsDone += rows;
         int[] firstPartner = new int[rows];
         Arrays.fill(firstPartner, partners.positions()[partners.from()]);
-        return new Strip(
-                Both.of(side -> side == narrow
+        return new Input(
+                Both.of(side -> side == collapsed
                         ? new Chunk(partners.batch(), firstPartner, 0, rows)
-                        : new Chunk(wide.batch(), wide.positions(), from, from + rows)),
+                        : new Chunk(other.batch(), other.positions(), from, from + rows)),
                 partners.rows(),
                 ofPartners);
     }

@@ -1,6 +1,6 @@
 package io.evenjoin.core.aggregate;
 
-import io.evenjoin.core.aggregate.AggregateInputs.Strip;
+import io.evenjoin.core.aggregate.AggregateInputs.Input;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
@@ -25,7 +25,7 @@ final class GroupStates {
     private final PartialAggregate aggregate;
     private final Both<BatchBuilder> gathered;
     private final GroupByHash groupByHash;
-    private final List<Accumulator> totals;
+    private final List<Accumulator> accumulators;
     private long[] rows = new long[0];
 
     GroupStates(PartialAggregate aggregate, JoinSpec spec) {
@@ -38,25 +38,25 @@ final class GroupStates {
                 Stream.concat(grouping.left().stream(), grouping.right().stream())
                         .toList(),
                 spec.hash());
-        totals = aggregate.totals().stream().map(Accumulator::new).toList();
+        accumulators = aggregate.calls().stream().map(Accumulator::new).toList();
     }
 
-    void add(Strip strip) {
-        int[] groups = groupByHash.groupIds(groupingColumns(strip.rows()));
+    void add(Input input) {
+        int[] groups = groupByHash.groupIds(groupingColumns(input.rows()));
         if (rows.length < groupByHash.size()) {
             rows = Arrays.copyOf(rows, 2 * groupByHash.size());
         }
         for (int group : groups) {
-            rows[group] = Math.addExact(rows[group], strip.times());
+            rows[group] = Math.addExact(rows[group], input.times());
         }
-        for (Accumulator each : totals) {
-            AggregateCall total = each.total();
-            Side side = total.column().side();
+        for (Accumulator each : accumulators) {
+            AggregateCall call = each.call();
+            Side side = call.column().side();
             each.makeRoom(groupByHash.size());
-            if (strip.ofPartners().containsKey(total)) {
-                each.addToEach(groups, strip.ofPartners().get(total));
-            } else if (!isPadding(strip.rows().on(side))) {
-                each.add(strip.rows().on(side), groups, strip.times());
+            if (input.ofPartners().containsKey(call)) {
+                each.addToEach(groups, input.ofPartners().get(call));
+            } else if (!isPadding(input.rows().on(side))) {
+                each.add(input.rows().on(side), groups, input.times());
             }
         }
     }
@@ -68,13 +68,13 @@ final class GroupStates {
 
     long sizeBytes() {
         return groupByHash.keyBytes()
-                + groupByHash.size() * (BYTES_PER_GROUP + (long) totals.size() * Accumulator.WORDS * Long.BYTES);
+                + groupByHash.size() * (BYTES_PER_GROUP + (long) accumulators.size() * Accumulator.WORDS * Long.BYTES);
     }
 
     Batch build() {
         List<Column> columns = new ArrayList<>(groupByHash.keys().columns());
         columns.add(new LongColumn(rows, null));
-        totals.forEach(total -> columns.addAll(total.columns(groupByHash.size())));
+        accumulators.forEach(accumulator -> columns.addAll(accumulator.columns(groupByHash.size())));
         return new Batch(groupByHash.size(), columns);
     }
 

@@ -12,5 +12,5 @@ import java.util.List;
  * @param groups the grouping columns of each side, which are compared by their bits
  * @param collapsed a side whose grouping columns are the same for all rows of a key, so that they collapse into one
  */
-public record PartialAggregate(Both<List<Integer>> groups, List<AggregateCall> totals, Side narrow)
+public record PartialAggregate(Both<List<Integer>> groups, List<AggregateCall> calls, Side collapsed)
         implements Serializable {}

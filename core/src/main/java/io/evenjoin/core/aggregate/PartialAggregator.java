@@ -1,6 +1,6 @@
 package io.evenjoin.core.aggregate;
 
-import io.evenjoin.core.aggregate.AggregateInputs.Strip;
+import io.evenjoin.core.aggregate.AggregateInputs.Input;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.result.OutputBatches;
@@ -28,22 +28,22 @@ public final class PartialAggregator implements Iterator<Batch> {
 
     private final PartialAggregate aggregate;
     private final JoinSpec spec;
-    private final AggregateInputs strips;
+    private final AggregateInputs inputs;
     private final long maxBytes;
-    private Strip waiting;
+    private Input waiting;
     private long rowsAggregated;
 
     public PartialAggregator(PartialAggregate aggregate, JoinSpec spec, OutputBatches outputs, long memoryBytes) {
         this.aggregate = aggregate;
         this.spec = spec;
-        strips = new AggregateInputs(outputs, aggregate, spec.tuning().batchRows());
+        inputs = new AggregateInputs(outputs, aggregate, spec.tuning().batchRows());
         maxBytes = memoryBytes / MEMORY_PER_BYTE;
     }
 
     @Override
     public boolean hasNext() {
         if (waiting == null) {
-            waiting = strips.next();
+            waiting = inputs.next();
         }
         return waiting != null;
     }
@@ -60,7 +60,7 @@ public final class PartialAggregator implements Iterator<Batch> {
         } while (groups.sizeBytes() < maxBytes && hasNext());
         rowsAggregated += groups.rows();
         if (!hasNext()) {
-            CountCheck.require(strips.pairsTaken() - rowsAggregated, "rows of the join are in no group");
+            CountCheck.require(inputs.pairsTaken() - rowsAggregated, "rows of the join are in no group");
         }
         return groups.build();
     }

@@ -34,7 +34,7 @@ final class BandWindows {
     private final Both<long[]> secondValues;
     private final long inversion;
     private long[] sorted = new long[0];
-    private long[] reach = new long[0];
+    private long[] runningMax = new long[0];
     private MaxTree ends;
     private int group = -1;
     private int rows;
@@ -78,7 +78,9 @@ final class BandWindows {
             return 0;
         }
         long value = secondValues.on(outer)[outerRow] ^ inversion;
-        return second.strict() ? SortedLongs.atMost(reach, rows, value) : SortedLongs.below(reach, rows, value);
+        return second.strict()
+                ? SortedLongs.atMost(runningMax, rows, value)
+                : SortedLongs.below(runningMax, rows, value);
     }
 
     int to(int outerRow) {
@@ -90,8 +92,8 @@ final class BandWindows {
     }
 
     /** Returns the next index in the window that may match, after one that {@link #allows} has rejected. */
-    int nextAfterMiss(int outerRow, int place) {
-        int next = place + 1;
+    int nextAfterMiss(int outerRow, int index) {
+        int next = index + 1;
         long value = secondValues.on(outer)[outerRow] ^ inversion;
         if (!isSorted || next % MaxTree.LEAF_VALUES != 0 || value == Long.MIN_VALUE) {
             return next;
@@ -120,9 +122,9 @@ final class BandWindows {
         return pairs;
     }
 
-    private long secondValueAt(int place) {
+    private long secondValueAt(int index) {
         KeyGroups.Members members = groups.members().on(outer.other());
-        return secondValues.on(outer.other())[members.positions()[members.starts()[group] + place]] ^ inversion;
+        return secondValues.on(outer.other())[members.positions()[members.starts()[group] + index]] ^ inversion;
     }
 
     /**
@@ -136,7 +138,7 @@ final class BandWindows {
         long[] values = firstValues.on(outer.other());
         if (sorted.length < rows) {
             sorted = new long[rows];
-            reach = new long[rows];
+            runningMax = new long[rows];
         }
         for (int i = 0; i < rows; i++) {
             sorted[i] = values[unsorted[i]] ^ inversion;
@@ -144,13 +146,13 @@ final class BandWindows {
         Arrays.sort(sorted, 0, rows);
         int[] ties = new int[rows];
         for (int row : unsorted) {
-            int place = SortedLongs.below(sorted, rows, values[row] ^ inversion);
-            members.positions()[start + place + ties[place]++] = row;
+            int index = SortedLongs.below(sorted, rows, values[row] ^ inversion);
+            members.positions()[start + index + ties[index]++] = row;
         }
         long greatest = Long.MIN_VALUE;
         for (int i = 0; i < rows; i++) {
             greatest = Math.max(greatest, secondValueAt(i));
-            reach[i] = greatest;
+            runningMax[i] = greatest;
         }
     }
 }

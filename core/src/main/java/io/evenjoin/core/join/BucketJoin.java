@@ -59,7 +59,7 @@ final class BucketJoin {
         return OutputBatches.ofEach(
                         parts, part -> divide(without(part, bucket.deferred(), bucket.joinedBelow()), order, 1))
                 .thenRun(this::requireAllRowsJoined)
-                .thenRun(() -> emitter.leave(deferred, remainder));
+                .thenRun(() -> emitter.leaveUndone(deferred, remainder));
     }
 
     private void requireAllRowsJoined() {
@@ -90,15 +90,15 @@ final class BucketJoin {
     private OutputBatches joinPart(Both<SpillableBuffer> buffers, KeyOrder order) {
         Budget budget = bucket.budget();
         BufferJoin join = new BufferJoin(spec, filter, buffers, resources);
-        List<KeyCount> heavy = new HotKeyDetector(spec, budget).in(join, buffers);
-        deferred.addAll(heavy);
-        Both<SpillableBuffer> light =
-                without(buffers, heavy.stream().map(KeyCount::hash).toList(), KeyOrder.END);
-        BufferJoin ofLight = heavy.isEmpty() ? join : new BufferJoin(spec, filter, light, resources);
+        List<KeyCount> hot = new HotKeyDetector(spec, budget).in(join, buffers);
+        deferred.addAll(hot);
+        Both<SpillableBuffer> cold =
+                without(buffers, hot.stream().map(KeyCount::hash).toList(), KeyOrder.END);
+        BufferJoin ofCold = hot.isEmpty() ? join : new BufferJoin(spec, filter, cold, resources);
         Volume room = budget.output().minus(emitter.emitted());
-        ofLight.outputAbove(room, budget.keyOutput())
-                .ifPresent(output -> remainder = new Remainder(partitioner.firstRank(light, order), output));
-        return remainder.exists() ? defer(light) : emitter.emit(ofLight, light);
+        ofCold.outputAbove(room, budget.keyOutput())
+                .ifPresent(output -> remainder = new Remainder(partitioner.firstRank(cold, order), output));
+        return remainder.exists() ? defer(cold) : emitter.emit(ofCold, cold);
     }
 
     private OutputBatches defer(Both<SpillableBuffer> buffers) {

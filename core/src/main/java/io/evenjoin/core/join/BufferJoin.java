@@ -106,7 +106,7 @@ final class BufferJoin {
     }
 
     /** Returns how many rows {@link #unpaired} leaves out. */
-    long settledRows(Side side) {
+    long omittedRows(Side side) {
         long matched = matches.on(side).rows().cardinality();
         return spec.type().unpaired(side) == Unpaired.UNMATCHED
                 ? matched

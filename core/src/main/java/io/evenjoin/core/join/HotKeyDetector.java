@@ -29,8 +29,8 @@ record HotKeyDetector(JoinSpec spec, Budget budget) {
                 || buffers.right().rows() == 0) {
             return List.of();
         }
-        List<KeyCount> heavy = join.isWhole() ? counted(join) : sampled(buffers);
-        return heavy.stream()
+        List<KeyCount> hot = join.isWhole() ? counted(join) : sampled(buffers);
+        return hot.stream()
                 .sorted(Comparator.comparingDouble(key -> -product(key.leftRows(), key.rightRows())))
                 .limit(MAX_KEYS)
                 .toList();
@@ -40,19 +40,19 @@ record HotKeyDetector(JoinSpec spec, Budget budget) {
         KeyGroups groups = join.wholeGroups();
         OutputEstimator estimator = join.wholeEstimator();
         KeyGroups.Members left = groups.members().left();
-        List<KeyCount> heavy = new ArrayList<>();
+        List<KeyCount> hot = new ArrayList<>();
         for (int group = 0; group < groups.count(); group++) {
-            if (isHeavy(groups, group, estimator)) {
+            if (isHot(groups, group, estimator)) {
                 long hash = routingHash(join, left.positions()[left.starts()[group]]);
-                heavy.add(new KeyCount(
+                hot.add(new KeyCount(
                         hash, left.rows(group), groups.members().right().rows(group)));
             }
         }
-        return heavy;
+        return hot;
     }
 
-    private boolean isHeavy(KeyGroups groups, int group, OutputEstimator estimator) {
-        return (spec.filtered() && estimator.looksAtMore(group, budget.keyPairs()))
+    private boolean isHot(KeyGroups groups, int group, OutputEstimator estimator) {
+        return (spec.filtered() && estimator.hasMoreCandidates(group, budget.keyPairs()))
                 || (estimator.mayExceed((double) groups.pairs(group), budget.keyOutput())
                         && estimator.of(group, budget.keyOutput()).exceeds(budget.keyOutput()));
     }

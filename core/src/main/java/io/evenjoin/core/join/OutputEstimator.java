@@ -56,7 +56,7 @@ final class OutputEstimator {
     }
 
     /** Whether the key has more candidate pairs than this. */
-    boolean looksAtMore(int group, double pairs) {
+    boolean hasMoreCandidates(int group, double pairs) {
         return (double) groups.pairs(group) > pairs && (windows == null || (double) windows.pairs(group) > pairs);
     }
 

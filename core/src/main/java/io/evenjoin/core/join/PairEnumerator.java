@@ -100,7 +100,7 @@ final class PairEnumerator implements OutputBatches {
                 if (sides.left().isMatched(outerRow)) {
                     continue;
                 }
-                ration();
+                limitCandidates();
             }
             if (!(windows == null ? listAll(outerRow) : listWindow(outerRow))) {
                 return;
@@ -114,7 +114,7 @@ final class PairEnumerator implements OutputBatches {
      * Limits the candidates of a semi or anti join, which needs one match: a row's go to the filter a few at first,
      * then twice as many each time.
      */
-    private void ration() {
+    private void limitCandidates() {
         listLimit = Math.min(outerRows.length, listed + tries);
         tries = Math.min(outerRows.length, 2 * tries);
     }

@@ -39,7 +39,7 @@ final class TileEmitter {
         long received;
         long joined;
         long unpaired;
-        long settled;
+        long omitted;
         long deferred;
     }
 
@@ -63,7 +63,7 @@ final class TileEmitter {
     }
 
     /** Records what the tile has left to a later stage or round. */
-    void leave(List<KeyCount> keys, Remainder undone) {
+    void leaveUndone(List<KeyCount> keys, Remainder undone) {
         deferred = keys;
         remainder = undone;
     }
@@ -71,7 +71,7 @@ final class TileEmitter {
     TileOutcome outcome(long spilledBytes) {
         return new TileOutcome(
                 pairs,
-                counters.map(rows -> new TileOutcome.Rows(rows.received, rows.unpaired, rows.settled, rows.deferred)),
+                counters.map(rows -> new TileOutcome.Rows(rows.received, rows.unpaired, rows.omitted, rows.deferred)),
                 matched,
                 deferred,
                 spilledBytes,
@@ -92,8 +92,8 @@ final class TileEmitter {
         }
         OutputBatches matching = join.pairs();
         OutputBatches stored = () -> packOrCount(matching.next());
-        return stored.then(() -> settle(join, Side.LEFT))
-                .then(() -> settle(join, Side.RIGHT))
+        return stored.then(() -> padOrReportMatches(join, Side.LEFT))
+                .then(() -> padOrReportMatches(join, Side.RIGHT))
                 .thenRun(buffers.left()::discard)
                 .thenRun(buffers.right()::discard);
     }
@@ -113,7 +113,7 @@ final class TileEmitter {
         Iterator<Batch> batches = buffer.batches();
         return counting(() -> batches.hasNext() ? new PackedChunk(product, side, batches.next()) : null, chunk -> {
             packed = packed.plus(new PackedRowCounts(chunk.rows(), BigInteger.ZERO));
-            counters.on(side).settled += chunk.rows();
+            counters.on(side).omitted += chunk.rows();
         });
     }
 
@@ -121,7 +121,7 @@ final class TileEmitter {
      * Pads a side that this tile owns. For a side that is in other tiles too, it only records the matched rows, from
      * which the driver's {@code PaddingPlanner} plans the padding.
      */
-    private OutputBatches settle(BufferJoin join, Side side) {
+    private OutputBatches padOrReportMatches(BufferJoin join, Side side) {
         if (!spec.type().tracksMatches(side)) {
             return OutputBatches.NONE;
         }
@@ -129,7 +129,7 @@ final class TileEmitter {
             matched.putAll(join.matches(side).byBlock());
             return OutputBatches.NONE;
         }
-        counters.on(side).settled += join.settledRows(side);
+        counters.on(side).omitted += join.omittedRows(side);
         return counting(join.unpaired(side), output -> counters.on(side).unpaired += output.rows());
     }
 

@@ -62,7 +62,7 @@ public final class TileJoin {
     private OutputBatches join(TilePlan.Chunks chunks, Both<SpillableBuffer> buffers) {
         BufferJoin join = new BufferJoin(spec, filter, buffers, chunks.share(), resources);
         Optional<Volume> tooMuch = join.outputAbove(chunks.budget(), chunks.budget());
-        tooMuch.ifPresent(output -> emitter.leave(List.of(), new Remainder(0, output)));
+        tooMuch.ifPresent(output -> emitter.leaveUndone(List.of(), new Remainder(0, output)));
         return tooMuch.isPresent() ? OutputBatches.NONE : emitter.emit(join, buffers);
     }
 

@@ -31,22 +31,13 @@ public record TileOutcome(
         double bytesEmitted,
         Remainder remainder)
         implements Serializable {
-    public TileOutcome(
-            long pairs,
-            Both<Rows> rows,
-            Map<ShuffleBlock.Id, RoaringBitmap> matched,
-            List<KeyCount> deferred,
-            long spilledBytes) {
-        this(pairs, rows, matched, deferred, spilledBytes, PackedRowCounts.NONE, 0, Remainder.NONE);
-    }
-
     /**
      * The row counts of one side. Each is counted where it happens, so that the sums can be checked.
      *
      * @param unpaired the rows that were emitted beside padding
      * @param omitted the rows that this tile owns and that need not be emitted so
      */
-    public record Rows(long received, long unpaired, long settled, long deferred) implements Serializable {}
+    public record Rows(long received, long unpaired, long omitted, long deferred) implements Serializable {}
 
     /**
      * What a tile left undone because it would have exceeded its budget. A hot key's tile leaves all or nothing.

@@ -29,7 +29,7 @@ final class Placement {
      * A task counts as at least this part of an average one. Otherwise one worker would get all the small tasks, and
      * their overheads.
      */
-    private static final double LEAST_TURN = 0.25;
+    private static final double MIN_TASK_WEIGHT = 0.25;
 
     /**
      * A worker gets less than the others only if it would otherwise end above this multiple of the average, because
@@ -40,13 +40,13 @@ final class Placement {
     private final List<TaskCost> tasks;
     private final List<Worker> workers;
     private final Volume[] totalLoads;
-    private final int[] homes;
+    private final int[] preferred;
     private final Map<String, List<Integer>> workersByName = new HashMap<>();
 
     private Placement(List<TaskCost> tasks, List<Worker> workers, Map<String, Volume> earlierLoads) {
         this.tasks = tasks;
         this.workers = workers;
-        homes = new int[tasks.size()];
+        preferred = new int[tasks.size()];
         totalLoads = workers.stream()
                 .map(worker -> earlierLoads.getOrDefault(worker.name(), Volume.NONE))
                 .toArray(Volume[]::new);
@@ -72,68 +72,71 @@ final class Placement {
         int[] others = IntStream.range(0, tasks.size())
                 .filter(task -> !tasks.get(task).isProduct())
                 .toArray();
-        placement.findHomes(products);
-        placement.findHomes(others);
-        return Arrays.stream(placement.homes).mapToObj(workers::get).toList();
+        placement.assignAll(products);
+        placement.assignAll(others);
+        return Arrays.stream(placement.preferred).mapToObj(workers::get).toList();
     }
 
-    private void findHomes(int[] ofClass) {
-        Volume[] sizes = sizesInShares(ofClass);
-        Volume[] turns = excessesInShares(ofClass);
+    private void assignAll(int[] group) {
+        Volume[] sizes = relativeSizes(group);
+        Volume[] assigned = relativeExcesses(group);
         Volume average = sum(Arrays.stream(totalLoads)).times(1.0 / workers.size());
-        List<Integer> homeless = new ArrayList<>();
-        for (int task : heaviestFirst(ofClass, sizes)) {
-            int location = leastLoaded(locationsOf(task), sizes[task], turns, average);
+        List<Integer> notLocal = new ArrayList<>();
+        for (int task : heaviestFirst(group, sizes)) {
+            int local = leastLoaded(localWorkers(task), sizes[task], assigned, average);
             // An idle local worker is as good as any, even if there are fewer tasks than workers.
-            if (location >= 0
-                    && (turns[location].equals(Volume.NONE)
-                            || !turns[location].plus(sizes[task]).exceeds(LOCALITY_SLACK))) {
-                settle(task, location, sizes[task], turns);
+            if (local >= 0
+                    && (assigned[local].equals(Volume.NONE)
+                            || !assigned[local].plus(sizes[task]).exceeds(LOCALITY_SLACK))) {
+                assign(task, local, sizes[task], assigned);
             } else {
-                homeless.add(task);
+                notLocal.add(task);
             }
         }
         int[] everyone = IntStream.range(0, workers.size()).toArray();
-        homeless.forEach(task -> settle(task, leastLoaded(everyone, sizes[task], turns, average), sizes[task], turns));
+        notLocal.forEach(
+                task -> assign(task, leastLoaded(everyone, sizes[task], assigned, average), sizes[task], assigned));
     }
 
     /** Returns each task's load as a fraction of one worker's fair part of the group. */
-    private Volume[] sizesInShares(int[] ofClass) {
-        Volume leastTurn = total(ofClass).times(LEAST_TURN / Math.max(1, ofClass.length));
-        Volume share = sum(Arrays.stream(ofClass).mapToObj(task -> load(task).atLeast(leastTurn)))
+    private Volume[] relativeSizes(int[] group) {
+        Volume minLoad = total(group).times(MIN_TASK_WEIGHT / Math.max(1, group.length));
+        Volume fairPart = sum(Arrays.stream(group).mapToObj(task -> load(task).atLeast(minLoad)))
                 .times(1.0 / workers.size());
         Volume[] sizes = new Volume[tasks.size()];
-        Arrays.stream(ofClass)
-                .forEach(task -> sizes[task] = load(task).atLeast(leastTurn).inUnitsOf(share));
+        Arrays.stream(group)
+                .forEach(task -> sizes[task] = load(task).atLeast(minLoad).inUnitsOf(fairPart));
         return sizes;
     }
 
     /** Returns how far a fair part of the group would take each worker above the tolerated load, in the same unit. */
-    private Volume[] excessesInShares(int[] ofClass) {
-        Volume share = total(ofClass).times(1.0 / workers.size());
+    private Volume[] relativeExcesses(int[] group) {
+        Volume fairPart = total(group).times(1.0 / workers.size());
         Volume tolerated = sum(Arrays.stream(totalLoads))
                 .times(1.0 / workers.size())
-                .plus(share)
+                .plus(fairPart)
                 .times(TOLERATED_EXCESS);
         return Arrays.stream(totalLoads)
-                .map(load ->
-                        load.plus(share).minus(tolerated).atLeast(Volume.NONE).inUnitsOf(share))
+                .map(load -> load.plus(fairPart)
+                        .minus(tolerated)
+                        .atLeast(Volume.NONE)
+                        .inUnitsOf(fairPart))
                 .toArray(Volume[]::new);
     }
 
-    private void settle(int task, int worker, Volume size, Volume[] turns) {
-        turns[worker] = turns[worker].plus(size);
+    private void assign(int task, int worker, Volume size, Volume[] assigned) {
+        assigned[worker] = assigned[worker].plus(size);
         totalLoads[worker] = totalLoads[worker].plus(load(task));
-        homes[task] = worker;
+        preferred[task] = worker;
     }
 
     /** Returns the best candidate for a task, or -1 if there is none. The load in the whole job breaks ties. */
-    private int leastLoaded(int[] candidates, Volume size, Volume[] turns, Volume average) {
+    private int leastLoaded(int[] candidates, Volume size, Volume[] assigned, Volume average) {
         int best = -1;
         double bestScore = Double.MAX_VALUE;
         for (int worker : candidates) {
-            double score = size.rows() * turns[worker].rows()
-                    + size.bytes() * turns[worker].bytes()
+            double score = size.rows() * assigned[worker].rows()
+                    + size.bytes() * assigned[worker].bytes()
                     + 1e-12 * totalLoads[worker].over(average);
             if (score < bestScore) {
                 best = worker;
@@ -143,15 +146,15 @@ final class Placement {
         return best;
     }
 
-    private int[] locationsOf(int task) {
+    private int[] localWorkers(int task) {
         return tasks.get(task).locations().stream()
                 .flatMap(name -> workersByName.getOrDefault(name, List.of()).stream())
                 .mapToInt(Integer::intValue)
                 .toArray();
     }
 
-    private static List<Integer> heaviestFirst(int[] ofClass, Volume[] sizes) {
-        return Arrays.stream(ofClass)
+    private static List<Integer> heaviestFirst(int[] group, Volume[] sizes) {
+        return Arrays.stream(group)
                 .boxed()
                 .sorted(Comparator.comparingDouble(task -> -(sizes[task].rows() + sizes[task].bytes())))
                 .toList();
@@ -162,8 +165,8 @@ final class Placement {
         return tasks.get(task).volume().plus(new Volume(1, 0));
     }
 
-    private Volume total(int[] ofClass) {
-        return sum(Arrays.stream(ofClass).mapToObj(this::load));
+    private Volume total(int[] group) {
+        return sum(Arrays.stream(group).mapToObj(this::load));
     }
 
     private static Volume sum(Stream<Volume> volumes) {

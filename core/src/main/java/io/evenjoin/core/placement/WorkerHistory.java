@@ -20,7 +20,7 @@ public final class WorkerHistory {
 
     public WorkerHistory(List<Worker> atStart) {
         throughout = new HashSet<>(atStart);
-        atStart.forEach(this::enrol);
+        atStart.forEach(this::register);
     }
 
     /** Records the executors that are up now. A replacement may appear before its predecessor is known to be lost. */
@@ -28,7 +28,7 @@ public final class WorkerHistory {
         throughout.retainAll(new HashSet<>(executors));
         for (Worker executor : executors) {
             if (!byExecutor.containsKey(executor.name())) {
-                enrol(executor);
+                register(executor);
                 newcomers.add(executor);
             }
         }
@@ -53,7 +53,7 @@ public final class WorkerHistory {
         return throughout.contains(worker);
     }
 
-    private void enrol(Worker executor) {
+    private void register(Worker executor) {
         workers.add(executor);
         byExecutor.put(executor.name(), executor);
     }

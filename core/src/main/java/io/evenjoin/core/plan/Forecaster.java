@@ -102,7 +102,8 @@ public record Forecaster(Planner planner, Profile profile) {
         if (key.leftRows() == 0 || key.rightRows() == 0) {
             return BigInteger.valueOf(padding(Side.LEFT, key.leftRows()) + padding(Side.RIGHT, key.rightRows()));
         }
-        long perLeftRow = type.emitsPairs() ? key.rightRows() : type == JoinType.SEMI ? 1 : 0;
+        long unpaired = type.unpaired(Side.LEFT) == JoinType.Unpaired.MATCHED ? 1 : 0;
+        long perLeftRow = type.emitsPairs() ? key.rightRows() : unpaired;
         return BigInteger.valueOf(key.leftRows()).multiply(BigInteger.valueOf(perLeftRow));
     }
 

@@ -23,7 +23,7 @@ import java.util.Map;
  */
 record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
     private static final int MIN_KEY_LIMIT = 1024;
-    private static final int MAX_DOUBTFUL_KEYS = 64;
+    private static final int MAX_UNCERTAIN_KEYS = 64;
 
     /** The shuffle blocks that keys hot by their pairs alone may add: half a second for each of a thousand workers. */
     private static final int MAX_PRODUCT_BLOCKS = 500_000;
@@ -31,7 +31,7 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
     private enum Reason {
         ROWS,
         PAIRS,
-        DOUBT,
+        UNCERTAIN,
         NONE
     }
 
@@ -59,7 +59,7 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
                 planner.spec().pairs(key.leftRows(), key.rightRows() + unseen.right()),
                 planner.spec().pairs(key.leftRows() + unseen.left(), key.rightRows()));
         return limits.isHot(rows + (double) unseen.left() + (double) unseen.right(), pairs)
-                ? Reason.DOUBT
+                ? Reason.UNCERTAIN
                 : Reason.NONE;
     }
 
@@ -68,7 +68,7 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
         return switch (reason) {
             case ROWS -> Math.max(MIN_KEY_LIMIT, 2 * cores);
             case PAIRS -> Math.min(MIN_KEY_LIMIT, MAX_PRODUCT_BLOCKS / (2 * cores));
-            case DOUBT -> MAX_DOUBTFUL_KEYS;
+            case UNCERTAIN -> MAX_UNCERTAIN_KEYS;
             case NONE -> 0;
         };
     }

@@ -10,7 +10,6 @@ import io.evenjoin.core.shuffle.Routes.HotRoute;
 import io.evenjoin.core.shuffle.Routes.SubPartitions;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskLimits;
-import io.evenjoin.core.tiling.Tiler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -34,7 +33,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     private static final int BLOCKS_PER_CHUNK = 4;
 
     /** The shuffle may send 1.5 times a hash join's bytes. Replication may add 45%; 5% is kept for later rounds. */
-    private static final double MAX_COPIED = 0.45;
+    private static final double MAX_REPLICATED = 0.45;
 
     /**
      * The tile sizes to try, in eighths of a core's load. They are odd, because a few tiles more than two or four for
@@ -69,17 +68,17 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     /**
      * Returns the routes for the rows that the previous round deferred.
      *
-     * @param cuts the range boundaries of the keys that are range-partitioned, by hash
+     * @param boundaries the range boundaries of the keys that are range-partitioned, by hash
      * @param joinedBelow see {@link Routes}
      */
     public Routes laterRound(
-            int round, List<KeyCount> keys, Map<Long, Both<long[]>> cuts, long[] joinedBelow, TaskLimits limits) {
+            int round, List<KeyCount> keys, Map<Long, Both<long[]>> boundaries, long[] joinedBelow, TaskLimits limits) {
         int buckets = Math.max(
                 joinedBelow.length,
                 Math.min(
                         MIN_LATER_BUCKETS * spec.tuning().cores(), spec.tuning().maxBuckets()));
-        boolean allJoined = Arrays.stream(joinedBelow).allMatch(place -> place == KeyOrder.END);
-        return routes(round, allJoined ? 0 : buckets, keys, cuts, joinedBelow, limits);
+        boolean allJoined = Arrays.stream(joinedBelow).allMatch(rank -> rank == KeyOrder.END);
+        return routes(round, allJoined ? 0 : buckets, keys, boundaries, joinedBelow, limits);
     }
 
     /**
@@ -107,18 +106,18 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
      * shuffle. Tiles four times as large replicate half as many bytes, but are harder to place evenly, so they grow no
      * more than they must.
      */
-    public TaskLimits sparingBytes(TaskLimits limits, Collection<KeyCount> keys, double inputBytes) {
+    public TaskLimits limitsForReplication(TaskLimits limits, Collection<KeyCount> keys, double inputBytes) {
         return TILE_SIZES.stream()
                 .map(limits::withPairsTimes)
                 .filter(grown -> keys.stream()
-                                .mapToDouble(key -> copiedBytes(key, grown))
+                                .mapToDouble(key -> replicatedBytes(key, grown))
                                 .sum()
-                        <= MAX_COPIED * inputBytes)
+                        <= MAX_REPLICATED * inputBytes)
                 .findFirst()
                 .orElse(limits);
     }
 
-    private double copiedBytes(KeyCount key, TaskLimits limits) {
+    private double replicatedBytes(KeyCount key, TaskLimits limits) {
         Grid grid = grid(key, limits);
         return spec.packing().storesChunks() && spec.packs(key.leftRows(), key.rightRows())
                 ? 0
@@ -144,14 +143,14 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
             int round,
             int buckets,
             List<KeyCount> keys,
-            Map<Long, Both<long[]>> cuts,
+            Map<Long, Both<long[]>> boundaries,
             long[] joinedBelow,
             TaskLimits limits) {
         List<HotRoute> hotRoutes = new ArrayList<>();
         int partitions = Routes.firstHotPartition(buckets);
         for (KeyCount key : keys) {
-            SubPartitions left = subPartitions(key, Side.LEFT, partitions, cuts, limits);
-            SubPartitions right = subPartitions(key, Side.RIGHT, partitions + left.count(), cuts, limits);
+            SubPartitions left = subPartitions(key, Side.LEFT, partitions, boundaries, limits);
+            SubPartitions right = subPartitions(key, Side.RIGHT, partitions + left.count(), boundaries, limits);
             hotRoutes.add(new HotRoute(key.hash(), new Both<>(left, right)));
             partitions += left.count() + right.count();
         }
@@ -159,9 +158,9 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     }
 
     private SubPartitions subPartitions(
-            KeyCount key, Side side, int firstPartition, Map<Long, Both<long[]>> cuts, TaskLimits limits) {
-        if (cuts.containsKey(key.hash())) {
-            return new Routes.ByRange(firstPartition, cuts.get(key.hash()).on(side));
+            KeyCount key, Side side, int firstPartition, Map<Long, Both<long[]>> boundaries, TaskLimits limits) {
+        if (boundaries.containsKey(key.hash())) {
+            return new Routes.ByRange(firstPartition, boundaries.get(key.hash()).on(side));
         }
         if (grid(key, limits).chunks(side) == 1) {
             return new Routes.ByPosition(firstPartition, 1, Long.MAX_VALUE);

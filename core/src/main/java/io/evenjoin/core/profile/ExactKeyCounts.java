@@ -24,8 +24,7 @@ public record ExactKeyCounts(
     /** @param oneIn a power of two */
     public record Request(KeyHash function, long[] hashes, long oneIn) implements Serializable {}
 
-    public static ExactKeyCounts take(
-            Request request, Side side, Key key, KeyLabels labeller, Iterator<Batch> batches) {
+    public static ExactKeyCounts take(Request request, Side side, Key key, KeyLabels labeler, Iterator<Batch> batches) {
         KeyIndex index = new KeyIndex(request.hashes());
         long[] rows = new long[request.hashes().length];
         Map<Long, String> labels = new HashMap<>();
@@ -42,7 +41,7 @@ public record ExactKeyCounts(
                     nullKeys++;
                 } else if (chosen != KeyIndex.ABSENT) {
                     if (rows[chosen]++ == 0) {
-                        labels.put(hashes[row], labeller.of(batch, row));
+                        labels.put(hashes[row], labeler.of(batch, row));
                     }
                 } else if ((hashes[row] & (request.oneIn() - 1)) == 0) {
                     others.merge(hashes[row], KeyCount.of(hashes[row], side, 1), KeyCount::plus);

@@ -9,7 +9,7 @@ import java.util.Comparator;
  * @param value the key as text, shortened if long; the parts of a composite key are joined by ", "
  * @param hash the hash that the shuffle would have placed it by
  * @param broadcast whether its hot side stays where it was read
- * @param round the round that joins it: over 1 if the profile missed it or its chunks had to be cut again
+ * @param round the round that joins it: over 1 if the profile missed it or it had to be repartitioned
  */
 public record HotKey(
         String value,

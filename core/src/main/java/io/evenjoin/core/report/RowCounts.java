@@ -8,10 +8,6 @@ import java.math.BigInteger;
  */
 public record RowCounts(
         long left, long right, long hotInBoth, long hotInOne, long cold, long padding, PackedRowCounts packed) {
-    public RowCounts(long left, long right, long hotInBoth, long hotInOne, long cold, long padding) {
-        this(left, right, hotInBoth, hotInOne, cold, padding, PackedRowCounts.NONE);
-    }
-
     /** Returns the rows of the join, with packed products expanded. */
     public BigInteger result() {
         return packed.pairs().add(BigInteger.valueOf(flat()));

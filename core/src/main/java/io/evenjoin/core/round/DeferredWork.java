@@ -39,7 +39,7 @@ final class DeferredWork {
     private final ShuffleCounts counts;
     private final RowAccounting accounting;
     private final Map<Long, KeyCount> keys = new LinkedHashMap<>();
-    private final Map<Long, Both<long[]>> cuts = new HashMap<>();
+    private final Map<Long, Both<long[]>> boundaries = new HashMap<>();
     private final long[] joinedBelow;
     private final List<Source> sources = new ArrayList<>();
 
@@ -55,12 +55,13 @@ final class DeferredWork {
     /** Defers a hot key that must be repartitioned before it can be tiled. */
     void addHotKey(KeyCount key, Both<List<ShuffleBlock>> blocks, Tiling decision, TaskLimits limits) {
         keys.put(key.hash(), key);
-        if (decision instanceof Tiling.CutByRange byRange) {
-            cuts.put(key.hash(), byRange.cuts());
+        if (decision instanceof Tiling.RepartitionByRange byRange) {
+            boundaries.put(key.hash(), byRange.boundaries());
         }
         for (Side side : Side.values()) {
-            int subPartitionsByRange =
-                    cuts.containsKey(key.hash()) ? cuts.get(key.hash()).on(side).length + 1 : 0;
+            int subPartitionsByRange = boundaries.containsKey(key.hash())
+                    ? boundaries.get(key.hash()).on(side).length + 1
+                    : 0;
             sources.addAll(new RepartitionPlanner(planner, limits, counts)
                     .sources(key, side, blocks.on(side), subPartitionsByRange));
             accounting.deferred(side, key.rows(side));
@@ -81,10 +82,10 @@ final class DeferredWork {
     }
 
     /** Defers the rows that a bucket's task did not join. Its worker has cached the bucket, if it could. */
-    void addRestOf(Fetch bucket, TileOutcome outcome, String worker) {
+    void addRemainder(Fetch bucket, TileOutcome outcome, String worker) {
         for (KeyCount part : outcome.deferred()) {
             KeyCount key = keys.merge(part.hash(), part, KeyCount::plus);
-            jobSize.learn(key.hash(), planner.spec().pairs(key.leftRows(), key.rightRows()));
+            jobSize.recordPairs(key.hash(), planner.spec().pairs(key.leftRows(), key.rightRows()));
         }
         joinedBelow[bucket.spans().get(0).partition()] = outcome.remainder().fromRank();
         addSource(bucket, worker);
@@ -98,7 +99,7 @@ final class DeferredWork {
         return planner.laterRound(
                 counts.routes().round() + 1,
                 List.copyOf(keys.values()),
-                cuts,
+                boundaries,
                 joinedBelow,
                 jobSize.limits(Volume.NONE));
     }

@@ -35,7 +35,7 @@ final class JobSize {
     /**
      * Records a key's pairs. A later count of the same key replaces the earlier one, which may have been an estimate.
      */
-    void learn(long hash, double pairs) {
+    void recordPairs(long hash, double pairs) {
         pairsByKey.put(hash, pairs);
     }
 

@@ -29,7 +29,7 @@ import org.roaringbitmap.RoaringBitmap;
  * </pre>
  *
  * The matched rows of a semi join are emitted in the same way. A block with no row to emit gets no task; in an outer
- * join without a condition, that holds for every block of a key that has partners.
+ * join without a condition, that is the rule for every block of a key that has partners.
  */
 final class PaddingPlanner {
     private final JoinType type;
@@ -61,15 +61,15 @@ final class PaddingPlanner {
     List<Task> tasks() {
         List<Task> tasks = new ArrayList<>();
         for (Side side : Side.values()) {
-            List<ShuffleBlock> unsettled = new ArrayList<>();
+            List<ShuffleBlock> toFetch = new ArrayList<>();
             for (ShuffleBlock block : blocks.on(side)) {
                 if (unpairedRows(side, block) > 0) {
-                    unsettled.add(block);
+                    toFetch.add(block);
                 } else {
-                    accounting.settled(side, block.rows());
+                    accounting.decided(side, block.rows());
                 }
             }
-            Chunking.inPlace(unsettled, limits.input(limits.taskRows()), counts)
+            Chunking.inPlace(toFetch, limits.input(limits.taskRows()), counts)
                     .chunks()
                     .forEach(chunk -> tasks.add(task(side, chunk)));
         }

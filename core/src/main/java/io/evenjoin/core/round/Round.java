@@ -47,15 +47,16 @@ final class Round {
     private final TaskLimits limits;
     private final Tiler tiler;
     /** Pads the rows with null keys, and those of hot keys that the other side lacks, in the stage "join". */
-    private final PaddingPlanner withoutPartners;
+    private final PaddingPlanner paddingWithoutPartners;
     /** Pads the unmatched rows of keys that are split over several tiles or shares, in the stage "pad". */
-    private final PaddingPlanner afterTiles;
+    private final PaddingPlanner paddingAfterTiles;
+
     private final TileBudgets budgets;
     private final DeferredWork deferredWork;
-    private final List<Declined> declined = new ArrayList<>();
+    private final List<OverBudget> overBudget = new ArrayList<>();
 
     /** A tile that emitted nothing because its estimated output was over its budget. */
-    private record Declined(TilePlan.Chunks tile, Volume output) {}
+    private record OverBudget(TilePlan.Chunks tile, Volume output) {}
 
     Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting) {
         this.planner = planner;
@@ -68,24 +69,25 @@ final class Round {
             hotKeys.put(new KeyCount(route.hash(), rows.left(), rows.right()), blocks);
         });
         limits = jobSize.limits(hotKeys.entrySet().stream()
-                .map(key -> learn(key.getKey(), key.getValue()))
+                .map(key -> recordPairs(key.getKey(), key.getValue()))
                 .reduce(Volume.NONE, Volume::plus));
-        TaskLimits ofTiles =
-                counts.isOnOneWorker() ? limits : planner.sparingBytes(limits, hotKeys.keySet(), jobSize.inputBytes());
+        TaskLimits ofTiles = counts.isOnOneWorker()
+                ? limits
+                : planner.limitsForReplication(limits, hotKeys.keySet(), jobSize.inputBytes());
         tiler = new Tiler(planner, ofTiles, counts, new BroadcastPolicy(counts));
         budgets = new TileBudgets(planner.spec(), ofTiles);
         deferredWork = new DeferredWork(planner, jobSize, counts, accounting);
-        withoutPartners = new PaddingPlanner(planner.spec().type(), counts, limits, accounting);
-        afterTiles = new PaddingPlanner(planner.spec().type(), counts, limits, accounting);
+        paddingWithoutPartners = new PaddingPlanner(planner.spec().type(), counts, limits, accounting);
+        paddingAfterTiles = new PaddingPlanner(planner.spec().type(), counts, limits, accounting);
     }
 
     DeferredWork run(Stages stages) {
         List<Task> tiles = new ArrayList<>();
         hotKeys.forEach((key, blocks) -> tiles.addAll(tilesOf(key, blocks)));
         for (Side side : Side.values()) {
-            withoutPartners.add(side, counts.blocks(counts.routes().nullKeyPartition(side)));
+            paddingWithoutPartners.add(side, counts.blocks(counts.routes().nullKeyPartition(side)));
         }
-        tiles.addAll(withoutPartners.tasks());
+        tiles.addAll(paddingWithoutPartners.tasks());
         List<Task> tasks = new ArrayList<>(Task.merge(tiles, limits));
         // The tasks of hot keys start first, because their duration is least certain. Buckets fill the gaps.
         tasks.sort(Comparator.comparingDouble(task -> -task.cost().load()));
@@ -98,15 +100,15 @@ final class Round {
                 counts.isOnOneWorker()
                         ? Task.blend(tasks, buckets)
                         : Stream.concat(tasks.stream(), buckets.stream()).toList());
-        join(stages, "spread", sharesOfDeclined());
-        join(stages, "pad", Task.merge(afterTiles.tasks(), limits));
+        join(stages, "spread", sharesOfOverBudget());
+        join(stages, "pad", Task.merge(paddingAfterTiles.tasks(), limits));
         return deferredWork;
     }
 
     /** Adds a hot key's pairs to the job's size, and returns the key's expected output. */
-    private Volume learn(KeyCount key, Both<List<ShuffleBlock>> blocks) {
+    private Volume recordPairs(KeyCount key, Both<List<ShuffleBlock>> blocks) {
         double pairs = Tiler.pairs(planner.spec(), key, blocks);
-        jobSize.learn(key.hash(), pairs);
+        jobSize.recordPairs(key.hash(), pairs);
         return TileBudgets.expectedOutput(planner.spec(), blocks.map(ShuffleCounts::total), pairs);
     }
 
@@ -119,13 +121,13 @@ final class Round {
     }
 
     /** Plans the tiles that were over their budgets again, under limits that have grown by the output they found. */
-    private List<Task> sharesOfDeclined() {
+    private List<Task> sharesOfOverBudget() {
         TaskLimits known =
-                jobSize.limits(declined.stream().map(Declined::output).reduce(Volume.NONE, Volume::plus));
-        TileBudgets wider = new TileBudgets(planner.spec(), known);
+                jobSize.limits(overBudget.stream().map(OverBudget::output).reduce(Volume.NONE, Volume::plus));
+        TileBudgets raised = new TileBudgets(planner.spec(), known);
         List<Task> tasks = new ArrayList<>();
-        declined.forEach(
-                each -> tasks.addAll(inPlaceOf(each.tile(), wider.toShares(each.tile(), each.output(), List.of()))));
+        overBudget.forEach(each ->
+                tasks.addAll(padAfterShares(each.tile(), raised.toShares(each.tile(), each.output(), List.of()))));
         return Task.merge(tasks, known);
     }
 
@@ -133,10 +135,10 @@ final class Round {
      * Returns the shares of a tile, and moves the tile's padding to the stage "pad": no share sees all of a row's
      * partners.
      */
-    private List<Task> inPlaceOf(TilePlan.Chunks tile, List<Task> shares) {
+    private List<Task> padAfterShares(TilePlan.Chunks tile, List<Task> shares) {
         for (Side side : Side.values()) {
             if (shares.size() > 1 && tile.owns(side)) {
-                afterTiles.add(side, counts.blocks(tile.fetch()).on(side));
+                paddingAfterTiles.add(side, counts.blocks(tile.fetch()).on(side));
             }
         }
         return shares;
@@ -145,8 +147,8 @@ final class Round {
     /** Returns the tasks that join a hot key in this round: none if it has only padding, or is deferred. */
     private List<Task> tilesOf(KeyCount key, Both<List<ShuffleBlock>> blocks) {
         if (key.leftRows() == 0 || key.rightRows() == 0) {
-            withoutPartners.add(Side.LEFT, blocks.left());
-            withoutPartners.add(Side.RIGHT, blocks.right());
+            paddingWithoutPartners.add(Side.LEFT, blocks.left());
+            paddingWithoutPartners.add(Side.RIGHT, blocks.right());
             reportWithoutPartners(key);
             return List.of();
         }
@@ -163,25 +165,21 @@ final class Round {
         accounting.tiled(tiling.key(), tiling.prunedPairs());
         for (Side side : Side.values()) {
             if (tiling.shared().on(side)) {
-                afterTiles.add(side, blocks.on(side));
+                paddingAfterTiles.add(side, blocks.on(side));
             }
         }
         List<Task> tasks = new ArrayList<>();
         for (Task task : tiling.tasks()) {
             TilePlan.Chunks tile = (TilePlan.Chunks) task.tiles().get(0);
-            tasks.addAll(inPlaceOf(tile, budgets.plan(tile, task.cost())));
+            tasks.addAll(padAfterShares(tile, budgets.plan(tile, task.cost())));
         }
         return tasks;
     }
 
     private void reportWithoutPartners(KeyCount key) {
         if (key.leftRows() + key.rightRows() > 0) {
-            String label = counts.label(key.hash());
-            int round = counts.routes().round();
-            accounting.tiled(
-                    new HotKey(
-                            label, key.hash(), key.leftRows(), key.rightRows(), KeyPath.HOT_IN_ONE, true, 0, 0, round),
-                    BigInteger.ZERO);
+            HotKey report = counts.describe(key, KeyPath.HOT_IN_ONE, /* broadcast= */ true, new Both<>(0, 0));
+            accounting.tiled(report, BigInteger.ZERO);
         }
     }
 
@@ -203,12 +201,12 @@ final class Round {
 
     private void accept(String worker, TilePlan tile, TileOutcome outcome) {
         accounting.joined(worker, tile, outcome);
-        afterTiles.addMatches(outcome.matched());
+        paddingAfterTiles.addMatches(outcome.matched());
         jobSize.addEmitted(outcome);
         if (outcome.defersRows()) {
-            deferredWork.addRestOf(tile.fetch(), outcome, worker);
+            deferredWork.addRemainder(tile.fetch(), outcome, worker);
         } else if (tile instanceof TilePlan.Chunks chunks && outcome.remainder().exists()) {
-            declined.add(new Declined(chunks, outcome.remainder().output()));
+            overBudget.add(new OverBudget(chunks, outcome.remainder().output()));
         }
     }
 }

@@ -29,16 +29,16 @@ public final class Rounds {
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
         JobSize jobSize = new JobSize(planner.spec(), counts);
         while (counts.routes().round() <= MAX_ROUNDS) {
-            accounting.open(counts);
+            accounting.beginRound(counts);
             Round round = new Round(planner, jobSize, counts, accounting);
             stages.expect(jobSize.pairs());
             DeferredWork deferredWork = round.run(stages);
-            accounting.close();
+            accounting.endRound();
             if (deferredWork.sources().isEmpty()) {
                 return;
             }
             counts = stages.routeAgain(deferredWork.routes(), deferredWork.sources());
         }
-        throw new IllegalStateException("Rows were still being passed on after " + MAX_ROUNDS + " rounds");
+        throw new IllegalStateException("Rows were still being deferred after " + MAX_ROUNDS + " rounds");
     }
 }

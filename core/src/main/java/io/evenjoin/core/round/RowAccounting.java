@@ -38,11 +38,11 @@ public final class RowAccounting {
     private final List<HotKey> hotKeys = new ArrayList<>();
     private final Map<KeyPath, Long> pairs = new EnumMap<>(KeyPath.class);
     private final List<ShuffleCounts> rounds = new ArrayList<>();
-    private final long[] rowsOwed = new long[2];
+    private final long[] undecidedRows = new long[2];
     private final long[] rowsDeferred = new long[2];
-    private BigInteger areaOwed = BigInteger.ZERO;
-    private long bucketRowsOwed;
-    private long chunkRowsOwed;
+    private BigInteger uncoveredPairs = BigInteger.ZERO;
+    private long expectedBucketRows;
+    private long expectedPackedRows;
     private PackedRowCounts packed = PackedRowCounts.NONE;
     private long unpairedRows;
     private long spilledBytes;
@@ -52,14 +52,14 @@ public final class RowAccounting {
         this.spec = spec;
     }
 
-    void open(ShuffleCounts counts) {
+    void beginRound(ShuffleCounts counts) {
         for (Side side : Side.values()) {
             long routed = counts.rowsRead(side) - counts.rowsDropped(side);
             boolean dropsRepeats = side == Side.RIGHT && spec.asksOnlyExistence();
             if (!rounds.isEmpty() && !dropsRepeats) {
-                require(rowsDeferred[side.ordinal()] - routed, side + " rows passed on were not routed again");
+                require(rowsDeferred[side.ordinal()] - routed, side + " deferred rows were not routed again");
             }
-            rowsOwed[side.ordinal()] = routed;
+            undecidedRows[side.ordinal()] = routed;
             rowsDeferred[side.ordinal()] = 0;
         }
         rounds.add(counts);
@@ -67,43 +67,44 @@ public final class RowAccounting {
     }
 
     void bucketed(long rows) {
-        bucketRowsOwed += rows;
+        expectedBucketRows += rows;
     }
 
     void tiled(HotKey key, BigInteger prunedPairs) {
         hotKeys.add(key);
-        areaOwed = areaOwed.add(key.pairs()).subtract(prunedPairs);
+        uncoveredPairs = uncoveredPairs.add(key.pairs()).subtract(prunedPairs);
     }
 
     void packed(HotKey key) {
         hotKeys.add(key);
-        chunkRowsOwed += key.leftRows() + key.rightRows();
+        expectedPackedRows += key.leftRows() + key.rightRows();
         packed = packed.plus(new PackedRowCounts(0, key.pairs()));
     }
 
     /** Counts rows whose padding is decided: they were emitted unpaired, or need not be. */
-    void settled(Side side, long rows) {
-        rowsOwed[side.ordinal()] -= rows;
+    void decided(Side side, long rows) {
+        undecidedRows[side.ordinal()] -= rows;
     }
 
     void deferred(Side side, long rows) {
-        rowsOwed[side.ordinal()] -= rows;
+        undecidedRows[side.ordinal()] -= rows;
         rowsDeferred[side.ordinal()] += rows;
     }
 
     void joined(String worker, TilePlan tile, TileOutcome outcome) {
         Both<TileOutcome.Rows> rows = outcome.rows();
         for (Side side : Side.values()) {
-            settled(side, rows.on(side).unpaired() + rows.on(side).settled());
+            decided(side, rows.on(side).unpaired() + rows.on(side).omitted());
             deferred(side, rows.on(side).deferred());
             unpairedRows += rows.on(side).unpaired();
         }
         if (tile instanceof TilePlan.Chunks chunks && !outcome.remainder().exists()) {
-            areaOwed = areaOwed.subtract(BigInteger.valueOf(chunks.share().area(rows.map(TileOutcome.Rows::received))));
+            uncoveredPairs = uncoveredPairs.subtract(
+                    BigInteger.valueOf(chunks.share().area(rows.map(TileOutcome.Rows::received))));
         } else if (tile instanceof TilePlan.Bucket) {
-            bucketRowsOwed -= rows.left().received() + rows.right().received();
+            expectedBucketRows -= rows.left().received() + rows.right().received();
         } else if (tile instanceof TilePlan.Packed) {
-            chunkRowsOwed -= outcome.packed().stored();
+            expectedPackedRows -= outcome.packed().stored();
         }
         packed = packed.plus(outcome.packed());
         pairs.merge(
@@ -113,13 +114,13 @@ public final class RowAccounting {
         loads.addTile(worker, tile, outcome);
     }
 
-    void close() {
-        require(bucketRowsOwed, "rows routed to buckets were not received");
-        require(areaOwed, "pairs of hot keys were in no tile");
-        require(chunkRowsOwed, "rows of packed keys were not stored");
+    void endRound() {
+        require(expectedBucketRows, "rows routed to buckets were not received");
+        require(uncoveredPairs, "pairs of hot keys were in no tile");
+        require(expectedPackedRows, "rows of packed keys were not stored");
         for (Side side : Side.values()) {
             if (spec.type().tracksMatches(side)) {
-                require(rowsOwed[side.ordinal()], side + " rows had no owner for their padding");
+                require(undecidedRows[side.ordinal()], side + " rows had no owner for their padding");
             }
         }
     }

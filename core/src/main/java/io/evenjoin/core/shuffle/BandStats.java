@@ -34,16 +34,16 @@ public record BandStats(long[] least, long[] greatest, long[][] sample) implemen
 
         /** Adds a row. The reservoir is kept in shuffled order, so that any prefix of it is a uniform sample too. */
         void add(long[][] valuesByBound, int row) {
-            long place = Long.remainderUnsigned(Key.mix(valuesByBound[0][row] + Key.mix(rows)), rows + 1);
+            long index = Long.remainderUnsigned(Key.mix(valuesByBound[0][row] + Key.mix(rows)), rows + 1);
             for (int bound = 0; bound < sample.length; bound++) {
                 long value = valuesByBound[bound][row];
                 least[bound] = Math.min(least[bound], value);
                 greatest[bound] = Math.max(greatest[bound], value);
                 if (rows < MAX_SAMPLE) {
-                    sample[bound][(int) rows] = sample[bound][(int) place];
+                    sample[bound][(int) rows] = sample[bound][(int) index];
                 }
-                if (place < MAX_SAMPLE) {
-                    sample[bound][(int) place] = value;
+                if (index < MAX_SAMPLE) {
+                    sample[bound][(int) index] = value;
                 }
             }
             rows++;

@@ -14,17 +14,17 @@ import java.util.stream.IntStream;
 final class DominantKeys {
     private static final int MAX_REPORTED = 64;
 
-    private final long[] leaders;
-    private final long[] leads;
+    private final long[] candidates;
+    private final long[] margins;
 
     DominantKeys(int buckets) {
-        leaders = new long[buckets];
-        leads = new long[buckets];
+        candidates = new long[buckets];
+        margins = new long[buckets];
     }
 
     void add(Batch batch, long[] hashes, int[] partitions) {
-        for (int row = 0; row < batch.rows() && leads.length > 0; row++) {
-            if (partitions[row] != PartitionBuffer.DROP && partitions[row] < leads.length) {
+        for (int row = 0; row < batch.rows() && margins.length > 0; row++) {
+            if (partitions[row] != PartitionBuffer.DROP && partitions[row] < margins.length) {
                 vote(partitions[row], hashes[row], batch.sizeBytes(row, row + 1));
             }
         }
@@ -32,19 +32,19 @@ final class DominantKeys {
 
     /** Returns a lower bound on the bytes of each bucket's candidate key, by hash, for the largest candidates. */
     Map<Long, Long> heaviest() {
-        return IntStream.range(0, leads.length)
-                .filter(bucket -> leads[bucket] > 0)
+        return IntStream.range(0, margins.length)
+                .filter(bucket -> margins[bucket] > 0)
                 .boxed()
-                .sorted(Comparator.comparingLong(bucket -> -leads[bucket]))
+                .sorted(Comparator.comparingLong(bucket -> -margins[bucket]))
                 .limit(MAX_REPORTED)
-                .collect(Collectors.toMap(bucket -> leaders[bucket], bucket -> leads[bucket]));
+                .collect(Collectors.toMap(bucket -> candidates[bucket], bucket -> margins[bucket]));
     }
 
     private void vote(int bucket, long hash, long bytes) {
-        leads[bucket] += hash == leaders[bucket] ? bytes : -bytes;
-        if (leads[bucket] < 0) {
-            leaders[bucket] = hash;
-            leads[bucket] = -leads[bucket];
+        margins[bucket] += hash == candidates[bucket] ? bytes : -bytes;
+        if (margins[bucket] < 0) {
+            candidates[bucket] = hash;
+            margins[bucket] = -margins[bucket];
         }
     }
 }

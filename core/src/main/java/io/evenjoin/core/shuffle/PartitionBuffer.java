@@ -54,7 +54,7 @@ public final class PartitionBuffer {
         return rows.sizeBytes() >= capacityBytes;
     }
 
-    /** Empties the buffer. Each slot's rows keep their order. */
+    /** Empties the buffer. Each partition's rows keep their order. */
     public void drain(Output output) {
         if (rows.rows() == 0) {
             return;
@@ -72,7 +72,7 @@ public final class PartitionBuffer {
         }
     }
 
-    /** A counting sort, with the dropped rows first. Slot {@code s} ends at {@code result[s + 1]}. */
+    /** A counting sort, with the dropped rows first. Partition {@code p} ends at {@code result[p + 1]}. */
     private int[] turnPartitionsIntoPositions() {
         int count = rows.rows();
         int[] next = new int[partitionCount + 2];

@@ -22,7 +22,7 @@ final class Router {
     private final JoinSpec spec;
     private final Routes routes;
     private final Side side;
-    private final KeyLabels labeller;
+    private final KeyLabels labeler;
     private final KeyIndex hotKeys;
     private final long[] hotRowsSeen;
     private final HotKeyValue[] hotKeyValues;
@@ -32,11 +32,11 @@ final class Router {
     private long[] hashes = new long[0];
     private int[] partitions = new int[0];
 
-    Router(JoinSpec spec, Routes routes, Side side, KeyLabels labeller) {
+    Router(JoinSpec spec, Routes routes, Side side, KeyLabels labeler) {
         this.spec = spec;
         this.routes = routes;
         this.side = side;
-        this.labeller = labeller;
+        this.labeler = labeler;
         hotKeys = new KeyIndex(
                 routes.hotRoutes().stream().mapToLong(Routes.HotRoute::hash).toArray());
         hotRowsSeen = new long[routes.hotRoutes().size()];
@@ -100,7 +100,7 @@ final class Router {
     }
 
     private int nextSubPartition(int hot, Batch batch, int row) {
-        see(hot, batch, row);
+        recordKeyValue(hot, batch, row);
         Routes.SubPartitions subPartitions =
                 routes.hotRoutes().get(hot).subPartitions().on(side);
         if (bandValues.length == 0) {
@@ -115,9 +115,9 @@ final class Router {
     }
 
     /** Records the key on a hot route. Only a packed result needs later rows compared with it. */
-    private void see(int hot, Batch batch, int row) {
+    private void recordKeyValue(int hot, Batch batch, int row) {
         if (hotKeyValues[hot] == null) {
-            String label = labeller.of(batch, row);
+            String label = labeler.of(batch, row);
             hotKeyValues[hot] = spec.packing().storesChunks()
                     ? HotKeyValue.of(label, spec.keys().on(side), batch, row)
                     : HotKeyValue.ofLabel(label);

@@ -54,16 +54,16 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
      * Range partitioning: each sub-partition ends at a boundary. The rows of a value that is a boundary more than once
      * are distributed over the sub-partitions in between.
      */
-    public record ByRange(int firstPartition, long[] cuts) implements SubPartitions {
+    public record ByRange(int firstPartition, long[] boundaries) implements SubPartitions {
         @Override
         public int count() {
-            return cuts.length + 1;
+            return boundaries.length + 1;
         }
 
         @Override
         public int subPartitionOf(long ordinal, long value) {
-            int below = SortedLongs.below(cuts, cuts.length, value);
-            int ownSubPartitions = SortedLongs.atMost(cuts, cuts.length, value) - below - 1;
+            int below = SortedLongs.below(boundaries, boundaries.length, value);
+            int ownSubPartitions = SortedLongs.atMost(boundaries, boundaries.length, value) - below - 1;
             return ownSubPartitions < 1 ? below : below + 1 + Key.reduce(Key.mix(ordinal), ownSubPartitions);
         }
     }
@@ -75,11 +75,11 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
 
     /** Returns the bucket of a cold key, or {@link PartitionBuffer#DROP} if the previous round has joined the key. */
     public int coldPartition(long hash) {
-        boolean waits = round == 1
+        boolean deferred = round == 1
                 || (buckets > 0
                         && KeyOrder.of(round - 1).rank(hash)
                                 >= joinedBelow[bucketOf(hash, round - 1, joinedBelow.length)]);
-        return waits ? bucketOf(hash, round, buckets) : PartitionBuffer.DROP;
+        return deferred ? bucketOf(hash, round, buckets) : PartitionBuffer.DROP;
     }
 
     /** Hashes a key to a bucket, differently in each round so that keys which shared a bucket are separated. */
@@ -87,7 +87,7 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         return Key.reduce(round == 1 ? hash : Key.mix(hash + round), buckets);
     }
 
-    public boolean cutsByRange(long hash) {
+    public boolean isRangePartitioned(long hash) {
         return hotRoutes.stream()
                 .anyMatch(route -> route.hash() == hash && route.subPartitions().left() instanceof ByRange);
     }

@@ -2,6 +2,9 @@ package io.evenjoin.core.shuffle;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,8 +109,21 @@ public final class ShuffleCounts {
         return (double) bytesRouted[side.ordinal()] / (double) Math.max(1, rowsRead(side) - rowsDropped(side));
     }
 
-    public String label(long hash) {
-        return hotKeyValues.containsKey(hash) ? hotKeyValues.get(hash).label() : "";
+    /** Describes a hot key of this round for the job's report. */
+    public HotKey describe(KeyCount key, KeyPath path, boolean broadcast, Both<Integer> chunks) {
+        String label = hotKeyValues.containsKey(key.hash())
+                ? hotKeyValues.get(key.hash()).label()
+                : "";
+        return new HotKey(
+                label,
+                key.hash(),
+                key.leftRows(),
+                key.rightRows(),
+                path,
+                broadcast,
+                chunks.left(),
+                chunks.right(),
+                routes.round());
     }
 
     /** Whether all the rows on a hot route, of both sides, are known to have the same key. */

@@ -15,9 +15,9 @@ import java.util.List;
 /**
  * A frequent key that was picked for sampling.
  *
- * @param share its part of the rows and the pairs of all frequent keys, from 0 to 1
+ * @param weight its part of the rows and the pairs of all frequent keys, from 0 to 1
  */
-record FrequentKey(KeyCount count, double share) implements Serializable {
+record FrequentKey(KeyCount count, double weight) implements Serializable {
     /**
      * How many keys to pick: half for their pairs and half for their rows, because under a narrow band the pairs grow
      * with the rows.
@@ -63,21 +63,21 @@ record FrequentKey(KeyCount count, double share) implements Serializable {
         double allPairs =
                 Math.max(1, keys.stream().mapToDouble(FrequentKey::pairs).sum());
         List<FrequentKey> picked = new ArrayList<>();
-        double owed = 0.5;
+        double cumulativeChance = 0.5;
         for (KeyCount count : keys.stream()
                 .sorted(Comparator.comparingDouble(FrequentKey::rows))
                 .toList()) {
             FrequentKey key = new FrequentKey(count, (rows(count) / allRows + pairs(count) / allPairs) / 2);
-            owed += key.chance();
-            if (owed >= 1) {
+            cumulativeChance += key.chance();
+            if (cumulativeChance >= 1) {
                 picked.add(key);
-                owed--;
+                cumulativeChance--;
             }
         }
         return picked;
     }
 
-    static boolean isHeavy(KeyCount key) {
+    static boolean isFrequent(KeyCount key) {
         return rows(key) >= 2 * MIN_PRODUCT_ROWS;
     }
 
@@ -91,12 +91,12 @@ record FrequentKey(KeyCount count, double share) implements Serializable {
 
     /** Returns the probability that the key was picked. It stands for the inverse of that many keys. */
     double chance() {
-        return Math.min(1, PICKS * share);
+        return Math.min(1, PICKS * weight);
     }
 
     /** Returns the key's part of the rows that are sampled. */
-    double budget() {
-        return Math.max(share, 1.0 / PICKS);
+    double samplePart() {
+        return Math.max(weight, 1.0 / PICKS);
     }
 
     Measured measure(TrialJoin trialJoin, PairFilter filter, Both<RowSample> sample) {

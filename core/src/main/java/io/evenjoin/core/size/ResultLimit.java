@@ -71,17 +71,17 @@ public record ResultLimit(long maxRows, long maxBytes) {
     }
 
     /** Whether the result is expected to be over the limit. That is no ground for a refusal. */
-    public boolean isLikelyBreachedBy(SizeForecast prediction) {
-        return prediction.estimatedBytes() > (double) maxBytes
-                || prediction.estimatedRows().compareTo(BigInteger.valueOf(maxRows)) > 0;
+    public boolean isLikelyBreachedBy(SizeForecast forecast) {
+        return forecast.estimatedBytes() > (double) maxBytes
+                || forecast.estimatedRows().compareTo(BigInteger.valueOf(maxRows)) > 0;
     }
 
     /** Says how the result is certain to be over the limit, if it is. */
-    public Optional<String> breachIn(SizeForecast prediction) {
-        BigInteger rows = prediction.leastRows();
-        if (prediction.leastBytes() > (double) maxBytes) {
+    public Optional<String> breachIn(SizeForecast forecast) {
+        BigInteger rows = forecast.leastRows();
+        if (forecast.leastBytes() > (double) maxBytes) {
             return Optional.of("The result would have at least %s rows and take about %s, but only %s are free."
-                    .formatted(count(rows), bytes(prediction.estimatedBytes()), bytes((double) maxBytes)));
+                    .formatted(count(rows), bytes(forecast.estimatedBytes()), bytes((double) maxBytes)));
         }
         if (rows.compareTo(BigInteger.valueOf(maxRows)) > 0) {
             return Optional.of("The result would have at least %s rows, and the limit is %s."

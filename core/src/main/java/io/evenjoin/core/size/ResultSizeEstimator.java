@@ -29,8 +29,8 @@ import java.util.stream.Stream;
  * </pre>
  */
 public final class ResultSizeEstimator {
-    private static final int LIGHT_ROWS = 1 << 16;
-    private static final int HEAVY_ROWS = 1 << 15;
+    private static final int RARE_ROWS = 1 << 16;
+    private static final int FREQUENT_ROWS = 1 << 15;
 
     /** The most bytes that the driver gets from one scan, however much wider the rows are than expected. */
     private static final long SCAN_BYTES = 256 << 20;
@@ -40,7 +40,7 @@ public final class ResultSizeEstimator {
     private final TrialJoin trialJoin;
     private final SampleStages stages;
     private final Forecast forecast;
-    private final List<KeyCount> heavy;
+    private final List<KeyCount> frequent;
     private final SampleCollector samples;
 
     public ResultSizeEstimator(
@@ -54,11 +54,11 @@ public final class ResultSizeEstimator {
         this.forecast = forecast;
         spec = planner.spec();
         trialJoin = new TrialJoin(spec, estimator);
-        heavy = exactCounts.chosen().values().stream()
-                .filter(FrequentKey::isHeavy)
+        frequent = exactCounts.chosen().values().stream()
+                .filter(FrequentKey::isFrequent)
                 .toList();
         samples = new SampleCollector(
-                spec, new KeyIndex(heavy.stream().mapToLong(KeyCount::hash).toArray()), stages);
+                spec, new KeyIndex(frequent.stream().mapToLong(KeyCount::hash).toArray()), stages);
     }
 
     /** Returns a generous guess at a product's bytes, which tells whether an estimate is worth its time. */
@@ -70,24 +70,24 @@ public final class ResultSizeEstimator {
     }
 
     public SizeForecast estimate(int scanTasks) {
-        List<FrequentKey> keys = FrequentKey.pick(heavy);
-        Both<SampleRequest> light = ofRest(SampleRequest.Rows.OF_LIGHT_KEYS);
-        Both<SampleRequest> unmatchable = ofRest(SampleRequest.Rows.UNMATCHABLE);
+        List<FrequentKey> keys = FrequentKey.pick(frequent);
+        Both<SampleRequest> rare = ofOtherRows(SampleRequest.Rows.OF_RARE_KEYS);
+        Both<SampleRequest> unmatchable = ofOtherRows(SampleRequest.Rows.UNMATCHABLE);
         Stream<Both<SampleRequest>> requests =
-                Stream.concat(Stream.of(light, unmatchable), keys.stream().map(this::ofKey));
+                Stream.concat(Stream.of(rare, unmatchable), keys.stream().map(this::ofKey));
         samples.take(
                 "sample", requests, Math.max(SampleCollector.SIDE_BYTES / 64, SCAN_BYTES / Math.max(1, scanTasks)));
-        StoredSize rest = stages.run("sample", List.of(lightTrial(light), unmatchableTrial(unmatchable))).stream()
+        StoredSize rest = stages.run("sample", List.of(rareKeysTrial(rare), unmatchableTrial(unmatchable))).stream()
                 .reduce(StoredSize.NONE, StoredSize::plus);
         List<Measured> measured =
                 stages.run("sample", keys.stream().map(this::keyTrial).toList());
-        SizeForecastBuilder estimate = new SizeForecastBuilder(spec, forecast, heavy, rest);
+        SizeForecastBuilder estimate = new SizeForecastBuilder(spec, forecast, frequent, rest);
         Map<Measured, List<TileSample>> tileSamples = tileSamplesOf(measured);
         Iterator<TileSample.Rates> rates =
                 estimateAll(tileSamples.values().stream().flatMap(List::stream).toList());
         tileSamples.forEach((key, own) ->
                 estimate.add(key, Stream.generate(rates::next).limit(own.size()).toList()));
-        return estimate.prediction();
+        return estimate.build();
     }
 
     /** Gives each key tile samples in proportion to its pairs, and at least one if it has any. */
@@ -97,7 +97,7 @@ public final class ResultSizeEstimator {
                 .sum();
         double visited = spec.band().exists()
                 ? pairs
-                : heavy.stream()
+                : frequent.stream()
                         .mapToDouble(key -> spec.pairs(key.leftRows(), key.rightRows()))
                         .sum();
         TaskLimits limits =
@@ -133,12 +133,12 @@ public final class ResultSizeEstimator {
      * Requests a sample of the rows outside the frequent keys. Both sides have one rate, because they must take the
      * same rare keys.
      */
-    private Both<SampleRequest> ofRest(SampleRequest.Rows rows) {
-        Both<Double> rates = Both.of(side -> fitting(side, LIGHT_ROWS)
+    private Both<SampleRequest> ofOtherRows(SampleRequest.Rows rows) {
+        Both<Double> rates = Both.of(side -> fitting(side, RARE_ROWS)
                 / Math.max(
                         1,
                         side.of(forecast.leftRows(), forecast.rightRows())
-                                - heavy.stream()
+                                - frequent.stream()
                                         .mapToLong(key -> key.rows(side))
                                         .sum()));
         return Both.of(side -> SampleRequest.anywhere(rows, 0, side, Math.min(rates.left(), rates.right())));
@@ -149,8 +149,8 @@ public final class ResultSizeEstimator {
                 SampleRequest.Rows.OF_KEY,
                 key.count().hash(),
                 side,
-                fitting(side, HEAVY_ROWS)
-                        * Math.min(1, 2 * key.budget())
+                fitting(side, FREQUENT_ROWS)
+                        * Math.min(1, 2 * key.samplePart())
                         / (double) Math.max(1, key.count().rows(side))));
     }
 
@@ -160,7 +160,7 @@ public final class ResultSizeEstimator {
 
     // A trial is shipped to a worker, so it must hold nothing but its own rows.
 
-    private Trial<StoredSize> lightTrial(Both<SampleRequest> requests) {
+    private Trial<StoredSize> rareKeysTrial(Both<SampleRequest> requests) {
         TrialJoin shipped = trialJoin;
         Both<RowSample> taken = samples.of(requests);
         double rate = Math.min(taken.left().rate(), taken.right().rate());

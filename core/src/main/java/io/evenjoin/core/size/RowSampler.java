@@ -20,10 +20,10 @@ import java.util.stream.IntStream;
 /**
  * Takes the requested samples from the rows of one scan task.
  *
- * @param heavyKeys the frequent keys; all others are rare
+ * @param frequentKeys the frequent keys; all others are rare
  * @param maxBytes the most that one task may take; beyond it, the largest sample halves its rate
  */
-public record RowSampler(JoinSpec spec, KeyIndex heavyKeys, List<SampleRequest> requests, long maxBytes)
+public record RowSampler(JoinSpec spec, KeyIndex frequentKeys, List<SampleRequest> requests, long maxBytes)
         implements Serializable {
     /** A row's position in its table is its task's number, followed by so many bits for the rows before it there. */
     private static final int ROW_BITS = 40;
@@ -59,26 +59,26 @@ public record RowSampler(JoinSpec spec, KeyIndex heavyKeys, List<SampleRequest> 
         IntPredicate matchable = row -> unmatchable == null || !unmatchable[row];
         long[] positions = new long[batch.rows()];
         Arrays.setAll(positions, row -> position + row);
-        int[] heavyRows = IntStream.range(0, batch.rows())
-                .filter(row -> matchable.test(row) && heavyKeys.indexOf(hashes[row]) != KeyIndex.ABSENT)
+        int[] frequentRows = IntStream.range(0, batch.rows())
+                .filter(row -> matchable.test(row) && frequentKeys.indexOf(hashes[row]) != KeyIndex.ABSENT)
                 .toArray();
         for (Sample sample : samples) {
             SampleRequest request = sample.request;
             IntStream all = IntStream.range(0, batch.rows());
             switch (request.rows()) {
                 case UNMATCHABLE -> sample.add(batch, positions, all.filter(matchable.negate()));
-                case OF_LIGHT_KEYS ->
+                case OF_RARE_KEYS ->
                     sample.add(
                             batch,
                             hashes,
-                            all.filter(matchable.and(row -> heavyKeys.indexOf(hashes[row]) == KeyIndex.ABSENT)));
+                            all.filter(matchable.and(row -> frequentKeys.indexOf(hashes[row]) == KeyIndex.ABSENT)));
                 case OF_KEY, OF_KEY_ALONG_BAND -> {
                     long[] places =
                             request.rows() == SampleRequest.Rows.OF_KEY ? positions : bandValues(spec, side, batch);
                     IntPredicate wanted = row -> hashes[row] == request.hash()
                             && places[row] >= request.from()
                             && places[row] <= request.to();
-                    sample.add(batch, positions, Arrays.stream(heavyRows).filter(wanted));
+                    sample.add(batch, positions, Arrays.stream(frequentRows).filter(wanted));
                 }
             }
         }

@@ -15,13 +15,13 @@ final class SampleCollector {
     static final long SIDE_BYTES = 8 << 20;
 
     private final JoinSpec spec;
-    private final KeyIndex heavyKeys;
+    private final KeyIndex frequentKeys;
     private final SampleStages stages;
     private final Map<SampleRequest, RowSample> taken = new HashMap<>();
 
-    SampleCollector(JoinSpec spec, KeyIndex heavyKeys, SampleStages stages) {
+    SampleCollector(JoinSpec spec, KeyIndex frequentKeys, SampleStages stages) {
         this.spec = spec;
-        this.heavyKeys = heavyKeys;
+        this.frequentKeys = frequentKeys;
         this.stages = stages;
     }
 
@@ -31,7 +31,7 @@ final class SampleCollector {
                 .distinct()
                 .toList();
         List<Map<SampleRequest, RowSample>> byTask =
-                stages.scan(stage, new RowSampler(spec, heavyKeys, requests, taskBytes));
+                stages.scan(stage, new RowSampler(spec, frequentKeys, requests, taskBytes));
         for (SampleRequest request : requests) {
             List<RowSample> parts = byTask.stream()
                     .map(task -> task.get(request))

@@ -16,7 +16,7 @@ public record SampleRequest(Rows rows, long hash, Side side, double rate, long f
         OF_KEY,
         /** Rows of one key, in a range of values in the band's first bound. */
         OF_KEY_ALONG_BAND,
-        OF_LIGHT_KEYS,
+        OF_RARE_KEYS,
         UNMATCHABLE
     }
 

@@ -128,10 +128,10 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
          */
         private double leastPairs() {
             Both<Double> draws = sample.map(side -> side.rate() == 1 ? Double.POSITIVE_INFINITY : side.rows());
-            double share = (double) passed
+            double fraction = (double) passed
                     / Math.max(1, (double) sample.left().rows() * sample.right().rows());
             Both<Double> rows = Both.of(side -> sample.on(side).allRows() * lowered(1, draws.on(side)));
-            double bound = lowered(share, Math.min(draws.left(), draws.right())) * rows.left() * rows.right();
+            double bound = lowered(fraction, Math.min(draws.left(), draws.right())) * rows.left() * rows.right();
             return passed == 0 ? 0 : Math.max((double) passed, Math.floor(bound));
         }
 

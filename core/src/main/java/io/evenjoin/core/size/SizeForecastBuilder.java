@@ -17,7 +17,7 @@ final class SizeForecastBuilder {
      * The part of the pairs that is sure to cost the lowest sampled rate. That rate is hardly ever above the median,
      * and half of all tiles cost at least the median.
      */
-    private static final double CERTAIN_SHARE = 0.5;
+    private static final double CERTAIN_PART = 0.5;
 
     private final JoinSpec spec;
     private final Forecast forecast;
@@ -29,11 +29,11 @@ final class SizeForecastBuilder {
     /**
      * @param rest the result of the rare keys and the null keys
      */
-    SizeForecastBuilder(JoinSpec spec, Forecast forecast, List<KeyCount> heavyKeys, StoredSize rest) {
+    SizeForecastBuilder(JoinSpec spec, Forecast forecast, List<KeyCount> frequentKeys, StoredSize rest) {
         this.spec = spec;
         this.forecast = forecast;
         likely = rest;
-        productPairs = heavyKeys.stream()
+        productPairs = frequentKeys.stream()
                 .filter(key -> !spec.conditional() && FrequentKey.isProduct(key))
                 .filter(key -> !spec.packs(key.leftRows(), key.rightRows()))
                 .mapToDouble(FrequentKey::pairs)
@@ -60,13 +60,13 @@ final class SizeForecastBuilder {
         }
     }
 
-    SizeForecast prediction() {
+    SizeForecast build() {
         BigInteger leastRows = forecast.leastRows().max(whole(leastPairs));
         return new SizeForecast(
                 forecast,
                 leastRows,
                 spec.conditional() ? whole(likely.rows()).max(leastRows) : forecast.estimatedRows(),
-                Double.isInfinite(leastRate) ? 0 : CERTAIN_SHARE * leastRate * productPairs,
+                Double.isInfinite(leastRate) ? 0 : CERTAIN_PART * leastRate * productPairs,
                 likely.bytes());
     }
 

@@ -21,6 +21,12 @@ import java.util.List;
 public record Band(List<Bound> bounds) implements Serializable {
     public static final Band NONE = new Band(List.of());
 
+    public Band {
+        if (bounds.size() > 2) {
+            throw new IllegalArgumentException("A band has at most two bounds, not " + bounds.size());
+        }
+    }
+
     /**
      * One inequality: the lesser side's column is at most the other's, or below it if strict. Both are longs that are
      * never null.

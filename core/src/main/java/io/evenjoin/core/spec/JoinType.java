@@ -11,12 +11,12 @@ import io.evenjoin.core.batch.Side;
  * its definition in the simulation's {@code Job.trueResult}: {@code ExactnessTest} tries every constant.
  */
 public enum JoinType {
-    INNER(Unpaired.NONE, Unpaired.NONE),
-    LEFT(Unpaired.UNMATCHED, Unpaired.NONE),
-    RIGHT(Unpaired.NONE, Unpaired.UNMATCHED),
-    FULL(Unpaired.UNMATCHED, Unpaired.UNMATCHED),
-    SEMI(Unpaired.MATCHED, Unpaired.NONE),
-    ANTI(Unpaired.UNMATCHED, Unpaired.NONE);
+    INNER(/* emitsPairs= */ true, Unpaired.NONE, Unpaired.NONE),
+    LEFT(/* emitsPairs= */ true, Unpaired.UNMATCHED, Unpaired.NONE),
+    RIGHT(/* emitsPairs= */ true, Unpaired.NONE, Unpaired.UNMATCHED),
+    FULL(/* emitsPairs= */ true, Unpaired.UNMATCHED, Unpaired.UNMATCHED),
+    SEMI(/* emitsPairs= */ false, Unpaired.MATCHED, Unpaired.NONE),
+    ANTI(/* emitsPairs= */ false, Unpaired.UNMATCHED, Unpaired.NONE);
 
     /** Which of a side's rows are emitted once, without a partner. */
     public enum Unpaired {
@@ -25,16 +25,18 @@ public enum JoinType {
         UNMATCHED
     }
 
+    private final boolean emitsPairs;
     private final Unpaired left;
     private final Unpaired right;
 
-    JoinType(Unpaired left, Unpaired right) {
+    JoinType(boolean emitsPairs, Unpaired left, Unpaired right) {
+        this.emitsPairs = emitsPairs;
         this.left = left;
         this.right = right;
     }
 
     public boolean emitsPairs() {
-        return this != SEMI && this != ANTI;
+        return emitsPairs;
     }
 
     public Unpaired unpaired(Side side) {

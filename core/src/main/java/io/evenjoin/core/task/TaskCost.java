@@ -21,10 +21,12 @@ public record TaskCost(long rows, double pairs, double bytes, Volume certain, Li
         this(fetch.rows(), 0, (double) fetch.bytes(), locations);
     }
 
+    /** A cost of which all is certain. */
     public TaskCost(long rows, double pairs, double bytes, List<String> locations) {
         this(rows, pairs, bytes, new Volume((double) rows + pairs, bytes), locations);
     }
 
+    /** A cost whose bytes are unknown. */
     public TaskCost(long rows, double pairs, List<String> locations) {
         this(rows, pairs, 0, locations);
     }

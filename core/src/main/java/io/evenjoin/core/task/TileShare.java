@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import java.io.Serializable;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -24,6 +25,10 @@ import java.util.stream.LongStream;
  */
 public record TileShare(int index, int count) implements Serializable {
     public static final TileShare WHOLE = new TileShare(0, 1);
+
+    public TileShare {
+        Objects.checkIndex(index, count);
+    }
 
     /**
      * Returns a row's group in this share; a left and a right row meet here if their groups are equal. The stripes are

@@ -47,24 +47,24 @@ record BandSample(Band band, Side side, long[][] values, double rowsEach) {
      * Returns range boundaries that divide this side into sub-partitions of about equal load. A value with more than
      * one sub-partition's load is repeated, and so gets several.
      */
-    long[] cuts(BandSample other, TaskLimits limits, int subPartitionsPerTask, int maxSubPartitions) {
+    long[] boundaries(BandSample other, TaskLimits limits, int subPartitionsPerTask, int maxSubPartitions) {
         double[] tasks = Arrays.stream(partners(other))
                 .map(partners -> rowsEach * (1.0 / (double) limits.taskRows() + partners / limits.taskPairs()))
                 .toArray();
         double total = Arrays.stream(tasks).sum();
         int subPartitions = (int) Math.min(maxSubPartitions, Math.ceil(total * subPartitionsPerTask));
-        long[] cuts = new long[subPartitions - 1];
+        long[] boundaries = new long[subPartitions - 1];
         int made = 0;
         double soFar = 0;
         for (int row : IntStream.range(0, tasks.length)
                 .boxed()
                 .sorted(Comparator.comparingLong(row -> values[0][row]))
                 .toList()) {
-            for (soFar += tasks[row]; made < cuts.length && (made + 1) * total / subPartitions <= soFar; made++) {
-                cuts[made] = values[0][row];
+            for (soFar += tasks[row]; made < boundaries.length && (made + 1) * total / subPartitions <= soFar; made++) {
+                boundaries[made] = values[0][row];
             }
         }
-        return Arrays.copyOf(cuts, made);
+        return Arrays.copyOf(boundaries, made);
     }
 
     /**

@@ -43,7 +43,7 @@ import java.util.List;
 final class BandTiler {
     private static final int SUB_PARTITIONS_PER_TASK = 8;
     private static final int ESTIMATE_SAMPLE = 2048;
-    private static final int CUT_SAMPLE = 1 << 16;
+    private static final int BOUNDARY_SAMPLE = 1 << 16;
 
     /** Tiles may read each row this many times, beyond what their pairs justify. */
     private static final int TOLERATED_COPIES = 3;
@@ -62,14 +62,13 @@ final class BandTiler {
     private final Band band;
     private final TaskLimits limits;
     private final ShuffleCounts counts;
-    private final List<Tile> tiles = new ArrayList<>();
+    private final List<TileBlocks> tiles = new ArrayList<>();
     private BigInteger prunedPairs = BigInteger.ZERO;
     private double rowsAffordable;
     private boolean tooCoarse;
 
-    private record Tile(Both<List<ShuffleBlock>> blocks, double pairs) {}
+    private record TileBlocks(Both<List<ShuffleBlock>> blocks, double pairs) {}
 
-    /** X */
     BandTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts) {
         this.spec = spec;
         this.limits = limits;
@@ -89,7 +88,7 @@ final class BandTiler {
     Tiling tile(KeyCount key, Both<List<ShuffleBlock>> unsorted) {
         // Range sub-partitions are in order already. Within each, the mappers' order lets a part be fetched as one
         // span.
-        Both<List<ShuffleBlock>> blocks = counts.routes().cutsByRange(key.hash())
+        Both<List<ShuffleBlock>> blocks = counts.routes().isRangePartitioned(key.hash())
                 ? unsorted
                 : unsorted.map(each -> each.stream()
                         .sorted(Comparator.comparingLong(
@@ -98,11 +97,11 @@ final class BandTiler {
         rowsAffordable = TOLERATED_COPIES * (double) rows(blocks)
                 + TOLERATED_EDGES * pairs(spec, blocks) / Math.sqrt(limits.taskPairs());
         halve(blocks);
-        if (givesUp()) {
-            Both<BandSample> samples = Both.of(side -> BandSample.of(band, side, blocks.on(side), CUT_SAMPLE));
+        if (needsRepartitioning()) {
+            Both<BandSample> samples = Both.of(side -> BandSample.of(band, side, blocks.on(side), BOUNDARY_SAMPLE));
             int maxSubPartitions = spec.tuning().maxFanOut() * spec.tuning().maxFanOut();
-            return new Tiling.CutByRange(Both.of(side -> samples.on(side)
-                    .cuts(samples.on(side.other()), limits, SUB_PARTITIONS_PER_TASK, maxSubPartitions)));
+            return new Tiling.RepartitionByRange(Both.of(side -> samples.on(side)
+                    .boundaries(samples.on(side.other()), limits, SUB_PARTITIONS_PER_TASK, maxSubPartitions)));
         }
         KeyPath path = new Grid(1, 1).path(key);
         boolean whole = tiles.size() == 1 && prunedPairs.signum() == 0;
@@ -111,33 +110,20 @@ final class BandTiler {
                 .map(tile -> Task.of(
                         new TilePlan.Chunks(counts.fetch(tile.blocks()), path, shared), tile.pairs(), List.of()))
                 .toList();
-        HotKey report = new HotKey(
-                counts.label(key.hash()),
-                key.hash(),
-                key.leftRows(),
-                key.rightRows(),
-                path,
-                false,
-                (int) tiles.stream()
-                        .map(tile -> tile.blocks().left())
-                        .distinct()
-                        .count(),
-                (int) tiles.stream()
-                        .map(tile -> tile.blocks().right())
-                        .distinct()
-                        .count(),
-                counts.routes().round());
+        Both<Integer> chunks = Both.of(side -> (int)
+                tiles.stream().map(tile -> tile.blocks().on(side)).distinct().count());
+        HotKey report = counts.describe(key, path, /* broadcast= */ false, chunks);
         return new Tiling.Tiles(report, shared, tasks, prunedPairs);
     }
 
-    private boolean givesUp() {
+    private boolean needsRepartitioning() {
         return (tooCoarse || rowsAffordable < 0) && counts.routes().round() < LAST_ROUND;
     }
 
     private void halve(Both<List<ShuffleBlock>> all) {
         Both<List<ShuffleBlock>> blocks = Both.of(side -> canMatch(side, all));
         prunedPairs = prunedPairs.add(area(all).subtract(area(blocks)));
-        if (blocks.left().isEmpty() || blocks.right().isEmpty() || givesUp()) {
+        if (blocks.left().isEmpty() || blocks.right().isEmpty() || needsRepartitioning()) {
             return;
         }
         Side larger = largerDivisibleSide(blocks);
@@ -147,7 +133,7 @@ final class BandTiler {
             double pairs = pairs(spec, blocks);
             double overload = Math.max((double) rows(blocks) / (double) limits.taskRows(), pairs / limits.taskPairs());
             if (indivisible || overload <= 1) {
-                tiles.add(new Tile(blocks, pairs));
+                tiles.add(new TileBlocks(blocks, pairs));
                 rowsAffordable -= (double) rows(blocks);
                 tooCoarse |= overload > TOLERATED_OVERLOAD;
                 return;

@@ -3,7 +3,6 @@ package io.evenjoin.core.tiling;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeyCount;
-import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.ShuffleBlock;
@@ -25,7 +24,7 @@ import java.util.List;
  * </pre>
  */
 record PackedKeyPlanner(TaskLimits limits, ShuffleCounts counts) {
-    Tiling pack(KeyCount key, KeyPath path, Both<List<ShuffleBlock>> blocks) {
+    Tiling plan(KeyCount key, KeyPath path, Both<List<ShuffleBlock>> blocks) {
         int round = counts.routes().round();
         // The round and the key's first partition identify the product uniquely.
         long product = (long) round << Integer.SIZE | blocks.left().get(0).id().partition();
@@ -41,16 +40,6 @@ record PackedKeyPlanner(TaskLimits limits, ShuffleCounts counts) {
             }
         }
         return new Tiling.Packed(
-                new HotKey(
-                        counts.label(key.hash()),
-                        key.hash(),
-                        key.leftRows(),
-                        key.rightRows(),
-                        path,
-                        false,
-                        chunks.left().count(),
-                        chunks.right().count(),
-                        round),
-                tasks);
+                counts.describe(key, path, /* broadcast= */ false, chunks.map(Chunking::count)), tasks);
     }
 }

@@ -51,8 +51,8 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
             return new BandTiler(planner.spec(), ofKey, counts).tile(key, blocks);
         }
         Grid grid = planner.grid(key, limits);
-        if (isTooHeavy(key, grid, chunks(blocks, grid)) && canBeCutFiner(key, grid, blocks)) {
-            return new Tiling.CutFiner();
+        if (isTooHeavy(key, grid, chunks(blocks, grid)) && canBeRepartitioned(key, grid, blocks)) {
+            return new Tiling.RepartitionByPosition();
         }
         return tile(key, blocks, planner.grid(key, ofKey));
     }
@@ -64,7 +64,7 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
         if (planner.spec().packing().storesChunks()
                 && planner.spec().packs(key.leftRows(), key.rightRows())
                 && counts.isOneKey(key.hash())) {
-            return new PackedKeyPlanner(limits, counts).pack(key, path, blocks);
+            return new PackedKeyPlanner(limits, counts).plan(key, path, blocks);
         }
         if (path == KeyPath.HOT_IN_ONE) {
             Chunking inPlace = Chunking.inPlace(blocks.on(hot), limits.input(idealRows(key, grid, hot)), counts);
@@ -97,16 +97,7 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
                 tiles.add(Task.of(new TilePlan.Chunks(fetch, path, shared), pairs, location));
             }
         }
-        HotKey report = new HotKey(
-                counts.label(key.hash()),
-                key.hash(),
-                key.leftRows(),
-                key.rightRows(),
-                path,
-                stays.isPresent(),
-                chunks.left().count(),
-                chunks.right().count(),
-                counts.routes().round());
+        HotKey report = counts.describe(key, path, stays.isPresent(), chunks.map(Chunking::count));
         return new Tiling.Tiles(report, shared, tiles, BigInteger.ZERO);
     }
 
@@ -132,7 +123,7 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
      * Whether repartitioning would make the blocks smaller. Each round brings them closer to the planner's size, so
      * this ends the tree.
      */
-    private boolean canBeCutFiner(KeyCount key, Grid grid, Both<List<ShuffleBlock>> blocks) {
+    private boolean canBeRepartitioned(KeyCount key, Grid grid, Both<List<ShuffleBlock>> blocks) {
         for (Side side : Side.values()) {
             long wanted = planner.blockRows(key, side, limits);
             if (grid.chunks(side) > 1 && blocks.on(side).stream().anyMatch(each -> each.rows() > 2 * wanted)) {

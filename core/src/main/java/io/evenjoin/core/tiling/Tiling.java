@@ -8,7 +8,6 @@ import java.util.List;
 
 /** What a round does with a hot key that has rows on both sides. */
 public sealed interface Tiling {
-    /** X */
     /**
      * The key is joined now, in these tasks.
      *
@@ -21,8 +20,8 @@ public sealed interface Tiling {
     record Packed(HotKey key, List<Task> tasks) implements Tiling {}
 
     /** The key's shuffle blocks are too large: the next round divides them into more sub-partitions, by position. */
-    record CutFiner() implements Tiling {}
+    record RepartitionByPosition() implements Tiling {}
 
     /** The key's shuffle blocks overlap along the band: the next round range-partitions them at these values. */
-    record CutByRange(Both<long[]> cuts) implements Tiling {}
+    record RepartitionByRange(Both<long[]> boundaries) implements Tiling {}
 }

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BoundedWorkTest {
     private static final int ROWS = 1_000_000;
     private static final long AMPLE = 1 << 30;
-    private static final Batch ONE_KEY = Kernel.rows(ROWS, row -> 0, row -> row, row -> row);
+    private static final Batch ONE_KEY = JoinFixtures.rows(ROWS, row -> 0, row -> row, row -> row);
 
     @TempDir
     Path spills;
@@ -38,8 +38,8 @@ class BoundedWorkTest {
     /** The long interval comes first, so every window begins with it: they add up to 5 x 10^11 rows. */
     @Test
     void oneLongIntervalDoesNotMakeAnOverlapJoinQuadratic() {
-        Batch right = Kernel.rows(ROWS, row -> 0, row -> row, row -> row == 0 ? ROWS : row);
-        assertThat(overlaps(Kernel.OVERLAP, new Both<>(ONE_KEY, right))).isEqualTo(2L * ROWS - 1);
+        Batch right = JoinFixtures.rows(ROWS, row -> 0, row -> row, row -> row == 0 ? ROWS : row);
+        assertThat(overlaps(JoinFixtures.OVERLAP, new Both<>(ONE_KEY, right))).isEqualTo(2L * ROWS - 1);
     }
 
     @ParameterizedTest
@@ -51,45 +51,46 @@ class BoundedWorkTest {
             long[] ends = IntStream.range(0, rows)
                     .mapToLong(row -> starts[row] + random.nextInt(-1, random.nextInt(30) == 0 ? 100 : 2))
                     .toArray();
-            Batch batch = Kernel.rows(rows, row -> 0, row -> starts[(int) row], row -> ends[(int) row]);
+            Batch batch = JoinFixtures.rows(rows, row -> 0, row -> starts[(int) row], row -> ends[(int) row]);
             int gap = strict ? 1 : 0;
             long expected = IntStream.range(0, rows)
                     .mapToLong(a -> IntStream.range(0, starts.length)
                             .filter(b -> starts[a] + gap <= ends[b] && starts[b] + gap <= ends[a])
                             .count())
                     .sum();
-            assertThat(overlaps(Kernel.overlap(strict), Both.of(side -> batch))).isEqualTo(expected);
+            assertThat(overlaps(JoinFixtures.overlap(strict), Both.of(side -> batch)))
+                    .isEqualTo(expected);
         }
     }
 
     @ParameterizedTest
     @EnumSource(names = {"INNER", "SEMI", "ANTI"})
-    void aConditionThatRejectsEveryPairStopsAtTheNextList(JoinType type) {
-        JoinSpec spec = Kernel.spec(type, Band.NONE, true);
+    void aConditionThatRejectsEveryPairStopsWhenKilled(JoinType type) {
+        JoinSpec spec = JoinFixtures.spec(type, Band.NONE, true);
         TaskResources resources = resources(AMPLE);
         PairFilter killing = candidates -> {
             assertThat(killed).as("called after the kill").isFalse();
             killed = true;
             return 0;
         };
-        BufferJoin join =
-                new BufferJoin(spec, killing, Kernel.buffers(spec, Both.of(side -> ONE_KEY), resources), resources);
+        BufferJoin join = new BufferJoin(
+                spec, killing, JoinFixtures.buffers(spec, Both.of(side -> ONE_KEY), resources), resources);
         assertThatThrownBy(join.pairs()::next).isInstanceOf(CancellationException.class);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {100_000, AMPLE})
-    void splittingAndSlicingStop(long memoryBytes) {
-        JoinSpec spec = Kernel.spec(JoinType.SEMI, Band.NONE, false);
+    void partitioningAndSlicingStopWhenKilled(long memoryBytes) {
+        JoinSpec spec = JoinFixtures.spec(JoinType.SEMI, Band.NONE, false);
         try (TaskResources resources = resources(memoryBytes)) {
-            Both<SpillableBuffer> buffers = Kernel.buffers(spec, Both.of(side -> ONE_KEY), resources);
+            Both<SpillableBuffer> buffers = JoinFixtures.buffers(spec, Both.of(side -> ONE_KEY), resources);
             killed = true;
             assertStops(buffers, all -> new GracePartitioner(spec, resources).split(all, KeyOrder.of(1)));
             assertStops(buffers, all -> new RadixPartitioner(spec, resources, KeyOrder.of(1)).partition(all));
             assertStops(
                     buffers,
                     all -> new BufferJoin(spec, null, all, resources).pairs().next());
-            assertStops(buffers, all -> Kernel.buffers(spec, Both.of(side -> ONE_KEY), resources));
+            assertStops(buffers, all -> JoinFixtures.buffers(spec, Both.of(side -> ONE_KEY), resources));
         }
     }
 
@@ -98,10 +99,10 @@ class BoundedWorkTest {
     }
 
     private long overlaps(Band band, Both<Batch> rows) {
-        JoinSpec spec = Kernel.spec(JoinType.INNER, band, false);
+        JoinSpec spec = JoinFixtures.spec(JoinType.INNER, band, false);
         TaskResources resources = resources(AMPLE);
-        return Kernel.count(
-                new BufferJoin(spec, RowPairs::count, Kernel.buffers(spec, rows, resources), resources).pairs());
+        return JoinFixtures.count(
+                new BufferJoin(spec, RowPairs::count, JoinFixtures.buffers(spec, rows, resources), resources).pairs());
     }
 
     private TaskResources resources(long memoryBytes) {

@@ -21,30 +21,30 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Drops and doubles the kernel's output batches, and checks that {@link PairAccounting} notices. */
 class PairAccountingTest {
     /** One key is large enough for a tile, and the others are listed. */
-    private static final Batch ROWS = Kernel.rows(300, row -> row < 40 ? 0 : row / 4, row -> row, row -> row + 9);
+    private static final Batch ROWS = JoinFixtures.rows(300, row -> row < 40 ? 0 : row / 4, row -> row, row -> row + 9);
 
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void anyPieceDroppedOrDoubledFailsTheTask(boolean banded, boolean filtered) {
-        JoinSpec spec = Kernel.spec(JoinType.INNER, banded ? Kernel.OVERLAP : Band.NONE, filtered);
-        List<OutputBatch> sound = new ArrayList<>();
-        join(spec, sound::addAll);
-        assertThat(sound).hasSizeGreaterThan(3);
-        for (int each = 0; each < sound.size(); each++) {
+    void anyOutputBatchDroppedOrDoubledFailsTheTask(boolean banded, boolean filtered) {
+        JoinSpec spec = JoinFixtures.spec(JoinType.INNER, banded ? JoinFixtures.OVERLAP : Band.NONE, filtered);
+        List<OutputBatch> correct = new ArrayList<>();
+        join(spec, correct::addAll);
+        assertThat(correct).hasSizeGreaterThan(3);
+        for (int each = 0; each < correct.size(); each++) {
             int output = each;
             assertThatThrownBy(() -> join(spec, outputs -> outputs.remove(output)))
                     .hasMessageContaining(
-                            "[COUNTS_DISAGREE] " + sound.get(output).rows() + " pairs");
+                            "[COUNTS_DISAGREE] " + correct.get(output).rows() + " pairs");
             assertThatThrownBy(() -> join(spec, outputs -> outputs.add(outputs.get(output))))
                     .hasMessageContaining(
-                            "[COUNTS_DISAGREE] -" + sound.get(output).rows() + " pairs");
+                            "[COUNTS_DISAGREE] -" + correct.get(output).rows() + " pairs");
         }
     }
 
     private static void join(JoinSpec spec, Consumer<List<OutputBatch>> fault) {
         TaskResources resources = new TaskResources(1 << 20, null, () -> {});
         Both<Batch> batches = Both.of(side -> ROWS);
-        PairAccounting accounting = new PairAccounting(spec, Kernel.buffers(spec, batches, resources));
+        PairAccounting accounting = new PairAccounting(spec, JoinFixtures.buffers(spec, batches, resources));
         KeyGroups groups = KeyGroups.of(batches, spec.keys(), spec.hash());
         accounting.grouped(batches, groups);
         OutputBatches kernel = new PairEnumerator(
@@ -60,6 +60,6 @@ class PairAccountingTest {
             outputs.add(output);
         }
         fault.accept(outputs);
-        Kernel.count(accounting.checking(() -> outputs.isEmpty() ? null : outputs.remove(0)));
+        JoinFixtures.count(accounting.checking(() -> outputs.isEmpty() ? null : outputs.remove(0)));
     }
 }

@@ -13,7 +13,7 @@ class GroupByHashTest {
     private static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.LONG, ColumnType.LONG);
 
     @Test
-    void keepsItsNumbersAsItGrows() {
+    void keepsItsGroupIdsAsItGrows() {
         for (KeyHash hash : List.of(KeyHash.of(1), Keys.COLLIDING)) {
             GroupByHash groupByHash = new GroupByHash(COLUMN_TYPES, hash);
             for (int rows = 1; rows < 5000; rows *= 3) {

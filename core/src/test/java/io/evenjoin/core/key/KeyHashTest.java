@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeyHashTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, -1, Long.MIN_VALUE})
-    void lengthsNullsAndTheBordersOfColumnsCount(long seed) {
+    void lengthsNullsAndColumnBoundariesChangeTheHash(long seed) {
         List<byte[]> values = new ArrayList<>();
         values.add(null);
         for (int length = 0; length < 26; length++) {

@@ -61,7 +61,7 @@ class WorkerLoadsTest {
     }
 
     @Test
-    void aJobThatIsUnevenInBytesUnpairedSaysSo() {
+    void aJobThatIsUnevenOnlyInBytesGetsAWarning() {
         loads.add("0@a", new WorkerLoads.Load(100_000, 0, 5_000_000, 3_000_000));
         loads.add("1@b", new WorkerLoads.Load(100_000, 0, 1_000_000, 0));
         loads.add("2@c", new WorkerLoads.Load(100_000, 0, 1_000_000, 0));
@@ -71,7 +71,7 @@ class WorkerLoadsTest {
     }
 
     @Test
-    void aSmallJobIsNotWarnedOf() {
+    void aSmallJobGetsNoWarning() {
         read("0@a", 299_999);
         assertThat(report().loadWarning()).isEmpty();
 

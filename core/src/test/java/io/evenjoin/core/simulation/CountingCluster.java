@@ -45,7 +45,7 @@ final class CountingCluster implements Stages {
     final RowAccounting accounting;
     final Traffic traffic = new Traffic();
     private final JoinSpec spec;
-    private final Population tables;
+    private final TableCounts tables;
     private final Both<Integer> mappers;
     private final Scheduler scheduler;
     private final Map<Integer, List<KeyCount>> deferredByBucket = new HashMap<>();
@@ -53,7 +53,7 @@ final class CountingCluster implements Stages {
     private ShuffleCounts counts;
     private long refetchedBytes;
 
-    CountingCluster(JoinSpec spec, Population tables) {
+    CountingCluster(JoinSpec spec, TableCounts tables) {
         this.spec = spec;
         this.tables = tables;
         int workers = spec.tuning().cores();
@@ -96,12 +96,12 @@ final class CountingCluster implements Stages {
             CountingMapper mapper = new CountingMapper(index, spec.band().exists());
             long read = 0;
             for (int key = 0; key < hot.size(); key++) {
-                long rows = share(hot.get(key).rows(side), mappers.on(side), index);
-                mapper.deal(routes.hotRoutes().get(key), side, rows);
+                long rows = evenPart(hot.get(key).rows(side), mappers.on(side), index);
+                mapper.route(routes.hotRoutes().get(key), side, rows);
                 read += rows;
             }
             for (int bucket = 0; bucket < routes.buckets(); bucket++) {
-                long rows = share(bucketRows.on(side)[bucket], mappers.on(side), index);
+                long rows = evenPart(bucketRows.on(side)[bucket], mappers.on(side), index);
                 mapper.put(side, bucket, rows);
                 read += rows;
             }
@@ -120,7 +120,7 @@ final class CountingCluster implements Stages {
             CountingMapper mapper = new CountingMapper(index, spec.band().exists());
             for (KeyCount key : keysIn(fetch)) {
                 for (Side side : Side.values()) {
-                    mapper.deal(byHash.get(key.hash()), side, key.rows(side));
+                    mapper.route(byHash.get(key.hash()), side, key.rows(side));
                 }
             }
             if (!sources.get(index).cost().locations().contains(worker)) {
@@ -158,7 +158,7 @@ final class CountingCluster implements Stages {
         long cold = tables.rows().on(side) - rows(tables.keys(), side);
         return IntStream.range(0, buckets)
                 .mapToLong(bucket ->
-                        share(cold, buckets, bucket) + rows(keysByBucket.getOrDefault(bucket, List.of()), side))
+                        evenPart(cold, buckets, bucket) + rows(keysByBucket.getOrDefault(bucket, List.of()), side))
                 .toArray();
     }
 
@@ -181,7 +181,10 @@ final class CountingCluster implements Stages {
                         received.on(side), 0, received.on(side) - rows(heavy, side), rows(heavy, side))),
                 Map.of(),
                 heavy,
-                0);
+                0,
+                PackedRowCounts.NONE,
+                0,
+                TileOutcome.Remainder.NONE);
     }
 
     private TileOutcome outcome(TilePlan tile) {
@@ -245,7 +248,7 @@ final class CountingCluster implements Stages {
         return keys.stream().mapToLong(key -> key.rows(side)).sum();
     }
 
-    private static long share(long total, int parts, int part) {
+    private static long evenPart(long total, int parts, int part) {
         return (total + part % parts) / parts;
     }
 }

@@ -42,16 +42,16 @@ final class CountingMapper {
         }
     }
 
-    void deal(Routes.HotRoute route, Side side, long rows) {
+    void route(Routes.HotRoute route, Side side, long rows) {
         if (rows > 0) {
             hotKeyValues.put(route.hash(), ONE_KEY);
         }
         if (route.subPartitions().on(side) instanceof Routes.ByRange subPartitions) {
             for (int subPartition = 0; subPartition < subPartitions.count(); subPartition++) {
-                long from = subPartition == 0 ? 0 : subPartitions.cuts()[subPartition - 1];
-                long to = subPartition == subPartitions.cuts().length
+                long from = subPartition == 0 ? 0 : subPartitions.boundaries()[subPartition - 1];
+                long to = subPartition == subPartitions.boundaries().length
                         ? DAY
-                        : subPartitions.cuts()[subPartition];
+                        : subPartitions.boundaries()[subPartition];
                 put(side, subPartitions.firstPartition() + subPartition, rows * to / DAY - rows * from / DAY, from, to);
             }
         } else if (route.subPartitions().on(side) instanceof Routes.ByPosition subPartitions) {

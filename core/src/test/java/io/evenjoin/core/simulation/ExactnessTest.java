@@ -43,11 +43,11 @@ class ExactnessTest {
     @ParameterizedTest
     @EnumSource
     void everyPathGivesTheTrueResult(JoinType type) {
-        Set<Mark> marks = EnumSet.noneOf(Mark.class);
-        Seeds.check(CASES_PER_TYPE, random -> check(type, random)).forEach(marks::addAll);
+        Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
+        Seeds.check(CASES_PER_TYPE, random -> check(type, random)).forEach(paths::addAll);
 
         if (Seeds.runsAllCases()) {
-            assertThat(EnumSet.complementOf(EnumSet.copyOf(marks)))
+            assertThat(EnumSet.complementOf(EnumSet.copyOf(paths)))
                     .as("paths never taken")
                     .isEqualTo(pathsItLacks(type));
         }
@@ -68,14 +68,14 @@ class ExactnessTest {
     void collidingKeysDoCollide() {
         long[] hashes = new long[2];
         List<Row> rows =
-                List.of(new Row(2L, Row.collidingTwin(2, 2), 0, 0, 0), new Row(3L, Row.collidingTwin(3, 2), 1, 0, 0));
+                List.of(new Row(2L, Row.colliderOf(2, 2), 0, 0, 0), new Row(3L, Row.colliderOf(3, 2), 1, 0, 0));
 
         Row.HASH.hash(Row.key(false), Row.batch(rows), hashes);
 
         assertThat(hashes[0]).isEqualTo(hashes[1]);
     }
 
-    private Set<Mark> check(JoinType type, Random random) {
+    private Set<CodePath> check(JoinType type, Random random) {
         double[] speeds = random.doubles(pick(random, 1, 2, 3, 8, 40), 0.1, 1).toArray();
         Job job = job(type, speeds.length * pick(random, 1, 1, 4), random);
         LongStream.Builder rows = LongStream.builder();
@@ -89,7 +89,7 @@ class ExactnessTest {
                 .as("first wrong row of %s", job)
                 .isEqualTo(-1);
         assertThat(cluster.rowsCounted()).isEqualTo(result.length);
-        return cluster.marks();
+        return cluster.paths();
     }
 
     private Set<Class<?>> checkPacked(JoinType type, Random random) {
@@ -179,10 +179,11 @@ class ExactnessTest {
                 right == RowPairs.PADDING ? Job.PADDING : Row.idAt(output.batch(Side.RIGHT), right));
     }
 
-    private static Set<Mark> pathsItLacks(JoinType type) {
+    private static Set<CodePath> pathsItLacks(JoinType type) {
         return switch (type) {
-            case INNER -> Set.of(Mark.PADDING_ACROSS_TILES);
-            case SEMI, ANTI -> Set.of(Mark.UNEXPANDED_TILE, Mark.BUCKET_STOPPED, Mark.TILE_DECLINED, Mark.SHARES);
+            case INNER -> Set.of(CodePath.PADDING_ACROSS_TILES);
+            case SEMI, ANTI ->
+                Set.of(CodePath.UNEXPANDED_TILE, CodePath.BUCKET_STOPPED, CodePath.TILE_OVER_BUDGET, CodePath.SHARES);
             default -> Set.of();
         };
     }

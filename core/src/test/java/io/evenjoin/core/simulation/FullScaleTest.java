@@ -28,7 +28,7 @@ class FullScaleTest {
     @ParameterizedTest
     @CsvSource({"nightly, 400, 1.5", "nightly, 1000, 1.5", "three-percent, 400, 4", "three-percent, 1000, 4"})
     void plansAnEvenJobThatShipsLittle(String workload, int workers, double maxSent) {
-        CountingCluster cluster = run(workload, job(Condition.NONE, workers), Population.of(workload, PRODUCTION));
+        CountingCluster cluster = run(workload, job(Condition.NONE, workers), TableCounts.of(workload, PRODUCTION));
 
         assertThat(cluster.loadRatio()).isLessThanOrEqualTo(1.25);
         assertThat(cluster.sentRatio()).isLessThan(maxSent);
@@ -37,7 +37,7 @@ class FullScaleTest {
     @ParameterizedTest
     @CsvSource({"lopsided, 4e7, NONE", "mid-keys, 2e9, NONE", "three-percent, 2e9, LEFT_IN_WINDOW"})
     void sendsFewBytesInFewBlocks(String workload, double rightRows, Condition condition) {
-        Population tables = Population.of(workload, new Both<>(TWO_BILLION.left(), (long) rightRows));
+        TableCounts tables = TableCounts.of(workload, new Both<>(TWO_BILLION.left(), (long) rightRows));
 
         assertCheapAndEven(run(workload, job(condition, 400), tables));
     }
@@ -48,15 +48,15 @@ class FullScaleTest {
      */
     @ParameterizedTest
     @CsvSource({"30000, 3000, 3000", "2000, 300000, 100", "1, 2.5e7, 2.5e7"})
-    void soItDoesWithEqualKeys(int keys, double leftRows, double rightRows) {
-        Population tables = Population.ofEqualKeys(TWO_BILLION, keys, leftRows, rightRows);
+    void sendsFewBytesInFewBlocksWithEqualKeys(int keys, double leftRows, double rightRows) {
+        TableCounts tables = TableCounts.ofEqualKeys(TWO_BILLION, keys, leftRows, rightRows);
 
         assertCheapAndEven(run(keys + " equal keys", job(Condition.NONE, 400), tables));
     }
 
     @Test
     void leavesKeysInTheirBucketsIfThereAreEnoughToEvenOut() {
-        Population tables = Population.ofEqualKeys(TWO_BILLION, 150_000, 2000, 2000);
+        TableCounts tables = TableCounts.ofEqualKeys(TWO_BILLION, 150_000, 2000, 2000);
 
         CountingCluster cluster = run("150000 equal keys", job(Condition.NONE, 400), tables);
 
@@ -67,7 +67,7 @@ class FullScaleTest {
     @ParameterizedTest
     @CsvSource({"1200000000, 360000000", "32000000000, 9600000000"})
     void packsAGiantKeyWithoutCopyingARowOrWrappingACount(long leftRows, long rightRows) {
-        Population tables = Population.ofEqualKeys(PRODUCTION, 1, (double) leftRows, (double) rightRows);
+        TableCounts tables = TableCounts.ofEqualKeys(PRODUCTION, 1, (double) leftRows, (double) rightRows);
 
         CountingCluster cluster = run("packed", job(Condition.NONE, 400).packed(1 << 20), tables);
 
@@ -88,7 +88,7 @@ class FullScaleTest {
         return new Job(JoinType.FULL, condition, false, new Tuning(workers, 1L << 30, 4096, 4096, 64, 4), null);
     }
 
-    private static CountingCluster run(String name, Job job, Population tables) {
+    private static CountingCluster run(String name, Job job, TableCounts tables) {
         CountingCluster cluster = new CountingCluster(job.spec(), tables).run();
         System.out.printf(
                 "%s on %d workers: sent %.2f, load ratio %.2f, %d rounds, %s%n",

@@ -39,7 +39,7 @@ class LoadBoundTest {
     }
 
     @Test
-    void norWhenLoadCountsTheRowsOfAPackedResult() {
+    void noWorkerGetsTwiceTheAverageOfAPackedResult() {
         List<Double> ratios = Seeds.check(CASES, random -> loadRatio(Condition.NONE, job -> job.packed(2000), random));
 
         System.out.printf("load ratio when packed: worst %.2f%n", Collections.max(ratios));

@@ -56,7 +56,7 @@ final class MemoryCluster implements Stages {
     /** The frames of each shuffle, by round and then by partition. */
     private final List<Map<Integer, List<Frame>>> shuffles = new ArrayList<>();
 
-    private final Set<Mark> marks = EnumSet.noneOf(Mark.class);
+    private final Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
     private boolean replays;
 
     /** @param speeds one for each worker */
@@ -79,19 +79,21 @@ final class MemoryCluster implements Stages {
         Rounds.run(new Planner(spec, Both.of(side -> 60.0)), profile, this, accounting);
         for (HotKey key : accounting.hotKeys()) {
             boolean cut = key.leftChunks() * key.rightChunks() > 1;
-            mark(Mark.HOT_IN_BOTH, key.leftChunks() > 1 && key.rightChunks() > 1);
-            mark(key.broadcast() ? Mark.BROADCAST : Mark.NARROW_GRID, cut && key.path() == KeyPath.HOT_IN_ONE);
+            cover(CodePath.HOT_IN_BOTH, key.leftChunks() > 1 && key.rightChunks() > 1);
+            cover(
+                    key.broadcast() ? CodePath.BROADCAST : CodePath.PARTIAL_REPLICATION,
+                    cut && key.path() == KeyPath.HOT_IN_ONE);
         }
-        mark(
-                Mark.COLD,
+        cover(
+                CodePath.COLD,
                 accounting.counts().cold() > 0
                         || (!job.type().emitsPairs() && accounting.hotKeys().isEmpty()));
-        mark(Mark.THREE_ROUNDS, accounting.rounds() >= 3);
-        mark(Mark.SPILL, accounting.spilledBytes() > 0);
+        cover(CodePath.THREE_ROUNDS, accounting.rounds() >= 3);
+        cover(CodePath.SPILL, accounting.spilledBytes() > 0);
     }
 
-    Set<Mark> marks() {
-        return marks;
+    Set<CodePath> paths() {
+        return paths;
     }
 
     long rowsCounted() {
@@ -126,14 +128,14 @@ final class MemoryCluster implements Stages {
 
     @Override
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
-        mark(
-                Mark.CUT_BY_RANGE,
+        cover(
+                CodePath.RANGE_PARTITIONED,
                 routes.hotRoutes().stream().anyMatch(key -> key.subPartitions().left() instanceof Routes.ByRange));
-        mark(Mark.HEAVY_BUCKET, Arrays.stream(routes.joinedBelow()).anyMatch(place -> place == 0));
+        cover(CodePath.HEAVY_BUCKET, Arrays.stream(routes.joinedBelow()).anyMatch(rank -> rank == 0));
         for (Source source : sources) {
             Both<Long> rows = source.fetch().expected().map(RowStats::rows);
             boolean isChunk = rows.left() == 0 || rows.right() == 0;
-            mark(source.cost().locations().isEmpty() ? Mark.GATHERED : Mark.CUT_AGAIN, isChunk);
+            cover(source.cost().locations().isEmpty() ? CodePath.GATHERED : CodePath.REPARTITIONED_IN_PLACE, isChunk);
         }
         return route(routes, sources.stream().map(Source::cost).toList(), (mapper, resources) -> {
             Fetch fetch = sources.get(mapper).fetch();
@@ -146,7 +148,7 @@ final class MemoryCluster implements Stages {
 
     @Override
     public List<Finished> join(String stage, List<Task> tasks) {
-        mark(Mark.PADDING_ACROSS_TILES, stage.startsWith("pad"));
+        cover(CodePath.PADDING_ACROSS_TILES, stage.startsWith("pad"));
         Finished[] finished = new Finished[tasks.size()];
         scheduler.run(tasks.stream().map(Task::cost).toList(), (task, worker) -> {
             List<TileOutcome> outcomes =
@@ -164,7 +166,7 @@ final class MemoryCluster implements Stages {
             return join(tile, result);
         }
         TileOutcome outcome = join(tile, output -> {});
-        outcome.replayOf(tile).ifPresent(frozen -> join(frozen, result));
+        outcome.replayOf(tile).ifPresent(replay -> join(replay, result));
         return outcome;
     }
 
@@ -173,19 +175,19 @@ final class MemoryCluster implements Stages {
             TileJoin join = new TileJoin(spec, job.condition()::retain, tile, resources);
             OutputBatches outputs = join.join(read(tile.fetch()));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
-                mark(Mark.UNEXPANDED_TILE, output instanceof Tile);
+                cover(CodePath.UNEXPANDED_TILE, output instanceof Tile);
                 sink.accept(output);
             }
-            mark(
-                    Mark.SPLIT,
+            cover(
+                    CodePath.SPLIT,
                     tile instanceof TilePlan.Bucket
                             && tile.fetch().bytes() > job.tuning().taskMemoryBytes());
-            mark(Mark.DEFERRED_BY_BUCKET, !join.outcome().deferred().isEmpty());
-            mark(
-                    tile instanceof TilePlan.Bucket ? Mark.BUCKET_STOPPED : Mark.TILE_DECLINED,
+            cover(CodePath.DEFERRED_BY_BUCKET, !join.outcome().deferred().isEmpty());
+            cover(
+                    tile instanceof TilePlan.Bucket ? CodePath.BUCKET_STOPPED : CodePath.TILE_OVER_BUDGET,
                     join.outcome().remainder().exists());
-            mark(
-                    Mark.SHARES,
+            cover(
+                    CodePath.SHARES,
                     tile instanceof TilePlan.Chunks chunks && chunks.share().count() > 1);
             return join.outcome();
         }
@@ -244,9 +246,9 @@ final class MemoryCluster implements Stages {
         return new Mapper.Input(side, batches, (batch, row) -> "");
     }
 
-    private void mark(Mark mark, boolean seen) {
+    private void cover(CodePath path, boolean seen) {
         if (seen) {
-            marks.add(mark);
+            paths.add(path);
         }
     }
 }

@@ -23,7 +23,7 @@ import java.util.List;
  * @param place a second coordinate, which only filters read
  * @param width how many bytes of filler it has
  */
-record Row(Long key, long twin, int id, long time, long end, long place, int width) {
+record Row(Long key, long collider, int id, long time, long end, long place, int width) {
     static final List<ColumnType> COLUMN_TYPES = List.of(
             ColumnType.LONG,
             ColumnType.LONG,
@@ -45,8 +45,8 @@ record Row(Long key, long twin, int id, long time, long end, long place, int wid
     private static final int PAYLOAD = 6;
     private static final int FILLER = 8;
 
-    Row(Long key, long twin, int id, long time, long end) {
-        this(key, twin, id, time, end, time, 0);
+    Row(Long key, long collider, int id, long time, long end) {
+        this(key, collider, id, time, end, time, 0);
     }
 
     static Key key(boolean nullsEqual) {
@@ -54,7 +54,7 @@ record Row(Long key, long twin, int id, long time, long end, long place, int wid
     }
 
     /** The second part that gives every key the same routing hash as the others of its group of {@code size}. */
-    static long collidingTwin(long key, int size) {
+    static long colliderOf(long key, int size) {
         return size - 1L - Math.floorMod(key, size);
     }
 
@@ -97,7 +97,7 @@ record Row(Long key, long twin, int id, long time, long end, long place, int wid
         } else {
             ((LongColumnBuilder) builder.column(0)).appendValue(key);
         }
-        ((LongColumnBuilder) builder.column(1)).appendValue(twin);
+        ((LongColumnBuilder) builder.column(1)).appendValue(collider);
         append((BytesColumnBuilder) builder.column(2), new byte[key == null ? 0 : (int) (key / 8 % 20)]);
         ((LongColumnBuilder) builder.column(ID)).appendValue(id);
         ((LongColumnBuilder) builder.column(TIME)).appendValue(time);

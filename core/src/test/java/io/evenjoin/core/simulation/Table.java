@@ -26,9 +26,9 @@ record Table(Recipe recipe, List<List<Row>> files) {
         List<Row> rows = new ArrayList<>();
         for (int id = 0; id < recipe.rows(); id++) {
             Long key = recipe.skew().draw(random, recipe.rows());
-            long twin = key == null ? 0 : Row.collidingTwin(key, recipe.collisions());
+            long collider = key == null ? 0 : Row.colliderOf(key, recipe.collisions());
             long time = recipe.times().draw(random);
-            rows.add(new Row(key, twin, id, time, recipe.times().end(time, random)));
+            rows.add(new Row(key, collider, id, time, recipe.times().end(time, random)));
         }
         rows.sort(
                 switch (recipe.order()) {
@@ -50,7 +50,7 @@ record Table(Recipe recipe, List<List<Row>> files) {
     /**
      * Divides rows into files as the scan divides a table: none has more than its part of both the rows and the bytes.
      */
-    static Table evenlyCut(List<Row> rows, int count) {
+    static Table evenlySplit(List<Row> rows, int count) {
         List<List<Row>> files =
                 Stream.<List<Row>>generate(ArrayList::new).limit(count).toList();
         double bytes = bytes(rows);

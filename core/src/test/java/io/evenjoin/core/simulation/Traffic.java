@@ -33,7 +33,7 @@ final class Traffic {
 
     @Override
     public String toString() {
-        return "%d tasks; parcels a worker %.0f, most fetched %d, most served %d, most in a task %d in up to %d spans"
+        return "%d tasks; blocks a worker %.0f, most fetched %d, most served %d, most in a task %d in up to %d spans"
                 .formatted(
                         tasks,
                         fetched.values().stream()

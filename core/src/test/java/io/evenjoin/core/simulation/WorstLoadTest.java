@@ -7,8 +7,8 @@ import static io.evenjoin.core.simulation.Condition.WINDOW_AND_NEAR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.simulation.Clump.Rows;
-import io.evenjoin.core.simulation.HostileJoin.Outcome;
+import io.evenjoin.core.simulation.AdversarialJoin.Outcome;
+import io.evenjoin.core.simulation.KeySet.Rows;
 import io.evenjoin.core.spec.JoinType;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -33,13 +33,13 @@ class WorstLoadTest {
     @TempDir
     Path spills;
 
-    static Stream<Named<HostileJoin>> knownAttacks() {
-        Clump cold = Clump.plain(20_000, 1, 1);
+    static Stream<Named<AdversarialJoin>> knownAttacks() {
+        KeySet cold = KeySet.plain(20_000, 1, 1);
         return Stream.of(
                 attack("single rows in one bucket", NONE, aimed(cold)),
                 Named.of(
                         "middling products in one bucket",
-                        new HostileJoin(
+                        new AdversarialJoin(
                                 16,
                                 1,
                                 1,
@@ -47,16 +47,16 @@ class WorstLoadTest {
                                 NONE,
                                 true,
                                 false,
-                                List.of(cold, aimed(Clump.plain(40, 16, 16))))),
+                                List.of(cold, aimed(KeySet.plain(40, 16, 16))))),
                 Named.of(
                         "a fast worker and much unforeseen output",
-                        new HostileJoin(
-                                16, 1, 1000, JoinType.INNER, NONE, false, true, List.of(Clump.plain(4000, 20, 20)))),
-                attack("a key that only the filter makes heavy", NEAR, Clump.plain(200, 300, 300), crowded(300, 1)),
+                        new AdversarialJoin(
+                                16, 1, 1000, JoinType.INNER, NONE, false, true, List.of(KeySet.plain(4000, 20, 20)))),
+                attack("a key that only the filter makes heavy", NEAR, KeySet.plain(200, 300, 300), crowded(300, 1)),
                 attack(
                         "the second of two windows selects",
                         WINDOW_AND_NEAR,
-                        new Clump(200, Clump.plain(1, 300, 300).sides(), false, 1, 0),
+                        new KeySet(200, KeySet.plain(1, 300, 300).sides(), false, 1, 0),
                         crowded(300, 1)),
                 attack("a crowd inside a hot key", NEAR, cold, crowded(6000, 0.1)),
                 attack("a burst inside a hot key", LEFT_IN_WINDOW, crowded(60_000, 0.004)),
@@ -80,7 +80,7 @@ class WorstLoadTest {
 
     @ParameterizedTest
     @MethodSource("knownAttacks")
-    void holdsAgainst(HostileJoin join) {
+    void theBoundHoldsAgainst(AdversarialJoin join) {
         Outcome outcome = join.run(spills);
 
         System.out.println(outcome);
@@ -91,16 +91,16 @@ class WorstLoadTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 4, 16, 30})
     void evenProductsTakeOneRound(int rowsOfKey) {
-        List<Clump> keys = List.of(Clump.plain(100_000 / rowsOfKey, rowsOfKey, rowsOfKey));
+        List<KeySet> keys = List.of(KeySet.plain(100_000 / rowsOfKey, rowsOfKey, rowsOfKey));
 
-        assertThat(new HostileJoin(4, 1, 1, JoinType.FULL, NONE, false, true, keys)
+        assertThat(new AdversarialJoin(4, 1, 1, JoinType.FULL, NONE, false, true, keys)
                         .run(spills)
                         .rounds())
                 .isOne();
     }
 
     @Test
-    void hillClimbingFindsNoWayPastIt() {
+    void hillClimbingFindsNoInputThatBreaksTheBound() {
         List<Double> worst = Seeds.check(24, this::climb).stream().sorted().toList();
 
         System.out.printf(
@@ -109,10 +109,10 @@ class WorstLoadTest {
     }
 
     private double climb(Random random) {
-        HostileJoin join = HostileJoin.draw(random);
+        AdversarialJoin join = AdversarialJoin.draw(random);
         Outcome outcome = join.run(spills);
         for (int step = Integer.getInteger("steps", 5); step > 0; step--) {
-            HostileJoin changed = join.mutated(random);
+            AdversarialJoin changed = join.mutated(random);
             Outcome ofChanged = changed.run(spills);
             if (ofChanged.worst() > outcome.worst()) {
                 join = changed;
@@ -124,20 +124,20 @@ class WorstLoadTest {
         return outcome.worst();
     }
 
-    private static Named<HostileJoin> attack(String name, Condition condition, Clump... clumps) {
-        return Named.of(name, new HostileJoin(16, 1, 1, JoinType.FULL, condition, false, false, List.of(clumps)));
+    private static Named<AdversarialJoin> attack(String name, Condition condition, KeySet... keySets) {
+        return Named.of(name, new AdversarialJoin(16, 1, 1, JoinType.FULL, condition, false, false, List.of(keySets)));
     }
 
-    private static Clump aimed(Clump clump) {
-        return new Clump(clump.keys(), clump.sides(), true, 0, 0);
+    private static KeySet aimed(KeySet keySet) {
+        return new KeySet(keySet.keys(), keySet.sides(), true, 0, 0);
     }
 
     /** One key, of whose rows a part shares both its time and its place. */
-    private static Clump crowded(int rows, double part) {
-        return new Clump(1, Clump.plain(1, rows, rows).sides(), false, part, part);
+    private static KeySet crowded(int rows, double part) {
+        return new KeySet(1, KeySet.plain(1, rows, rows).sides(), false, part, part);
     }
 
-    private static Clump wide(Rows left, Rows right) {
-        return new Clump(1, new Both<>(left, right), false, 0, 0);
+    private static KeySet wide(Rows left, Rows right) {
+        return new KeySet(1, new Both<>(left, right), false, 0, 0);
     }
 }

@@ -21,7 +21,7 @@ class BucketPairsTest {
     }
 
     @Test
-    void takesNoChanceMeetingOfKeysWithoutPartnersForPairs() {
+    void findsNoPairsAmongKeysWithoutPartners() {
         for (int keys = 1; keys <= 1000; keys++) {
             add(1, 200_000, 0);
             add(1, 0, 200_000);

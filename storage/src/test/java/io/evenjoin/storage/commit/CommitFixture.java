@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.storage.parquet.DataFile;
@@ -36,7 +37,8 @@ record CommitFixture(Configuration hadoop, Path root) {
 
     static JoinReport report(long rows) {
         List<WorkerLoad> workers = List.of(new WorkerLoad("0", "host", true, 2, rows, 16, 32));
-        return new JoinReport(new RowCounts(1, 1, 0, 0, rows, 0), workers, List.of(), List.of(), 1, 0, 0, 1, 1);
+        return new JoinReport(
+                new RowCounts(1, 1, 0, 0, rows, 0, PackedRowCounts.NONE), workers, List.of(), List.of(), 1, 0, 0, 1, 1);
     }
 
     Path out() {

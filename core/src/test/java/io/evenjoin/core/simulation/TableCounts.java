@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Random;
 
 /** Two tables as counts: their frequent keys, and as many rows of cold keys as are left. Most follow a script of workloads/. */
-record Population(Both<Long> rows, List<KeyCount> keys) {
+record TableCounts(Both<Long> rows, List<KeyCount> keys) {
     private static final int SAMPLES_PER_MAPPER = 24_000;
 
-    static Population of(String workload, Both<Long> rows) {
-        Population all = new Population(rows, new ArrayList<>());
+    static TableCounts of(String workload, Both<Long> rows) {
+        TableCounts all = new TableCounts(rows, new ArrayList<>());
         double left = (double) rows.left();
         double right = (double) rows.right();
         double scale = left / 2e7;
@@ -39,8 +39,8 @@ record Population(Both<Long> rows, List<KeyCount> keys) {
         return all;
     }
 
-    static Population ofEqualKeys(Both<Long> rows, int count, double leftRows, double rightRows) {
-        Population all = new Population(rows, new ArrayList<>());
+    static TableCounts ofEqualKeys(Both<Long> rows, int count, double leftRows, double rightRows) {
+        TableCounts all = new TableCounts(rows, new ArrayList<>());
         all.add(count, leftRows, rightRows);
         return all;
     }
@@ -75,8 +75,8 @@ record Population(Both<Long> rows, List<KeyCount> keys) {
     /** Adds the heaviest of the keys {@code floor(pow(u, power) * count)}, each with some more rows on both sides. */
     private void addFalling(double count, double power, double leftRows, double rightRows, int partners) {
         for (int key = 0; key < Math.min(count, 20_000); key++) {
-            double share = Math.pow((key + 1) / count, 1 / power) - Math.pow(key / count, 1 / power);
-            add(1, leftRows * share + partners, rightRows * share + partners);
+            double fraction = Math.pow((key + 1) / count, 1 / power) - Math.pow(key / count, 1 / power);
+            add(1, leftRows * fraction + partners, rightRows * fraction + partners);
         }
     }
 

@@ -24,12 +24,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Fixtures for joins inside one task, of rows that have a key and an interval. */
-final class Kernel {
+final class JoinFixtures {
     static final Band OVERLAP = overlap(false);
 
     private static final int FRAME_ROWS = 1000;
 
-    private Kernel() {}
+    private JoinFixtures() {}
 
     static Band overlap(boolean strict) {
         return new Band(List.of(

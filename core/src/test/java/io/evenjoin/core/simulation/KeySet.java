@@ -17,14 +17,14 @@ import java.util.stream.LongStream;
  * @param burst the part of each key's rows that all have the same time
  * @param crowd the part that all have the same place
  */
-record Clump(int keys, Both<Rows> sides, boolean aimed, double burst, double crowd) {
+record KeySet(int keys, Both<Rows> sides, boolean aimed, double burst, double crowd) {
     private static final int SPAN = 1 << 20;
     private static final int MAX_KEYS = 40_000;
     private static final int MAX_BUCKETS = 1024;
 
     /** Keys that share a bucket: enough that no two key sets of a join have one in common. */
     private static final long[] AIMED_KEYS = LongStream.iterate(1, run -> run + 1)
-            .flatMap(Clump::aimedKeysOf)
+            .flatMap(KeySet::aimedKeysOf)
             .limit(MAX_KEYS)
             .toArray();
 
@@ -36,17 +36,17 @@ record Clump(int keys, Both<Rows> sides, boolean aimed, double burst, double cro
     }
 
     /** Returns keys with narrow rows, whose times and places are uniform. */
-    static Clump plain(int keys, int leftRows, int rightRows) {
-        return new Clump(keys, new Both<>(new Rows(leftRows, 0, 0), new Rows(rightRows, 0, 0)), false, 0, 0);
+    static KeySet plain(int keys, int leftRows, int rightRows) {
+        return new KeySet(keys, new Both<>(new Rows(leftRows, 0, 0), new Rows(rightRows, 0, 0)), false, 0, 0);
     }
 
     /** Draws anything from a few giant keys to many single rows, small enough for a quick test. */
-    static Clump draw(Random random) {
+    static KeySet draw(Random random) {
         while (true) {
             int rows = logUniform(random, 8000);
             Both<Integer> counts = new Both<>(rows, pick(random, rows, rows, logUniform(random, rows), 1, 0));
             boolean mirrored = random.nextBoolean();
-            Clump clump = new Clump(
+            KeySet keySet = new KeySet(
                     logUniform(random, 8000),
                     Both.of(side -> new Rows(
                             counts.on(mirrored ? side.other() : side),
@@ -55,8 +55,8 @@ record Clump(int keys, Both<Rows> sides, boolean aimed, double burst, double cro
                     random.nextInt(3) == 0,
                     pick(random, 0.0, 0.0, 0.05, 0.3, 1.0),
                     pick(random, 0.0, 0.0, 0.05, 0.3, 1.0));
-            if (clump.isSmall()) {
-                return clump;
+            if (keySet.isSmall()) {
+                return keySet;
             }
         }
     }

@@ -22,7 +22,7 @@ import java.util.Random;
  * @param blind whether the profile misses every key, as it misses small ones in a table of billions
  * @param shuffled whether the key sets' rows are mixed, or lie one after another in the files
  */
-record HostileJoin(
+record AdversarialJoin(
         int workers,
         int coresEach,
         double firstSpeed,
@@ -30,11 +30,11 @@ record HostileJoin(
         Condition condition,
         boolean blind,
         boolean shuffled,
-        List<Clump> clumps) {
+        List<KeySet> keySets) {
     /** The bound is promised for 100,000 rows of load a worker, which is this many of the smallest tasks. */
     private static final int LEAST_TASKS_PER_WORKER = 25;
 
-    private static final int MAX_CLUMPS = 5;
+    private static final int MAX_KEY_SETS = 5;
 
     /** The busiest worker's load over the average. */
     record Outcome(double inRows, double inBytes, int rounds) {
@@ -44,8 +44,8 @@ record HostileJoin(
     }
 
     /** Draws a join. It has some ordinary keys, so that there is enough load to distribute. */
-    static HostileJoin draw(Random random) {
-        return new HostileJoin(
+    static AdversarialJoin draw(Random random) {
+        return new AdversarialJoin(
                 pick(random, 3, 4, 8, 8, 16, 32),
                 pick(random, 1, 1, 1, 2),
                 pick(random, 1.0, 1.0, 1000.0, 0.001),
@@ -58,22 +58,22 @@ record HostileJoin(
                         pick(random, Condition.values())),
                 random.nextBoolean(),
                 random.nextBoolean(),
-                List.of(pick(random, Clump.plain(8000, 1, 1), Clump.plain(100, 80, 80)), Clump.draw(random)));
+                List.of(pick(random, KeySet.plain(8000, 1, 1), KeySet.plain(100, 80, 80)), KeySet.draw(random)));
     }
 
     /** Returns this join with one key set added or replaced. */
-    HostileJoin mutated(Random random) {
-        List<Clump> changed = new ArrayList<>(clumps);
-        if (changed.size() == MAX_CLUMPS || random.nextBoolean()) {
+    AdversarialJoin mutated(Random random) {
+        List<KeySet> changed = new ArrayList<>(keySets);
+        if (changed.size() == MAX_KEY_SETS || random.nextBoolean()) {
             changed.remove(random.nextInt(1, changed.size()));
         }
-        changed.add(random.nextInt(1, changed.size() + 1), Clump.draw(random));
-        return new HostileJoin(workers, coresEach, firstSpeed, type, condition, blind, shuffled, changed);
+        changed.add(random.nextInt(1, changed.size() + 1), KeySet.draw(random));
+        return new AdversarialJoin(workers, coresEach, firstSpeed, type, condition, blind, shuffled, changed);
     }
 
     Outcome run(Path spills) {
         Random random = new Random(1);
-        Both<Table> tables = Both.of(side -> Table.evenlyCut(rows(side, random), 2 * workers * coresEach));
+        Both<Table> tables = Both.of(side -> Table.evenlySplit(rows(side, random), 2 * workers * coresEach));
         int inputRows = tables.left().rows().size() + tables.right().rows().size();
         int minTaskRows = Math.max(1, 2 * inputRows / workers / LEAST_TASKS_PER_WORKER);
         Tuning tuning = new Tuning(workers * coresEach, 64 << 20, 256, minTaskRows, 64, 4);
@@ -90,9 +90,9 @@ record HostileJoin(
     private List<Row> rows(Side side, Random random) {
         List<Row> rows = new ArrayList<>();
         int keys = 0;
-        for (Clump clump : clumps) {
-            clump.addTo(rows, side, keys, random);
-            keys += clump.keys();
+        for (KeySet keySet : keySets) {
+            keySet.addTo(rows, side, keys, random);
+            keys += keySet.keys();
         }
         if (shuffled) {
             Collections.shuffle(rows, random);

@@ -4,14 +4,14 @@ package io.evenjoin.core.simulation;
  * A path through the engine that a simulated job was seen to take. {@link ExactnessTest} requires that its cases take
  * all of them.
  */
-enum Mark {
+enum CodePath {
     HOT_IN_BOTH,
     BROADCAST,
-    NARROW_GRID,
+    PARTIAL_REPLICATION,
     COLD,
     DEFERRED_BY_BUCKET,
-    CUT_AGAIN,
-    CUT_BY_RANGE,
+    REPARTITIONED_IN_PLACE,
+    RANGE_PARTITIONED,
     GATHERED,
     THREE_ROUNDS,
     PADDING_ACROSS_TILES,
@@ -19,7 +19,7 @@ enum Mark {
     SPLIT,
     HEAVY_BUCKET,
     BUCKET_STOPPED,
-    TILE_DECLINED,
+    TILE_OVER_BUDGET,
     SHARES,
     SPILL
 }
