@@ -82,6 +82,14 @@ final class Round {
     }
 
     DeferredWork run(Stages stages) {
+        join(stages, "join", firstTasks());
+        join(stages, "spread", sharesOfOverBudget());
+        join(stages, "pad", Task.merge(paddingAfterTiles.tasks(), limits));
+        return deferredWork;
+    }
+
+    /** Plans the stage "join". Hot keys start first, because their duration is least certain; buckets fill the gaps. */
+    private List<Task> firstTasks() {
         List<Task> tiles = new ArrayList<>();
         hotKeys.forEach((key, blocks) -> tiles.addAll(tilesOf(key, blocks)));
         for (Side side : Side.values()) {
@@ -89,20 +97,12 @@ final class Round {
         }
         tiles.addAll(paddingWithoutPartners.tasks());
         List<Task> tasks = new ArrayList<>(Task.merge(tiles, limits));
-        // The tasks of hot keys start first, because their duration is least certain. Buckets fill the gaps.
         tasks.sort(Comparator.comparingDouble(task -> -task.cost().load()));
         List<Task> buckets = bucketTasks();
-        // Only on one worker do buckets share the products' tasks, which are too heavy for a fast worker to take over.
-
-        join(
-                stages,
-                "join",
-                counts.isOnOneWorker()
-                        ? Task.blend(tasks, buckets)
-                        : Stream.concat(tasks.stream(), buckets.stream()).toList());
-        join(stages, "spread", sharesOfOverBudget());
-        join(stages, "pad", Task.merge(paddingAfterTiles.tasks(), limits));
-        return deferredWork;
+        // Buckets join the products' tasks only on one worker. Such a task is too heavy for a fast worker to take over.
+        return counts.isOnOneWorker()
+                ? Task.blend(tasks, buckets)
+                : Stream.concat(tasks.stream(), buckets.stream()).toList();
     }
 
     /** Adds a hot key's pairs to the job's size, and returns the key's expected output. */

@@ -59,8 +59,9 @@ public record Task(List<TilePlan> tiles, TaskCost cost) {
     }
 
     /**
-     * The hot tasks, then the buckets; but each product that may run anywhere takes a bucket along. Readers split a
-     * result by its bytes, of which a product has hardly any, so a few of them would get all the products' files.
+     * Returns the hot keys' tasks, then the buckets, with a bucket merged into each product that may run anywhere.
+     * Readers split a result by its bytes, of which a product has hardly any, so a few readers would otherwise get all
+     * the products' files.
      */
     public static List<Task> blend(List<Task> hot, List<Task> buckets) {
         List<Task> blended = new ArrayList<>();
