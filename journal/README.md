@@ -83,3 +83,11 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [The fault harness](fault-harness.md): it records what clients see while machines fail, and checks that against the promises.
 - [SQL statements under faults](statements-under-faults.md): the same fault strikes Spark with our jar and without it.
 - [Benchmarking fairly](peers.md): how Spark, Comet and DuckDB were tuned, and how each answer is checked.
+
+## The runs
+
+These are records and not decisions: every figure behind the docs, with its commit and seed.
+
+- [The benchmarks of 0.1](runs/benchmarks-0.1.md): against the peers, and on up to 400 machines.
+- [The fault audits of 0.1](runs/audits-0.1.md): each run, and the 22 bugs that they found.
+- [The fault audits of 0.2](runs/audits-0.2.md): SQL statements beside a stock Spark, and the final audit.

@@ -14,7 +14,7 @@ nothing, and the expected finish is useful. We tried each as a user would.
     harness/night verify calm --cluster C
 
 All figures are single runs of these 60 jobs, on four one-core workers of a busy machine. The giant job has half of all input
-bytes. [The benchmarks](../docs/benchmarks.md) have such a batch on separate machines.
+bytes. [The benchmarks](runs/benchmarks-0.1.md#on-400-machines) have such a batch on separate machines.
 
 ## Does the giant starve the others?
 

@@ -9,7 +9,7 @@ others' tasks](load-cap.md).
 
 Each worker had 5 million rows a side of the [`nightly`](../workloads/README.md) workload, so perfect scaling would be the same
 time at every size. All figures are single runs on one-core virtual machines, read from Spark's event log. [The
-benchmarks](../docs/benchmarks.md) have later ones.
+benchmarks](runs/benchmarks-0.1.md#on-400-machines) have later ones.
 
 ## 100 workers: a shuffle block costs a millisecond, whatever it holds
 

@@ -62,7 +62,7 @@ divide.
 A first timing of TPC-DS was 26% slower with the extension (240 s against 191, over 75 queries). But that run had warmed each
 query up in the stock session only. That favoured the stock session, we believe through Spark's cache of generated code. With
 neither session favoured, the difference went away. Our rules, and their reasons for leaving a join to Spark, are under 2% of the
-stack samples of the query's thread. [The docs](../docs/spark.md) have the totals.
+stack samples of the query's thread. [The benchmarks](runs/benchmarks-0.1.md#tpc-ds-with-the-extension) have the totals.
 
 ## Showing hot keys in the SQL tab
 

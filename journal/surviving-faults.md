@@ -24,7 +24,7 @@ workers, first with Spark's defaults, and then with what this entry describes:
 | the only coordinator (Spark master and name node) loses power for 6 to 17 s, near the commit | exit code 4 | committed after 64 to 68 s |
 
 These are whole commands, each a single run under a different schedule, on an overloaded machine where a job without faults took
-13 to 30 s. [The promises](../docs/promises.md) has the evidence from the full fault runs.
+13 to 30 s. [The audits of 0.1](runs/audits-0.1.md) have the evidence from the full fault runs.
 
 ## Detecting failed workers
 
