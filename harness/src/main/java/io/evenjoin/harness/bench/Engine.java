@@ -2,7 +2,7 @@ package io.evenjoin.harness.bench;
 
 import java.util.Locale;
 
-/** Who takes part. Every engine reads the same files and writes zstd Parquet. */
+/** The engines that a benchmark compares. Every engine reads the same files and writes zstd Parquet. */
 enum Engine {
     EVENJOIN,
     /** The same join in SQL, over two views, submitted to a default Spark with our jar and our one setting. */

@@ -18,7 +18,7 @@ final class Salts {
 
     /** DuckDB's query for the table of heavy keys and their numbers of salts. */
     static String heavyKeys(Job job, int cores) {
-        // Under an extra condition, a copy that matches nothing would be padded although its twin matched.
+        // Under an extra condition, a copy that matches nothing would be padded although another copy matched.
         boolean mayCopyLeft = job.where().isEmpty() || !job.how().padsLeftRows();
         boolean mayCopyRight = job.where().isEmpty() || !job.how().padsRightRows();
         return """

@@ -3,7 +3,7 @@ package io.evenjoin.harness.bench;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** The best settings that we found for each peer on Spark. docs/benchmarks.md says what else was tried. */
+/** The best settings that we found for each peer on Spark. journal/peers.md says what else was tried. */
 final class SparkSettings {
     private SparkSettings() {}
 

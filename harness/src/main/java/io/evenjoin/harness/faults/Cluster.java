@@ -8,7 +8,7 @@ import io.evenjoin.harness.faults.client.Store;
 import io.evenjoin.harness.faults.history.Inspection;
 import io.evenjoin.harness.faults.history.Setup;
 import io.evenjoin.harness.faults.history.Span;
-import io.evenjoin.harness.faults.schedule.Strike;
+import io.evenjoin.harness.faults.schedule.PlannedFault;
 import io.evenjoin.harness.faults.testbed.Machines;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +19,7 @@ import java.util.Optional;
 
 /** The cluster under test, and every way in which the harness reaches it. */
 record Cluster(Setup setup, Machines machines, List<Client> clients, Store store, String secret) {
-    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final int USUAL_COPIES = 3;
 
     Client client(String name) {
@@ -75,21 +75,21 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
 
     /** Turns a target such as "active master" into the machine that now plays that part. */
     List<String> resolve(List<String> targets) throws IOException, InterruptedException {
-        if (targets.contains(Strike.HOLDERS)) {
+        if (targets.contains(PlannedFault.HOLDERS)) {
             return store.confineSomeInput(
                     Math.min(USUAL_COPIES, (setup.workers().size() - 1) / 2));
         }
-        if (!targets.get(0).startsWith(Strike.ACTIVE)) {
+        if (!targets.get(0).startsWith(PlannedFault.ACTIVE)) {
             return targets;
         }
-        String daemon = targets.get(0).substring(Strike.ACTIVE.length());
+        String daemon = targets.get(0).substring(PlannedFault.ACTIVE.length());
         return List.of(clients.get(0).status().activeHost(daemon).orElseThrow());
     }
 
     Inspection awaitWhole(int inputCopies) throws InterruptedException {
         long startMillis = System.currentTimeMillis();
         Optional<String> lack = lack(inputCopies);
-        while (lack.isPresent() && Span.since(startMillis).seconds() < PATIENCE.toSeconds()) {
+        while (lack.isPresent() && Span.since(startMillis).seconds() < TIMEOUT.toSeconds()) {
             Thread.sleep(2000);
             lack = lack(inputCopies);
         }

@@ -1,6 +1,6 @@
 package io.evenjoin.harness.faults;
 
-import io.evenjoin.harness.faults.check.Verdict;
+import io.evenjoin.harness.faults.check.CheckReport;
 import io.evenjoin.harness.faults.history.History;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,7 +8,7 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** The fault harness. It knows the product by its docs and its command line alone; docs/promises.md tells the rest. */
+/** The fault harness. It knows the product by its docs and its command line alone; harness/README.md describes it. */
 @Command(
         name = "faults",
         description = "Records clients and readers while machines fail, and checks the record against each promise.",
@@ -16,8 +16,8 @@ import picocli.CommandLine.Parameters;
 public final class FaultsCommand {
     @Command(description = "Merges histories and lists of faults, and holds them against each promise.")
     static int check(@Parameters(arity = "1..*", paramLabel = "FILE") List<Path> files) throws IOException {
-        Verdict verdict = new Verdict(History.read(files));
-        verdict.print(System.out);
-        return verdict.broken().isEmpty() ? 0 : 1;
+        CheckReport report = new CheckReport(History.read(files));
+        report.print(System.out);
+        return report.broken().isEmpty() ? 0 : 1;
     }
 }

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
                 "Builds a cluster in network namespaces, runs jobs under faults, and checks the history. Needs root, nftables and xfsprogs.")
 final class RunCommand implements Callable<Integer> {
     @Mixin
-    private Campaign campaign;
+    private ScheduleRunner runner;
 
     @Option(names = "--workers")
     private int workers = 5;
@@ -39,20 +39,20 @@ final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
-        Setup setup =
-                campaign.begin(Campaign.numbered("coordinator", coordinators), Campaign.numbered("worker", workers));
-        try (Testbed testbed = new Testbed(setup, campaign.clientNames(), campaign.launcher(), campaign.folder());
-                Store store = new Store(setup.coordinators(), campaign.catalogFile())) {
-            List<String> nameNodes = testbed.relayedNameNodes();
-            List<Client> clients = campaign.clientNames().stream()
-                    .map(name -> campaign.client(testbed, name, nameNodes))
+        Setup setup = runner.begin(
+                ScheduleRunner.numbered("coordinator", coordinators), ScheduleRunner.numbered("worker", workers));
+        try (Testbed testbed = new Testbed(setup, runner.clientNames(), runner.launcher(), runner.folder());
+                Store store = new Store(setup.coordinators(), runner.catalogFile())) {
+            List<String> nameNodes = testbed.proxiedNameNodes();
+            List<Client> clients = runner.clientNames().stream()
+                    .map(name -> runner.client(testbed, name, nameNodes))
                     .toList();
-            campaign.play(new Cluster(setup, testbed, clients, store, testbed.secret()), deck);
+            runner.play(new Cluster(setup, testbed, clients, store, testbed.secret()), deck);
             long startMillis = System.currentTimeMillis();
             List<String> exposed = testbed.filesWithSecret();
-            campaign.recorder()
+            runner.recorder()
                     .record(new Inspection(Inspection.Subject.EXPOSED_SECRETS, Span.since(startMillis), exposed));
         }
-        return FaultsCommand.check(List.of(campaign.recorder().file()));
+        return FaultsCommand.check(List.of(runner.recorder().file()));
     }
 }

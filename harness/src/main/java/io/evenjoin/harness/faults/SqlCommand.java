@@ -29,7 +29,7 @@ final class SqlCommand implements Callable<Integer> {
     private static final String CLIENT = "client-0";
 
     @Mixin
-    private Campaign campaign;
+    private ScheduleRunner runner;
 
     @Option(names = "--workers", description = "Of evenjoin's cluster, and as many of the stock Spark.")
     private int workers = 3;
@@ -45,41 +45,42 @@ final class SqlCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
-        Setup setup = campaign.begin(Campaign.numbered("coordinator", 1), Campaign.numbered("worker", workers));
-        Path evenjoin = campaign.launcher().getParent().getParent();
-        List<String> twins =
-                setup.workers().stream().map(SqlSchedule::stockTwin).toList();
+        Setup setup =
+                runner.begin(ScheduleRunner.numbered("coordinator", 1), ScheduleRunner.numbered("worker", workers));
+        Path evenjoin = runner.launcher().getParent().getParent();
+        List<String> stockMachines =
+                setup.workers().stream().map(SqlSchedule::stockMachine).toList();
         StockSpark stock = new StockSpark(
-                campaign.folder().resolve("spark"),
+                runner.folder().resolve("spark"),
                 evenjoin,
-                twins,
+                stockMachines,
                 setup.coordinators().get(0));
-        List<String> otherMachines = Stream.concat(Stream.of(CLIENT, StockSpark.MASTER), twins.stream())
+        List<String> otherMachines = Stream.concat(Stream.of(CLIENT, StockSpark.MASTER), stockMachines.stream())
                 .toList();
-        try (Testbed testbed = new Testbed(setup, otherMachines, campaign.launcher(), campaign.folder());
-                Store store = new Store(setup.coordinators(), campaign.catalogFile())) {
+        try (Testbed testbed = new Testbed(setup, otherMachines, runner.launcher(), runner.folder());
+                Store store = new Store(setup.coordinators(), runner.catalogFile())) {
             stock.install();
             testbed.startDaemon(StockSpark.MASTER, stock::master);
-            twins.forEach(twin -> testbed.startDaemon(twin, disk -> stock.worker(twin, disk)));
-            Client client = campaign.client(testbed, CLIENT, List.of());
+            stockMachines.forEach(twin -> testbed.startDaemon(twin, disk -> stock.worker(twin, disk)));
+            Client client = runner.client(testbed, CLIENT, List.of());
             play(new Cluster(setup, testbed, List.of(client), store, testbed.secret()), new SqlClient(client, stock));
         }
-        return FaultsCommand.check(List.of(campaign.recorder().file()));
+        return FaultsCommand.check(List.of(runner.recorder().file()));
     }
 
     private void play(Cluster cluster, SqlClient client) throws IOException, InterruptedException, SQLException {
         long startMillis = System.currentTimeMillis();
-        SqlReference reference = new SqlReference(campaign.folder().resolve("tables"));
-        reference.makeTables(cluster.setup().seed(), campaign.scale());
+        SqlReference reference = new SqlReference(runner.folder().resolve("tables"));
+        reference.makeTables(cluster.setup().seed(), runner.scale());
         cluster.awaitStart();
         cluster.store().put(reference.folderOf(SqlReference.Clicks.USUAL), Store.CLICKS, workers);
         cluster.store().put(reference.impressions(), Store.IMPRESSIONS, workers);
 
         SqlSchedule schedule = new SqlSchedule(cluster.setup(), new SqlSchedule.Choices(scenarios, sides, sinks));
-        Path logs = campaign.folder().resolve("jobs");
+        Path logs = runner.folder().resolve("jobs");
         boolean whole = true;
-        for (int i = 0; whole && campaign.mayBegin(i, startMillis); i++) {
-            whole = new SqlEpisodePlayer(cluster, client, reference, campaign.recorder(), logs, schedule.next()).play();
+        for (int i = 0; whole && runner.mayBegin(i, startMillis); i++) {
+            whole = new SqlEpisodeRunner(cluster, client, reference, runner.recorder(), logs, schedule.next()).play();
         }
     }
 }

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
         })
 final class WatchCommand implements Callable<Void> {
     @Mixin
-    private Campaign campaign;
+    private ScheduleRunner runner;
 
     @Option(names = "--cluster", required = true, description = "The folder that `evenjoin node client` wrote.")
     private Path clusterFolder;
@@ -40,25 +40,25 @@ final class WatchCommand implements Callable<Void> {
 
     @Override
     public Void call() throws IOException, InterruptedException, SQLException {
-        Setup setup = campaign.begin(coordinators, workers);
-        List<Client> clients = campaign.clientNames().stream()
+        Setup setup = runner.begin(coordinators, workers);
+        List<Client> clients = runner.clientNames().stream()
                 .map(name -> new Client(
                         name,
                         List.of(),
-                        campaign.launcher(),
+                        runner.launcher(),
                         clusterFolder.toAbsolutePath(),
                         secretFile.toAbsolutePath(),
-                        campaign.catalogFile(),
+                        runner.catalogFile(),
                         List.of()))
                 .toList();
-        try (Store store = new Store(coordinators, campaign.catalogFile())) {
+        try (Store store = new Store(coordinators, runner.catalogFile())) {
             Cluster cluster = new Cluster(
                     setup,
                     Machines.OUT_OF_REACH,
                     clients,
                     store,
                     Files.readString(secretFile).strip());
-            campaign.play(cluster, List.of(Scenario.OUTSIDE));
+            runner.play(cluster, List.of(Scenario.OUTSIDE));
         }
         return null;
     }

@@ -5,28 +5,31 @@ import io.evenjoin.harness.faults.history.Inspection;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Each promise that a history is held against. docs/promises.md has their sources and the figures. */
+/** Each promise that a history is checked against. harness/README.md has their sources. */
 public enum Promise {
-    EXACT("a committed job holds exactly the true result", Results::wrongAfterCommit, Statements::wrong),
-    ALL_OR_NOTHING("readers see nothing or a whole result", Results::partlyVisible, ReaderClaims::broken),
-    ONE_WINNER("a result never changes unless it is overwritten", Results::changed, Races::wonTwice),
-    DURABLE("a committed result survives", Results::lost),
+    EXACT("a committed job holds exactly the true result", ResultChecks::wrongAfterCommit, StatementChecks::wrong),
+    ALL_OR_NOTHING("readers see nothing or a whole result", ResultChecks::partlyVisible, ReaderChecks::broken),
+    ONE_WINNER("a result never changes unless it is overwritten", ResultChecks::changed, RaceChecks::wonTwice),
+    DURABLE("a committed result survives", ResultChecks::lost),
     SURVIVES_MINORITY(
             "a minority never fails a job, and running it again settles it",
-            Outcomes::failedWithoutCause,
-            Statements::commandFailed),
-    REFUSES("a result over its limit is refused, and no other", Outcomes::misjudgedSize),
-    PATIENT("jobs wait while the only coordinator restarts", Outcomes::failedByRestart),
-    BOUNDED_DELAY("such a job takes at most twice its calm time plus 60 s", Outcomes::late, Statements::late),
+            OutcomeChecks::failedWithoutCause,
+            StatementChecks::commandFailed),
+    REFUSES("a result over its limit is refused, and no other", OutcomeChecks::misjudgedSize),
+    PATIENT("jobs wait while the only coordinator restarts", OutcomeChecks::failedByRestart),
+    BOUNDED_DELAY("such a job takes at most twice its calm time plus 60 s", OutcomeChecks::late, StatementChecks::late),
     EXPLICIT_FAILURE(
-            "too few machines is exit code 4 within two minutes, never a hang", Outcomes::unclear, Statements::hung),
-    EVEN_LOAD("no worker has more than twice the average load", Loads::uneven),
+            "too few machines is exit code 4 within two minutes, never a hang",
+            OutcomeChecks::unclear,
+            StatementChecks::hung),
+    EVEN_LOAD("no worker has more than twice the average load", LoadChecks::uneven),
     REJOINS("a machine that comes back serves again", found(Inspection.Subject.MACHINES_STILL_DOWN)),
     TIDY("abandoned staging files are removed", found(Inspection.Subject.ABANDONED_FILES)),
     DISCREET("the secret shows in no process list, log or manifest", found(Inspection.Subject.EXPOSED_SECRETS)),
-    ONE_VERSION("a result is of one version of its input, or the error is INPUT_CHANGED", Statements::ofTwoVersions),
-    NO_WORSE("with the jar, Spark finishes whatever it finishes without", Statements::worseThanControl),
-    TAKEN_OVER("a join of repeatable sides, and a write directly over any, are evenjoin's", Statements::notOurs);
+    ONE_VERSION(
+            "a result is of one version of its input, or the error is INPUT_CHANGED", StatementChecks::ofTwoVersions),
+    NO_WORSE("with the jar, Spark finishes whatever it finishes without", StatementChecks::worseThanControl),
+    TAKEN_OVER("a join of repeatable sides, and a write directly over any, are evenjoin's", StatementChecks::notOurs);
 
     private interface Check {
         Stream<String> violations(History history);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Request;
-import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import io.evenjoin.harness.faults.schedule.Query;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,24 +19,24 @@ import java.util.stream.Stream;
 /**
  * A machine from which the product's command line is used.
  *
- * @param entrance what to put before a command to run it on that machine
+ * @param commandPrefix what to put before a command to run it on that machine
  * @param nameNodes their addresses, for embedded jobs
  */
 public record Client(
         String name,
-        List<String> entrance,
+        List<String> commandPrefix,
         Path launcher,
         Path clusterFolder,
         Path secretFile,
         Path catalogFile,
         List<String> nameNodes) {
-    private static final int STATUS_PATIENCE_SECONDS = 60;
+    private static final int STATUS_TIMEOUT_SECONDS = 60;
 
     public ClusterStatus status() throws IOException {
         Process process = command("cluster", "status", "--json")
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        CompletableFuture.delayedExecutor(STATUS_PATIENCE_SECONDS, TimeUnit.SECONDS)
+        CompletableFuture.delayedExecutor(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .execute(process::destroyForcibly);
         return new ClusterStatus(new ObjectMapper().readTree(process.getInputStream()));
     }
@@ -65,7 +65,7 @@ public record Client(
 
     ProcessBuilder submit(List<Request> requests, Path batchFile) throws IOException {
         Request request = requests.get(0);
-        return switch (request.way()) {
+        return switch (request.mode()) {
             case FOLDER, TABLE ->
                 command(Stream.concat(Stream.of("join"), arguments(request)).toArray(String[]::new));
             case EMBEDDED -> embedded(request);
@@ -85,7 +85,7 @@ public record Client(
     private Stream<String> arguments(Request request) {
         List<String> arguments = new ArrayList<>(List.of(Store.CLICKS, Store.IMPRESSIONS));
         arguments.addAll(
-                request.way() == Way.TABLE
+                request.mode() == SubmitMode.TABLE
                         ? List.of("--out-table=" + Catalog.name(request.out()), "--catalog=" + catalogFile)
                         : List.of("--out=" + Store.RESULTS + "/" + request.out()));
         arguments.addAll(request.options());
@@ -96,7 +96,7 @@ public record Client(
     }
 
     private ProcessBuilder embedded(Request request) {
-        List<String> command = new ArrayList<>(entrance);
+        List<String> command = new ArrayList<>(commandPrefix);
         command.addAll(List.of(launcher.toString(), "join", "--master=local[1]"));
         arguments(request).forEach(command::add);
         Store.settingsFor(nameNodes).forEach((key, value) -> command.add("--conf=spark.hadoop." + key + "=" + value));
@@ -107,7 +107,7 @@ public record Client(
 
     private ProcessBuilder sqlProgram(Request request) throws IOException {
         Path home = launcher.getParent().getParent();
-        List<String> command = new ArrayList<>(entrance);
+        List<String> command = new ArrayList<>(commandPrefix);
         command.addAll(List.of("java", "@" + home.resolve("conf/spark-jvm.options"), "-Xmx1g"));
         command.addAll(List.of("-cp", home.resolve("jars/*") + ":" + System.getProperty("java.class.path")));
         command.addAll(List.of(SqlProgram.class.getName(), settingsLog().toString(), secretFile.toString()));
@@ -120,7 +120,7 @@ public record Client(
     }
 
     ProcessBuilder command(String... words) {
-        List<String> command = new ArrayList<>(entrance);
+        List<String> command = new ArrayList<>(commandPrefix);
         command.add(launcher.toString());
         command.addAll(List.of(words));
         command.add("--cluster=" + clusterFolder);

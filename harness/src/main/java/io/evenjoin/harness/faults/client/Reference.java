@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.Request;
-import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import io.evenjoin.harness.faults.schedule.Query;
 import io.evenjoin.harness.faults.schedule.Sql;
 import io.evenjoin.harness.faults.schedule.Submission;
@@ -45,7 +45,7 @@ public final class Reference {
             makeTables(statement, folder, seed, scale);
             for (Query query : Query.values()) {
                 answers.put(query, fingerprint(statement, query.referenceSql()));
-                if (query.suits(Way.REPORT)) {
+                if (query.suits(SubmitMode.REPORT)) {
                     reports.put(query, report(statement, query));
                 }
             }
@@ -55,11 +55,11 @@ public final class Reference {
     public Request request(Submission submission) {
         Fingerprint answer = answer(submission.query());
         return new Request(
-                submission.way(),
+                submission.mode(),
                 submission.out(),
                 submission.overwrite(),
                 submission.query().options(answer.rows()),
-                submission.way() == Way.REPORT ? reports.get(submission.query()) : answer);
+                submission.mode() == SubmitMode.REPORT ? reports.get(submission.query()) : answer);
     }
 
     Fingerprint answer(Query query) {

@@ -2,8 +2,8 @@ package io.evenjoin.harness.faults.client;
 
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.Read;
+import io.evenjoin.harness.faults.history.Read.Observation;
 import io.evenjoin.harness.faults.history.Read.Purpose;
-import io.evenjoin.harness.faults.history.Read.Sight;
 import io.evenjoin.harness.faults.history.Recorder;
 import io.evenjoin.harness.faults.history.Span;
 import java.io.IOException;
@@ -27,7 +27,7 @@ import org.apache.hadoop.fs.FileUtil;
 public record ResultReader(Store store, String out, Recorder recorder, Duration beforePartitions) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration REREAD_INTERVAL = Duration.ofSeconds(10);
-    private static final Duration AUDIT_PATIENCE = Duration.ofMinutes(2);
+    private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(2);
 
     public ResultReader(Store store, String out, Recorder recorder) {
         this(store, out, recorder, Duration.ZERO);
@@ -37,8 +37,8 @@ public record ResultReader(Store store, String out, Recorder recorder, Duration 
     public Read pollUntil(BooleanSupplier stop) throws InterruptedException {
         Read last = recorder.record(read(Purpose.POLL, files -> true).orElseThrow());
         while (!stop.getAsBoolean()) {
-            Thread.sleep(POLL_INTERVAL.toMillis() * (last.sight() == Sight.UNREACHABLE ? 20 : 1));
-            boolean due = last.sight() == Sight.UNREACHABLE
+            Thread.sleep(POLL_INTERVAL.toMillis() * (last.observation() == Observation.UNREACHABLE ? 20 : 1));
+            boolean due = last.observation() == Observation.UNREACHABLE
                     || Span.since(last.span().endMillis()).seconds() > REREAD_INTERVAL.toSeconds();
             List<String> known = last.files();
             last = read(Purpose.POLL, files -> due || !files.equals(known))
@@ -49,9 +49,9 @@ public record ResultReader(Store store, String out, Recorder recorder, Duration 
     }
 
     public Read audit() throws InterruptedException {
-        Instant deadline = Instant.now().plus(AUDIT_PATIENCE);
+        Instant deadline = Instant.now().plus(AUDIT_TIMEOUT);
         Read read = read(Purpose.AUDIT, files -> true).orElseThrow();
-        while (read.sight() == Sight.UNREACHABLE && Instant.now().isBefore(deadline)) {
+        while (read.observation() == Observation.UNREACHABLE && Instant.now().isBefore(deadline)) {
             Thread.sleep(1000);
             read = read(Purpose.AUDIT, files -> true).orElseThrow();
         }
@@ -67,12 +67,12 @@ public record ResultReader(Store store, String out, Recorder recorder, Duration 
                 return Optional.empty();
             }
             Fingerprint rows = files.isEmpty() ? null : fetchAndFingerprint(files);
-            Sight sight = files.isEmpty() ? Sight.NOTHING : Sight.ROWS;
-            return Optional.of(new Read(purpose, out, Span.since(startMillis), sight, files, rows, ""));
+            Observation observation = files.isEmpty() ? Observation.NOTHING : Observation.ROWS;
+            return Optional.of(new Read(purpose, out, Span.since(startMillis), observation, files, rows, ""));
         } catch (IOException | SQLException e) {
-            Sight sight = e instanceof SQLException ? Sight.DAMAGED : Sight.UNREACHABLE;
+            Observation observation = e instanceof SQLException ? Observation.DAMAGED : Observation.UNREACHABLE;
             String error = e.toString().lines().findFirst().orElseThrow();
-            return Optional.of(new Read(purpose, out, Span.since(startMillis), sight, files, null, error));
+            return Optional.of(new Read(purpose, out, Span.since(startMillis), observation, files, null, error));
         }
     }
 

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Reply;
 import io.evenjoin.harness.faults.history.Span;
-import io.evenjoin.harness.faults.schedule.Moment;
+import io.evenjoin.harness.faults.schedule.InjectionPoint;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -38,7 +38,7 @@ public final class RunningCommand {
     private static final Pattern BEGINNING = Pattern.compile("Checking \\d+ jobs|" + SqlProgram.BEGINNING);
 
     private final long startMillis = System.currentTimeMillis();
-    private final Map<Moment, CompletableFuture<Void>> moments = new EnumMap<>(Moment.class);
+    private final Map<InjectionPoint, CompletableFuture<Void>> points = new EnumMap<>(InjectionPoint.class);
     private final List<Job.Stage> stages = new ArrayList<>();
     private final List<String> messages = new ArrayList<>();
     private final Pattern progressLine;
@@ -47,7 +47,7 @@ public final class RunningCommand {
     /** Keeps stdout and stderr in {@code log} with the endings {@code .out} and {@code .err}. */
     public RunningCommand(ProcessBuilder command, Pattern progressLine, Path log) throws IOException {
         this.progressLine = progressLine;
-        Stream.of(Moment.values()).forEach(moment -> moments.put(moment, new CompletableFuture<>()));
+        Stream.of(InjectionPoint.values()).forEach(point -> points.put(point, new CompletableFuture<>()));
         Path stdout = Path.of(log + ".out");
         Process process = command.redirectOutput(stdout.toFile()).start();
 
@@ -56,25 +56,26 @@ public final class RunningCommand {
                 Reply reply = follow(process, stdout, Path.of(log + ".err"));
                 return new Outcome(Span.since(startMillis), stages, reply, Files.readAllLines(stdout));
             } finally {
-                moments.values().forEach(moment -> moment.complete(null));
+                points.values().forEach(point -> point.complete(null));
             }
         });
     }
 
-    public void await(Moment moment) {
-        moments.get(moment).join();
+    public void await(InjectionPoint point) {
+        points.get(point).join();
     }
 
     public CompletableFuture<Outcome> outcome() {
         return outcome;
     }
 
-    /** Spreads the moments over the ten seconds that such a job takes. */
-    private void guessMoments() {
-        List<Moment> guessed = List.copyOf(EnumSet.range(Moment.PROFILE, Moment.FOURTH_COMMIT_STEP));
-        moments.get(Moment.START).complete(null);
+    /** Spreads the injection points over the ten seconds that such a job takes. */
+    private void guessPoints() {
+        List<InjectionPoint> guessed =
+                List.copyOf(EnumSet.range(InjectionPoint.PROFILE, InjectionPoint.FOURTH_COMMIT_STEP));
+        points.get(InjectionPoint.START).complete(null);
         guessed.forEach(
-                moment -> moments.get(moment).completeOnTimeout(null, 2 + guessed.indexOf(moment), TimeUnit.SECONDS));
+                point -> points.get(point).completeOnTimeout(null, 2 + guessed.indexOf(point), TimeUnit.SECONDS));
     }
 
     private Reply follow(Process process, Path stdout, Path log) throws IOException, InterruptedException {
@@ -105,14 +106,14 @@ public final class RunningCommand {
         if (!progress.find()) {
             messages.add(line);
             if (BEGINNING.matcher(line).matches()) {
-                guessMoments();
+                guessPoints();
             }
         } else if (stages.isEmpty() || !stages.get(stages.size() - 1).name().equals(progress.group(1))) {
             stages.add(new Job.Stage(progress.group(1), System.currentTimeMillis()));
             List<String> names = stages.stream().map(Job.Stage::name).toList();
-            moments.keySet().stream()
-                    .filter(moment -> moment.reachedIn(names))
-                    .forEach(moment -> moments.get(moment).complete(null));
+            points.keySet().stream()
+                    .filter(point -> point.reachedIn(names))
+                    .forEach(point -> points.get(point).complete(null));
         }
     }
 }

@@ -2,7 +2,7 @@ package io.evenjoin.harness.faults.client;
 
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Request;
-import io.evenjoin.harness.faults.schedule.Moment;
+import io.evenjoin.harness.faults.schedule.InjectionPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,8 +40,8 @@ public final class RunningJob {
         return client.name();
     }
 
-    public void await(Moment moment) {
-        command.await(moment);
+    public void await(InjectionPoint point) {
+        command.await(point);
     }
 
     public CompletableFuture<List<Job>> jobs() {

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** Submits a statement through the frontend that it names. */
 public record SqlClient(Client client, StockSpark stock) {
-    /** The lines of {@link StageAnnouncer}. */
+    /** The lines of {@link StageListener}. */
     private static final Pattern STAGE = Pattern.compile("^stage: (\\w+)");
 
     public RunningCommand submit(SqlRequest request, Path log) throws IOException {
@@ -35,7 +35,7 @@ public record SqlClient(Client client, StockSpark stock) {
                 "sql",
                 "--table=clicks=" + request.clicks(),
                 "--table=impressions=" + Store.IMPRESSIONS,
-                "--conf=spark.extraListeners=" + StageAnnouncer.NAME,
+                "--conf=spark.extraListeners=" + StageListener.NAME,
                 request.queries().get(0));
         StockSpark.AS_IF_LARGE.forEach((key, value) -> sql.command().add("--conf=" + key + "=" + value));
         // The launcher puts this on the class path, where Spark looks for the listener.
@@ -44,7 +44,7 @@ public record SqlClient(Client client, StockSpark stock) {
     }
 
     private ProcessBuilder application(SqlRequest request) throws IOException {
-        return new ProcessBuilder(Stream.concat(client.entrance().stream(), stock.submit(request).stream())
+        return new ProcessBuilder(Stream.concat(client.commandPrefix().stream(), stock.submit(request).stream())
                         .toList())
                 .directory(stock.home().toFile());
     }

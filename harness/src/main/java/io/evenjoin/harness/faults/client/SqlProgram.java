@@ -3,7 +3,7 @@ package io.evenjoin.harness.faults.client;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Reply;
 import io.evenjoin.harness.faults.history.Request;
-import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import io.evenjoin.harness.faults.schedule.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +35,7 @@ public final class SqlProgram {
                 : spark.sql(JOIN.formatted(Store.CLICKS, how, Store.IMPRESSIONS));
         System.err.println(BEGINNING);
         try {
-            exit(Reply.COMMITTED, request.way() == Way.REPORT ? report(joined, how) : write(joined, request));
+            exit(Reply.COMMITTED, request.mode() == SubmitMode.REPORT ? report(joined, how) : write(joined, request));
         } catch (Exception failure) { // Scala throws checked exceptions unannounced.
             System.err.println(
                     "error: " + failure.toString().lines().findFirst().orElseThrow());
@@ -54,12 +54,12 @@ public final class SqlProgram {
 
     private static Object write(Dataset<Row> joined, Request request) {
         DataFrameWriter<Row> writer = joined.write().mode("ignore");
-        (request.way() == Way.SQL_PARTITIONED_WRITE ? writer.partitionBy("slot") : writer)
+        (request.mode() == SubmitMode.SQL_PARTITIONED_WRITE ? writer.partitionBy("slot") : writer)
                 .parquet(Store.RESULTS + "/" + request.out());
         return Map.of("status", "written");
     }
 
-    /** The docs ask for the command line's settings, for even load and for faults in good time. */
+    /** Copies the command line's settings, which turn on quick recovery from faults. */
     private static SparkSession start(Path log, Path secretFile) throws IOException {
         Files.readAllLines(log).stream()
                 .filter(line -> line.matches("spark\\.[\\w.-]+=.*") && !line.matches("spark.app.s.*|.*redacted.*"))

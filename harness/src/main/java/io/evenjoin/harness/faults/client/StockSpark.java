@@ -30,7 +30,7 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
             Map.of("spark.sql.autoBroadcastJoinThreshold", "-1", "spark.evenjoin.minJoinBytes", "0");
 
     private static final String URL = "spark://" + MASTER + ":7077";
-    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
     public void install() throws IOException {
         Path jars = Files.createDirectories(home.resolve("jars"));
@@ -71,7 +71,7 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
         command.set(command.indexOf("-cp") + 1, home.resolve("jars/*") + ":" + harnessJar());
         Map<String, String> settings = new TreeMap<>(request.settings());
         settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + nameNode + ":" + Store.NAME_NODE_PORT);
-        settings.put("spark.extraListeners", StageAnnouncer.NAME);
+        settings.put("spark.extraListeners", StageListener.NAME);
         settings.put("spark.log.level", "WARN");
         settings.putAll(AS_IF_LARGE);
         if (request.frontend() == Frontend.SPARK_WITH_JAR) {
@@ -88,7 +88,7 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
 
     /** Waits until every worker serves, and no application is left. */
     public void awaitIdle() throws IOException, InterruptedException {
-        Instant deadline = Instant.now().plus(PATIENCE);
+        Instant deadline = Instant.now().plus(TIMEOUT);
         while (!idle()) {
             if (Instant.now().isAfter(deadline)) {
                 throw new IOException("The stock Spark lacks workers, or still has an application");

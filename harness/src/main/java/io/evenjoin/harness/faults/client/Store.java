@@ -36,7 +36,7 @@ public final class Store implements AutoCloseable {
     private static final String SERVICE = "evenjoin";
 
     /** A reader that gives up early looks again sooner. */
-    private static final Map<String, String> IMPATIENT = Map.ofEntries(
+    private static final Map<String, String> SHORT_TIMEOUTS = Map.ofEntries(
             entry("ipc.client.connect.timeout", "1000"),
             entry("ipc.client.rpc-timeout.ms", "3000"),
             entry("dfs.client.failover.max.attempts", "3"),
@@ -49,7 +49,7 @@ public final class Store implements AutoCloseable {
 
     public Store(List<String> coordinators, java.nio.file.Path catalogFile) throws IOException {
         Configuration settings = new Configuration();
-        IMPATIENT.forEach(settings::set);
+        SHORT_TIMEOUTS.forEach(settings::set);
         settingsFor(coordinators.stream()
                         .map(host -> host + ":" + NAME_NODE_PORT)
                         .toList())

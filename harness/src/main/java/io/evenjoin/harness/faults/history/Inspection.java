@@ -2,7 +2,7 @@ package io.evenjoin.harness.faults.history;
 
 import java.util.List;
 
-/** A look at the healed cluster for things that should not be there. */
+/** A search of the healed cluster for things that should not be there. */
 public record Inspection(Subject subject, Span span, List<String> found) implements Event {
     public enum Subject {
         MACHINES_STILL_DOWN,

@@ -20,13 +20,13 @@ public record Job(String name, int episode, String client, Request request, Span
         return request.out();
     }
 
-    public Way way() {
-        return request.way();
+    public SubmitMode mode() {
+        return request.mode();
     }
 
     /** Whether the job said that its result is there to be read. */
     public boolean stored() {
-        return reply.committed() && way() != Way.REPORT;
+        return reply.committed() && mode() != SubmitMode.REPORT;
     }
 
     public Optional<Long> startOf(String stageName) {

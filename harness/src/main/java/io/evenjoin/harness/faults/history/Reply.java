@@ -39,12 +39,12 @@ public record Reply(int exitCode, String lastLine, String message) {
         return exitCode < BAD_USAGE || exitCode > FAILED;
     }
 
-    /** Whether the docs would have the user leave it at that. */
+    /** Whether the outcome is final: the docs do not tell the user to run the command again. */
     public boolean settled() {
         return committed() || exitCode == BAD_USAGE || exitCode == REFUSED;
     }
 
-    /** What a batch says of one of its lines, counted from 1. If it says nothing, its own fate is the line's. */
+    /** What a batch says of one of its lines, counted from 1. If it says nothing, the line gets the batch's own outcome. */
     public Reply ofLine(int line) {
         return summary()
                 .path("jobs")

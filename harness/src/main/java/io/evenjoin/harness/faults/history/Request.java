@@ -1,13 +1,19 @@
 package io.evenjoin.harness.faults.history;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
 
 /** What a client asks for, and what the reference says that it should get. */
-public record Request(Way way, String out, boolean overwrite, List<String> options, Fingerprint expected) {
+public record Request(
+        @JsonProperty("way") SubmitMode mode,
+        String out,
+        boolean overwrite,
+        List<String> options,
+        Fingerprint expected) {
     /** Early histories know only folders, and do not say so. */
     public Request {
-        way = Objects.requireNonNullElse(way, Way.FOLDER);
+        mode = Objects.requireNonNullElse(mode, SubmitMode.FOLDER);
     }
 
     public boolean tooLarge() {

@@ -4,7 +4,11 @@ import java.util.List;
 
 /** Jobs that run side by side, and the faults aimed at the first of them. The cluster is whole before and after. */
 public record Episode(
-        int number, Scenario scenario, List<Submission> submissions, List<Strike> strikes, boolean repeated) {
+        int number,
+        Scenario scenario,
+        List<Submission> submissions,
+        List<PlannedFault> plannedFaults,
+        boolean repeated) {
     public List<String> outs() {
         return submissions.stream()
                 .flatMap(submission -> submission.outs().stream())
@@ -14,6 +18,6 @@ public record Episode(
 
     @Override
     public String toString() {
-        return "episode %d, %s: %s %s".formatted(number, scenario, submissions, strikes);
+        return "episode %d, %s: %s %s".formatted(number, scenario, submissions, plannedFaults);
     }
 }

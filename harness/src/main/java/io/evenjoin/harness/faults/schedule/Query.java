@@ -1,6 +1,6 @@
 package io.evenjoin.harness.faults.schedule;
 
-import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -56,8 +56,8 @@ public enum Query {
     }
 
     /** A table is never packed, and the lines of a batch have no settings of their own. */
-    public boolean suits(Way way) {
-        return switch (way) {
+    public boolean suits(SubmitMode mode) {
+        return switch (mode) {
             case FOLDER, EMBEDDED -> true;
             case TABLE -> this != FULL_PACKED;
             case BATCH -> !flags.contains("--conf");

@@ -1,6 +1,6 @@
 package io.evenjoin.harness.faults.schedule;
 
-import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -24,16 +24,16 @@ public enum Scenario {
     DRIVER(4),
     COORDINATOR(3),
     MAJORITY(1),
-    /** A majority that is back before the job's patience ends. */
+    /** A majority that is back before the job times out. */
     BRIEF_MAJORITY(1),
     /** The moment that a job has committed, every machine loses power, and one of them its disk too. */
     BLACKOUT(1),
     // The rest are asked for by name, so that seeds keep their schedules.
     /** Every client overwrites one folder at the same moment. */
     OVERWRITE_RACE(0),
-    /** A worker or two lose some of their peers. It takes nine workers for one's tasks to be left to backups. */
+    /** A worker or two lose some of their peers. It takes nine workers for one's tasks to be left to speculative attempts. */
     BROKEN_LINKS(0),
-    /** One worker is so slow that its tasks are backed up, and now and then another fails meanwhile. */
+    /** One worker is so slow that its tasks get speculative attempts, and now and then another fails meanwhile. */
     STRAGGLER(0),
     /** A job that needs a second round loses workers that hold copies of their buckets. */
     SECOND_ROUND(0),
@@ -49,12 +49,12 @@ public enum Scenario {
     }
 
     /** A report is Spark's own query, which is promised to outlive the loss of a few workers and no more. */
-    List<Way> ways() {
-        return Stream.concat(Collections.nCopies(3, Way.FOLDER).stream(), Stream.of(Way.values()))
-                .filter(way -> way != Way.EMBEDDED)
-                .filter(way -> way != Way.REPORT
+    List<SubmitMode> modes() {
+        return Stream.concat(Collections.nCopies(3, SubmitMode.FOLDER).stream(), Stream.of(SubmitMode.values()))
+                .filter(mode -> mode != SubmitMode.EMBEDDED)
+                .filter(mode -> mode != SubmitMode.REPORT
                         || Set.of(MINORITY, STAGGERED, BROKEN_LINKS, STRAGGLER).contains(this))
-                .filter(way -> way.detailed() || this != SECOND_ROUND)
+                .filter(mode -> mode.detailed() || this != SECOND_ROUND)
                 .toList();
     }
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** A statement to come, in words that Spark and DuckDB share. */
+/** A planned statement, in words that Spark and DuckDB share. */
 public record Sql(Sides sides, String how, Condition condition, Sink sink) {
     public enum Condition {
         NONE("true"),

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /** A statement, and its executions one after another. The clusters are whole before and after each. */
 public record SqlEpisode(int number, SqlScenario scenario, Sql sql, Map<String, String> settings, List<Run> runs) {
-    public record Run(Frontend frontend, List<Strike> strikes) {}
+    public record Run(Frontend frontend, List<PlannedFault> plannedFaults) {}
 
     @Override
     public String toString() {

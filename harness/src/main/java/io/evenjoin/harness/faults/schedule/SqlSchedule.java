@@ -1,7 +1,7 @@
 package io.evenjoin.harness.faults.schedule;
 
 import static io.evenjoin.harness.faults.history.FaultKind.KILL;
-import static io.evenjoin.harness.faults.schedule.Strike.LASTING;
+import static io.evenjoin.harness.faults.schedule.PlannedFault.LASTING;
 
 import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Frontend;
@@ -19,30 +19,30 @@ public final class SqlSchedule {
     /** What an episode is drawn from. A scenario ignores those that it cannot use. */
     public record Choices(List<SqlScenario> scenarios, List<Sides> sides, List<Sink> sinks) {}
 
-    private final Dice dice;
+    private final RandomChoices random;
     private final List<String> workers;
     private final Choices choices;
     private final List<SqlScenario> undrawn = new ArrayList<>();
     private int episodes;
 
     public SqlSchedule(Setup setup, Choices choices) {
-        this.dice = new Dice(new Random(setup.seed()));
+        this.random = new RandomChoices(new Random(setup.seed()));
         this.workers = setup.workers();
         this.choices = choices;
     }
 
     /** The machine of the stock Spark that stands for a worker of evenjoin's cluster. */
-    public static String stockTwin(String worker) {
+    public static String stockMachine(String worker) {
         return "stock-" + worker;
     }
 
     public SqlEpisode next() {
         if (undrawn.isEmpty()) {
-            undrawn.addAll(dice.some(choices.scenarios().size(), choices.scenarios()));
+            undrawn.addAll(random.some(choices.scenarios().size(), choices.scenarios()));
         }
         SqlScenario scenario = undrawn.remove(0);
         Sql sql = sql(scenario);
-        return new SqlEpisode(episodes++, scenario, sql, settings(scenario), runs(scenario, moment(sql.sink())));
+        return new SqlEpisode(episodes++, scenario, sql, settings(scenario), runs(scenario, point(sql.sink())));
     }
 
     private Sql sql(SqlScenario scenario) {
@@ -64,20 +64,26 @@ public final class SqlSchedule {
                 .toList();
         return new Sql(
                 preferably(choices.sides(), sides),
-                dice.oneOf(List.of("inner", "left", "right", "full", "full")),
-                dice.oneIn(2) ? Sql.Condition.NONE : dice.oneOf(List.of(Sql.Condition.WINDOW, Sql.Condition.MODULO)),
+                random.oneOf(List.of("inner", "left", "right", "full", "full")),
+                random.oneIn(2)
+                        ? Sql.Condition.NONE
+                        : random.oneOf(List.of(Sql.Condition.WINDOW, Sql.Condition.MODULO)),
                 sink);
     }
 
     private <T> T preferably(List<T> chosen, List<T> possible) {
         List<T> both = possible.stream().filter(chosen::contains).toList();
-        return dice.oneOf(both.isEmpty() ? possible : both);
+        return random.oneOf(both.isEmpty() ? possible : both);
     }
 
     private Map<String, String> settings(SqlScenario scenario) {
         return switch (scenario) {
             case DECOMMISSIONING ->
-                Map.of("spark.decommission.enabled", "true", "spark.storage.decommission.enabled", "" + dice.oneIn(2));
+                Map.of(
+                        "spark.decommission.enabled",
+                        "true",
+                        "spark.storage.decommission.enabled",
+                        "" + random.oneIn(2));
             case DYNAMIC_ALLOCATION ->
                 Map.of(
                         "spark.dynamicAllocation.enabled",
@@ -92,77 +98,84 @@ public final class SqlSchedule {
     }
 
     /** The command line's first run is calm, since its time under faults is promised against that. */
-    private List<Run> runs(SqlScenario scenario, Moment moment) {
+    private List<Run> runs(SqlScenario scenario, InjectionPoint point) {
         int minority = (workers.size() - 1) / 2;
         return switch (scenario) {
             case SQL_COMMAND -> {
-                Strike outage = outage(dice.between(1, minority), moment);
+                PlannedFault outage = outage(random.between(1, minority), point);
                 yield List.of(
                         new Run(Frontend.SQL_COMMAND, List.of()),
                         new Run(Frontend.SQL_COMMAND, List.of(outage)),
                         onStock(Frontend.CONTROL, outage));
             }
-            case LOST_EXECUTORS -> withControl(outage(dice.between(1, minority), moment));
+            case LOST_EXECUTORS -> withControl(outage(random.between(1, minority), point));
             case ALL_EXECUTORS ->
-                withControl(strike(KILL, workers.size(), moment, Duration.ofSeconds(dice.between(1, 10))));
+                withControl(plan(KILL, workers.size(), point, Duration.ofSeconds(random.between(1, 10))));
             case DYNAMIC_ALLOCATION ->
                 List.of(new Run(Frontend.SPARK_WITH_JAR, List.of()), new Run(Frontend.CONTROL, List.of()));
-            case SHRINKING -> withControl(strike(KILL, workers.size() - 1, moment, LASTING));
+            case SHRINKING -> withControl(plan(KILL, workers.size() - 1, point, LASTING));
             case DECOMMISSIONING ->
-                withControl(strike(FaultKind.DECOMMISSION, dice.between(1, workers.size() - 1), moment, LASTING));
+                withControl(plan(FaultKind.DECOMMISSION, random.between(1, workers.size() - 1), point, LASTING));
             case EXCLUSION ->
-                withControl(new Strike(
+                withControl(new PlannedFault(
                         FaultKind.FILL_DISK,
-                        dice.some(1, workers),
-                        dice.oneOf(List.of(Moment.PROFILE, Moment.ROUTE)),
+                        random.some(1, workers),
+                        random.oneOf(List.of(InjectionPoint.PROFILE, InjectionPoint.ROUTE)),
                         Duration.ZERO,
                         LASTING));
             case OVERWRITES, PARTITIONED_OVERWRITES -> List.of(new Run(Frontend.SPARK_WITH_JAR, List.of()));
             case CHANGING_INPUT ->
                 List.of(new Run(
-                        dice.oneIn(2) ? Frontend.JOIN_COMMAND : Frontend.SPARK_WITH_JAR, List.of(changeOfInput())));
+                        random.oneIn(2) ? Frontend.JOIN_COMMAND : Frontend.SPARK_WITH_JAR, List.of(changeOfInput())));
         };
     }
 
     /** A stock Spark waits minutes for a silent machine, so only a kill lasts. */
-    private Strike outage(int machines, Moment moment) {
-        return dice.oneIn(4)
-                ? strike(
-                        dice.oneOf(List.of(FaultKind.FREEZE, FaultKind.PARTITION)),
+    private PlannedFault outage(int machines, InjectionPoint point) {
+        return random.oneIn(4)
+                ? plan(
+                        random.oneOf(List.of(FaultKind.FREEZE, FaultKind.PARTITION)),
                         machines,
-                        moment,
-                        Duration.ofSeconds(dice.between(5, 30)))
-                : strike(KILL, machines, moment, dice.oneIn(4) ? Duration.ofSeconds(dice.between(1, 10)) : LASTING);
+                        point,
+                        Duration.ofSeconds(random.between(5, 30)))
+                : plan(KILL, machines, point, random.oneIn(4) ? Duration.ofSeconds(random.between(1, 10)) : LASTING);
     }
 
-    /** Mostly while the result is made, when there is most to lose. */
-    private Moment moment(Sink sink) {
-        Moment last = dice.oneOf(List.of(sink.ourWrite() ? Moment.JOIN : Moment.CONSUME, Moment.HALFWAY));
-        return dice.oneIn(3) ? dice.oneOf(List.of(Moment.PROFILE, Moment.ROUTE, Moment.JOIN)) : last;
+    /** Faults come mostly while the result is made, when there is most to lose. */
+    private InjectionPoint point(Sink sink) {
+        InjectionPoint last = random.oneOf(
+                List.of(sink.ourWrite() ? InjectionPoint.JOIN : InjectionPoint.CONSUME, InjectionPoint.HALFWAY));
+        return random.oneIn(3)
+                ? random.oneOf(List.of(InjectionPoint.PROFILE, InjectionPoint.ROUTE, InjectionPoint.JOIN))
+                : last;
     }
 
-    private Strike strike(FaultKind kind, int machines, Moment moment, Duration hold) {
-        Duration delay = Duration.ofMillis(moment == Moment.HALFWAY ? 0 : dice.between(0, 1500));
-        return new Strike(kind, dice.some(machines, workers), moment, delay, hold);
+    private PlannedFault plan(FaultKind kind, int machines, InjectionPoint point, Duration hold) {
+        Duration delay = Duration.ofMillis(point == InjectionPoint.HALFWAY ? 0 : random.between(0, 1500));
+        return new PlannedFault(kind, random.some(machines, workers), point, delay, hold);
     }
 
-    private Strike changeOfInput() {
-        return new Strike(
-                dice.oneIn(3) ? FaultKind.SHORTEN_INPUT : FaultKind.REPLACE_INPUT,
+    private PlannedFault changeOfInput() {
+        return new PlannedFault(
+                random.oneIn(3) ? FaultKind.SHORTEN_INPUT : FaultKind.REPLACE_INPUT,
                 List.of(),
-                dice.oneIn(4) ? dice.oneOf(List.of(Moment.PROFILE, Moment.JOIN)) : Moment.ROUTE,
-                Duration.ofMillis(dice.between(0, 1000)),
+                random.oneIn(4)
+                        ? random.oneOf(List.of(InjectionPoint.PROFILE, InjectionPoint.JOIN))
+                        : InjectionPoint.ROUTE,
+                Duration.ofMillis(random.between(0, 1000)),
                 Duration.ZERO);
     }
 
-    private static List<Run> withControl(Strike strike) {
-        return List.of(onStock(Frontend.SPARK_WITH_JAR, strike), onStock(Frontend.CONTROL, strike));
+    private static List<Run> withControl(PlannedFault planned) {
+        return List.of(onStock(Frontend.SPARK_WITH_JAR, planned), onStock(Frontend.CONTROL, planned));
     }
 
-    private static Run onStock(Frontend frontend, Strike strike) {
-        List<String> twins =
-                strike.machines().stream().map(SqlSchedule::stockTwin).toList();
+    private static Run onStock(Frontend frontend, PlannedFault planned) {
+        List<String> stockMachines =
+                planned.machines().stream().map(SqlSchedule::stockMachine).toList();
         return new Run(
-                frontend, List.of(new Strike(strike.kind(), twins, strike.moment(), strike.delay(), strike.hold())));
+                frontend,
+                List.of(new PlannedFault(
+                        planned.kind(), stockMachines, planned.point(), planned.delay(), planned.hold())));
     }
 }

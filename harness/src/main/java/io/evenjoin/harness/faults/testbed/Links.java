@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
-/** Breaks some of a worker's links to its peers: at least one, and never all. Each method returns what mends them. */
+/** Breaks some of a worker's links to its peers: at least one, and never all. Each method returns what restores them. */
 record Links(Network network, Random random) {
     private static final int LEAST_PHASE_MILLIS = 1000;
     private static final int MOST_PHASE_MILLIS = 6000;

@@ -3,7 +3,7 @@ package io.evenjoin.harness.faults.testbed;
 import io.evenjoin.harness.faults.history.FaultKind;
 import java.util.List;
 
-/** Where faults strike. */
+/** The machines into which faults are injected. */
 public interface Machines {
     /** Separate machines, whose faults are injected by other means. */
     Machines OUT_OF_REACH = (kind, machines) -> {
@@ -14,5 +14,5 @@ public interface Machines {
     default void backUp() {}
 
     /** Returns what undoes the fault. */
-    Runnable inflict(FaultKind kind, List<String> machines);
+    Runnable inject(FaultKind kind, List<String> machines);
 }

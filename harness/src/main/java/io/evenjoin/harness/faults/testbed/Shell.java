@@ -9,7 +9,7 @@ import java.io.UncheckedIOException;
 final class Shell {
     private Shell() {}
 
-    /** Returns what the command printed. A fault that failed to strike must not pass for one that was survived. */
+    /** Returns what the command printed. A fault that could not be injected must not pass for one that was survived. */
     static String run(String command) {
         try {
             Process process = new ProcessBuilder("bash", "-ec", command)

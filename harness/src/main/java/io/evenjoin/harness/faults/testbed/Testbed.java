@@ -27,7 +27,7 @@ public final class Testbed implements Machines, AutoCloseable {
     private final List<String> machines;
     private final Network network;
     private final Links links;
-    private final Relay relay;
+    private final NameNodeProxy proxy;
     private final Map<String, Node> nodes = new LinkedHashMap<>();
 
     public Testbed(Setup setup, List<String> clients, Path launcher, Path folder) throws IOException {
@@ -42,7 +42,7 @@ public final class Testbed implements Machines, AutoCloseable {
                 .toList();
         this.network = new Network(machines, folder);
         this.links = new Links(network, new Random(setup.seed()));
-        this.relay = new Relay(setup.seed());
+        this.proxy = new NameNodeProxy(setup.seed());
         // The second mount keeps our JVMs' files, which are named by process id, apart from those of other namespaces.
         Shell.run(
                 "for place in %s /tmp/hsperfdata_root; do mkdir -p $place; mount -t tmpfs -o mode=755 none $place; done"
@@ -63,10 +63,10 @@ public final class Testbed implements Machines, AutoCloseable {
     }
 
     /** Where embedded jobs find the name nodes. */
-    public List<String> relayedNameNodes() throws IOException {
+    public List<String> proxiedNameNodes() throws IOException {
         List<String> addresses = new ArrayList<>();
         for (String coordinator : setup.coordinators()) {
-            addresses.add("hub:" + relay.open(coordinator, Store.NAME_NODE_PORT));
+            addresses.add("hub:" + proxy.open(coordinator, Store.NAME_NODE_PORT));
         }
         return addresses;
     }
@@ -92,8 +92,8 @@ public final class Testbed implements Machines, AutoCloseable {
     }
 
     @Override
-    public Runnable inflict(FaultKind kind, List<String> targets) {
-        List<Node> struck =
+    public Runnable inject(FaultKind kind, List<String> targets) {
+        List<Node> affected =
                 targets.stream().filter(nodes::containsKey).map(nodes::get).toList();
         List<String> others =
                 machines.stream().filter(machine -> !targets.contains(machine)).toList();
@@ -102,7 +102,7 @@ public final class Testbed implements Machines, AutoCloseable {
         return switch (kind) {
             case KILL -> {
                 processes.kill();
-                yield () -> struck.forEach(Node::start);
+                yield () -> affected.forEach(Node::start);
             }
             case TERMINATE -> {
                 processes.signal("TERM");
@@ -110,7 +110,7 @@ public final class Testbed implements Machines, AutoCloseable {
             }
             case DECOMMISSION -> {
                 processes.signal("PWR");
-                yield () -> inflict(FaultKind.KILL, targets).run();
+                yield () -> inject(FaultKind.KILL, targets).run();
             }
             case REPLACE_INPUT, SHORTEN_INPUT -> throw new IllegalArgumentException(kind + " strikes no machine");
             case SLOW -> processes.slowDown(folder.resolve("slow"), Duration.ofMillis(75), Duration.ofMillis(25));
@@ -121,29 +121,29 @@ public final class Testbed implements Machines, AutoCloseable {
             }
             case POWER_LOSS -> {
                 processes.signal("STOP");
-                struck.forEach(node -> node.disk().cutPower());
+                affected.forEach(node -> node.disk().cutPower());
                 processes.kill();
-                yield () -> restart(struck, node -> node.disk().restorePower());
+                yield () -> restart(affected, node -> node.disk().restorePower());
             }
             case WIPE -> {
                 processes.kill();
-                struck.forEach(Node::saveLogs);
-                yield () -> restart(struck, node -> node.disk().wipe());
+                affected.forEach(Node::saveLogs);
+                yield () -> restart(affected, node -> node.disk().wipe());
             }
             case OLD_DISK -> {
                 processes.kill();
-                struck.forEach(Node::saveLogs);
-                yield () -> restart(struck, node -> node.disk().restore(oldCopy(node)));
+                affected.forEach(Node::saveLogs);
+                yield () -> restart(affected, node -> node.disk().restore(oldCopy(node)));
             }
             case FILL_DISK -> {
-                struck.forEach(node -> node.disk().fill());
-                yield () -> struck.forEach(node -> node.disk().free());
+                affected.forEach(node -> node.disk().fill());
+                yield () -> affected.forEach(node -> node.disk().free());
             }
             case HANG_DISK -> {
-                struck.forEach(node -> node.disk().hang());
-                yield () -> struck.forEach(node -> node.disk().answer());
+                affected.forEach(node -> node.disk().hang());
+                yield () -> affected.forEach(node -> node.disk().answer());
             }
-            case LATE_RENAMES -> relay.delayRenames(machines.size() - nodes.size());
+            case LATE_RENAMES -> proxy.delayRenames(machines.size() - nodes.size());
             case PARTITION -> network.cutBothWays(targets, others);
             case DEAFEN -> network.cut(others, targets);
             case MUTE -> network.cut(targets, others);
@@ -164,7 +164,7 @@ public final class Testbed implements Machines, AutoCloseable {
         nodes.values().forEach(Node::saveLogs);
     }
 
-    /** Gives a client's machine a disk and a daemon, which faults then strike like a node. The command gets a folder on that disk. */
+    /** Gives a client's machine a disk and a daemon, which faults then hit like a node. The command gets a folder on that disk. */
     public void startDaemon(String machine, Function<Path, List<String>> command) {
         addNode(machine, command.apply(nodeFolder(machine))).start();
     }
@@ -204,7 +204,7 @@ public final class Testbed implements Machines, AutoCloseable {
         return folder.resolve("disks").resolve(name).resolve("node");
     }
 
-    private static void restart(List<Node> struck, Consumer<Node> beforeStart) {
-        struck.forEach(beforeStart.andThen(Node::start));
+    private static void restart(List<Node> affected, Consumer<Node> beforeStart) {
+        affected.forEach(beforeStart.andThen(Node::start));
     }
 }

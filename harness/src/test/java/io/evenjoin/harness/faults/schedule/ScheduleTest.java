@@ -19,30 +19,32 @@ class ScheduleTest {
     }
 
     @Test
-    void reachesEveryFaultAtEveryMoment() {
-        List<Strike> strikes = episodes(7).stream()
-                .flatMap(episode -> episode.strikes().stream())
+    void reachesEveryFaultAtEveryInjectionPoint() {
+        List<PlannedFault> plannedFaults = episodes(7).stream()
+                .flatMap(episode -> episode.plannedFaults().stream())
                 .toList();
 
-        List<Strike> ofStatements = sqlEpisodes(7).stream()
+        List<PlannedFault> ofStatements = sqlEpisodes(7).stream()
                 .flatMap(episode -> episode.runs().stream())
-                .flatMap(run -> run.strikes().stream())
+                .flatMap(run -> run.plannedFaults().stream())
                 .toList();
         EnumSet<FaultKind> onlyOfStatements = EnumSet.range(FaultKind.DECOMMISSION, FaultKind.SHORTEN_INPUT);
 
-        assertThat(strikes).map(Strike::kind).containsAll(EnumSet.complementOf(onlyOfStatements));
-        assertThat(ofStatements).map(Strike::kind).containsAll(onlyOfStatements);
-        assertThat(ofStatements).map(Strike::moment).contains(Moment.CONSUME, Moment.HALFWAY);
-        assertThat(strikes).map(Strike::moment).containsAll(EnumSet.range(Moment.START, Moment.DONE));
+        assertThat(plannedFaults).map(PlannedFault::kind).containsAll(EnumSet.complementOf(onlyOfStatements));
+        assertThat(ofStatements).map(PlannedFault::kind).containsAll(onlyOfStatements);
+        assertThat(ofStatements).map(PlannedFault::point).contains(InjectionPoint.CONSUME, InjectionPoint.HALFWAY);
+        assertThat(plannedFaults)
+                .map(PlannedFault::point)
+                .containsAll(EnumSet.range(InjectionPoint.START, InjectionPoint.DONE));
     }
 
     @Test
-    void aJobThatSkipsAMomentIsStruckAtItsCommit() {
-        assertThat(Moment.NEXT_ROUND.reachedIn(List.of("profile", "route 1", "join 1")))
+    void aJobThatSkipsAnInjectionPointGetsItsFaultAtItsCommit() {
+        assertThat(InjectionPoint.NEXT_ROUND.reachedIn(List.of("profile", "route 1", "join 1")))
                 .isFalse();
-        assertThat(Moment.NEXT_ROUND.reachedIn(List.of("profile", "route 1", "join 1", "route 2")))
+        assertThat(InjectionPoint.NEXT_ROUND.reachedIn(List.of("profile", "route 1", "join 1", "route 2")))
                 .isTrue();
-        assertThat(Moment.NEXT_ROUND.reachedIn(List.of("profile", "route 1", "join 1", "commit")))
+        assertThat(InjectionPoint.NEXT_ROUND.reachedIn(List.of("profile", "route 1", "join 1", "commit")))
                 .isTrue();
     }
 

@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Holds each job's exit code and time against the faults that it lived through. */
-final class Outcomes {
+/** Checks each job's exit code and time against the faults that it met. */
+final class OutcomeChecks {
     private static final int ALLOWED_DELAY_SECONDS = 60;
     private static final int TOO_FEW_MACHINES_SECONDS = 120;
     private static final Set<Integer> DOCUMENTED_EXITS =
@@ -24,45 +24,45 @@ final class Outcomes {
     private static final Pattern PLAIN_ERROR = Pattern.compile("error: |line \\d+: FAILED");
     private static final Pattern STACK_FRAME = Pattern.compile("^\\s+at \\S+\\(", Pattern.MULTILINE);
 
-    private Outcomes() {}
+    private OutcomeChecks() {}
 
     static Stream<String> failedWithoutCause(History history) {
-        return failed(history, Ordeal::survivable);
+        return failed(history, JobUnderFaults::survivable);
     }
 
     static Stream<String> failedByRestart(History history) {
-        return failed(history, Ordeal::onlyCoordinatorRestarted);
+        return failed(history, JobUnderFaults::onlyCoordinatorRestarted);
     }
 
-    private static Stream<String> failed(History history, Predicate<Ordeal> mustCommit) {
-        return Ordeal.ofEachJob(history)
-                .filter(ordeal -> mustCommit.test(ordeal)
-                        && !ordeal.job().reply().committed()
-                        && ordeal.job().reply().exitCode() != Reply.REFUSED
-                        && !lostRace(history, ordeal.job()))
-                .map(ordeal ->
-                        ordeal + " did not commit: " + ordeal.job().reply().message());
+    private static Stream<String> failed(History history, Predicate<JobUnderFaults> mustCommit) {
+        return JobUnderFaults.ofEachJob(history)
+                .filter(tested -> mustCommit.test(tested)
+                        && !tested.job().reply().committed()
+                        && tested.job().reply().exitCode() != Reply.REFUSED
+                        && !lostRace(history, tested.job()))
+                .map(tested ->
+                        tested + " did not commit: " + tested.job().reply().message());
     }
 
     /** The limit is no part of a result, so a job that finds its own already there may succeed whatever its limit. */
     static Stream<String> misjudgedSize(History history) {
-        return Ordeal.ofEachJob(history)
-                .filter(ordeal -> {
-                    Reply reply = ordeal.job().reply();
-                    return ordeal.job().request().tooLarge()
+        return JobUnderFaults.ofEachJob(history)
+                .filter(tested -> {
+                    Reply reply = tested.job().reply();
+                    return tested.job().request().tooLarge()
                             ? reply.committed() && !reply.alreadyCommitted()
                             : reply.exitCode() == Reply.REFUSED;
                 })
-                .map(ordeal -> "%s has %d rows"
-                        .formatted(ordeal, ordeal.job().request().expected().rows()));
+                .map(tested -> "%s has %d rows"
+                        .formatted(tested, tested.job().request().expected().rows()));
     }
 
     static Stream<String> late(History history) {
-        return Ordeal.ofEachJob(history).filter(Ordeal::timed).flatMap(ordeal -> {
+        return JobUnderFaults.ofEachJob(history).filter(JobUnderFaults::timed).flatMap(tested -> {
             double limitSeconds =
-                    allowedSeconds(calmSeconds(history, ordeal.job().client()));
-            return ordeal.job().span().seconds() > limitSeconds
-                    ? Stream.of("%s was allowed %.0f s".formatted(ordeal, limitSeconds))
+                    allowedSeconds(calmSeconds(history, tested.job().client()));
+            return tested.job().span().seconds() > limitSeconds
+                    ? Stream.of("%s was allowed %.0f s".formatted(tested, limitSeconds))
                     : Stream.empty();
         });
     }
@@ -72,15 +72,15 @@ final class Outcomes {
     }
 
     static Stream<String> unclear(History history) {
-        return Ordeal.ofEachJob(history)
-                .flatMap(ordeal -> flaw(history, ordeal).map(flaw -> ordeal + " " + flaw).stream());
+        return JobUnderFaults.ofEachJob(history)
+                .flatMap(tested -> flaw(history, tested).map(flaw -> tested + " " + flaw).stream());
     }
 
-    /** The median over the calm episodes. Each client has its own, since that includes waiting for its turn. */
+    /** The median time over the episodes without faults. Each client has its own, since that includes waiting for its turn. */
     static double calmSeconds(History history, String client) {
-        Set<Integer> faultedEpisodes = Ordeal.ofEachJob(history)
-                .filter(ordeal -> !ordeal.calm())
-                .map(ordeal -> ordeal.job().episode())
+        Set<Integer> faultedEpisodes = JobUnderFaults.ofEachJob(history)
+                .filter(tested -> !tested.calm())
+                .map(tested -> tested.job().episode())
                 .collect(Collectors.toSet());
         List<Double> seconds = history
                 .jobs()
@@ -93,34 +93,34 @@ final class Outcomes {
         return seconds.isEmpty() ? 0 : seconds.get((seconds.size() - 1) / 2);
     }
 
-    private static Optional<String> flaw(History history, Ordeal ordeal) {
-        Reply reply = ordeal.job().reply();
+    private static Optional<String> flaw(History history, JobUnderFaults tested) {
+        Reply reply = tested.job().reply();
         if (reply.exitCode() == Reply.HUNG) {
             return Optional.of("hung");
         }
-        if (ordeal.majorityLosses().anyMatch(fault -> secondsUnder(fault, ordeal.job()) > TOO_FEW_MACHINES_SECONDS)) {
+        if (tested.majorityLosses().anyMatch(fault -> secondsUnder(fault, tested.job()) > TOO_FEW_MACHINES_SECONDS)) {
             return Optional.of("ran for over two minutes without a majority");
         }
-        if (reply.committed() || ordeal.clientKilled()) {
+        if (reply.committed() || tested.clientKilled()) {
             return Optional.empty();
         }
         if (!DOCUMENTED_EXITS.contains(reply.exitCode())
-                || (reply.exitCode() == Reply.BAD_USAGE && !lostRace(history, ordeal.job()))) {
+                || (reply.exitCode() == Reply.BAD_USAGE && !lostRace(history, tested.job()))) {
             return Optional.of("has the wrong exit code: " + reply.message());
         }
         if (reply.exitCode() == Reply.UNKNOWN
-                && ordeal.job().way().detailed()
-                && ordeal.job().startOf("commit").isEmpty()) {
+                && tested.job().mode().detailed()
+                && tested.job().startOf("commit").isEmpty()) {
             return Optional.of("does not know its outcome, though it never began to commit");
         }
         String error = reply.summary().path("error").asText();
         if (error.isEmpty()
                 || !PLAIN_ERROR.matcher(reply.message()).find()
-                || (ordeal.job().way().commandLine()
+                || (tested.job().mode().commandLine()
                         && STACK_FRAME.matcher(reply.message()).find())) {
             return Optional.of("gave no plain error: " + reply.message());
         }
-        if (reply.exitCode() == Reply.FAILED && ordeal.endedWithTooFewWorkers() && !error.equals("TOO_FEW_MACHINES")) {
+        if (reply.exitCode() == Reply.FAILED && tested.endedWithTooFewWorkers() && !error.equals("TOO_FEW_MACHINES")) {
             return Optional.of("did not say that machines are too few: " + reply.lastLine());
         }
         return Optional.empty();
@@ -136,7 +136,7 @@ final class Outcomes {
                                 !rival.request().options().equals(job.request().options()));
     }
 
-    /** One that died or does not know excuses a loser only if a reader saw its rows. */
+    /** A job that died, or whose outcome is unknown, explains another's loss only if a reader saw its rows. */
     private static boolean won(History history, Job job) {
         return job.reply().committed()
                 || (job.reply().mayHaveCommitted()
@@ -144,7 +144,7 @@ final class Outcomes {
                                 .anyMatch(read -> job.request().expected().equals(read.rows())));
     }
 
-    /** A job that waits for its turn is owed the error as soon as one that runs. */
+    /** A job that waits for its turn must get the error as soon as one that runs. */
     private static double secondsUnder(Fault fault, Job job) {
         return new Span(
                         Math.max(fault.span().startMillis(), job.span().startMillis()),

@@ -5,18 +5,18 @@ import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Setup;
-import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The faults that a job lived through. */
-record Ordeal(Setup setup, Job job, List<Fault> faults) {
+/** A job, with the faults that were in force while it ran. */
+record JobUnderFaults(Setup setup, Job job, List<Fault> faults) {
     private static final Set<FaultKind> RESTARTS = Set.of(FaultKind.KILL, FaultKind.POWER_LOSS);
 
-    static Stream<Ordeal> ofEachJob(History history) {
+    static Stream<JobUnderFaults> ofEachJob(History history) {
         return history.jobs()
-                .map(job -> new Ordeal(
+                .map(job -> new JobUnderFaults(
                         history.setup(),
                         job,
                         history.all(Fault.class)
@@ -28,20 +28,20 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
         return faults.isEmpty();
     }
 
-    /** Whether a fault struck the cluster or this job's own client, and not merely another client. */
+    /** Whether a fault hit the cluster or this job's own client, and not merely another client. */
     boolean faulted() {
-        return clientStruck()
+        return clientAffected()
                 || faults.stream().anyMatch(fault -> fault.kind() == FaultKind.LATE_RENAMES)
-                || struck(setup.workers()) > 0
-                || struck(setup.coordinators()) > 0;
+                || affected(setup.workers()) > 0
+                || affected(setup.coordinators()) > 0;
     }
 
     /** Whether the promise is that the job commits. */
     boolean survivable() {
-        return !clientStruck()
-                && 2 * struck(setup.workers(), Set.of(FaultKind.SLOW))
+        return !clientAffected()
+                && 2 * affected(setup.workers(), Set.of(FaultKind.SLOW))
                         < setup.workers().size()
-                && 2 * struck(setup.coordinators()) < setup.coordinators().size();
+                && 2 * affected(setup.coordinators()) < setup.coordinators().size();
     }
 
     /** Nothing is promised of the time that a slow majority takes. */
@@ -49,10 +49,10 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
         return survivable() && faults.stream().noneMatch(fault -> fault.kind() == FaultKind.SLOW);
     }
 
-    /** Whether the want of workers, and nothing else, can be why the job ended. */
+    /** Whether a lack of workers, and nothing else, can be why the job ended. */
     boolean endedWithTooFewWorkers() {
-        return !clientStruck()
-                && struck(setup.coordinators()) == 0
+        return !clientAffected()
+                && affected(setup.coordinators()) == 0
                 && majorityLosses()
                         .anyMatch(fault -> fault.span().contains(job.span().endMillis()));
     }
@@ -65,24 +65,24 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
                                 fault.machines().equals(setup.coordinators()) && RESTARTS.contains(fault.kind()));
     }
 
-    boolean clientStruck() {
-        return struck(List.of(job.client())) > 0;
+    boolean clientAffected() {
+        return affected(List.of(job.client())) > 0;
     }
 
     /** Only the command line promises an exit code after SIGTERM. */
     boolean clientKilled() {
         return faults.stream()
                 .filter(fault -> fault.kind() == FaultKind.KILL
-                        || (fault.kind() == FaultKind.TERMINATE && !job.way().commandLine()))
+                        || (fault.kind() == FaultKind.TERMINATE && !job.mode().commandLine()))
                 .anyMatch(fault -> fault.machines().contains(job.client()));
     }
 
     /** A slow worker is up. So is one that stood still only while everything did. */
     long workersUpThroughout() {
-        return job.way() == Way.EMBEDDED
+        return job.mode() == SubmitMode.EMBEDDED
                 ? 1
                 : setup.workers().size()
-                        - struck(setup.workers(), Set.of(FaultKind.SLOW, FaultKind.CRAWL, FaultKind.PAUSE));
+                        - affected(setup.workers(), Set.of(FaultKind.SLOW, FaultKind.CRAWL, FaultKind.PAUSE));
     }
 
     /** The faults that by themselves left the job without a majority of its workers. */
@@ -96,11 +96,11 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
                         >= setup.workers().size());
     }
 
-    private long struck(List<String> machines) {
-        return struck(machines, Set.of());
+    private long affected(List<String> machines) {
+        return affected(machines, Set.of());
     }
 
-    private long struck(List<String> machines, Set<FaultKind> apartFrom) {
+    private long affected(List<String> machines, Set<FaultKind> apartFrom) {
         return machines.stream()
                 .filter(machine -> faults.stream()
                         .anyMatch(fault -> !apartFrom.contains(fault.kind())
@@ -110,7 +110,7 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
 
     @Override
     public String toString() {
-        List<String> strikes = faults.stream()
+        List<String> plannedFaults = faults.stream()
                 .map(fault -> "%s of %s at '%s' for %.0f s"
                         .formatted(
                                 fault.kind(),
@@ -121,10 +121,10 @@ record Ordeal(Setup setup, Job job, List<Fault> faults) {
         return "%s (%s %s; exit code %d after %.0f s; faults: %s)"
                 .formatted(
                         job.name(),
-                        job.way(),
+                        job.mode(),
                         String.join(" ", job.request().options()),
                         job.reply().exitCode(),
                         job.span().seconds(),
-                        strikes);
+                        plannedFaults);
     }
 }

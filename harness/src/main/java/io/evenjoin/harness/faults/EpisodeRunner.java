@@ -10,9 +10,9 @@ import io.evenjoin.harness.faults.history.Read;
 import io.evenjoin.harness.faults.history.Recorder;
 import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.schedule.Episode;
-import io.evenjoin.harness.faults.schedule.Moment;
+import io.evenjoin.harness.faults.schedule.InjectionPoint;
+import io.evenjoin.harness.faults.schedule.PlannedFault;
 import io.evenjoin.harness.faults.schedule.Scenario;
-import io.evenjoin.harness.faults.schedule.Strike;
 import io.evenjoin.harness.faults.schedule.Submission;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 
 /**
- * Plays an episode and records it. It judges nothing: that is left to the checker.
+ * Runs an episode and records it. It judges nothing: that is left to the checker.
  *
  * <pre>
  *   first job     |-- profile -- route -- join -- pad -- commit --|                 |- again, if it failed -|
@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  *   readers       ................................................................................ audit
  * </pre>
  */
-record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Path logFolder, Episode episode) {
+record EpisodeRunner(Cluster cluster, Reference reference, Recorder recorder, Path logFolder, Episode episode) {
     /** Returns whether the cluster became whole again. */
     boolean play() throws IOException, InterruptedException {
         CountDownLatch over = new CountDownLatch(1);
@@ -45,7 +45,7 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
             if (episode.scenario() == Scenario.HIDDEN_INPUT) {
                 cluster.spreadInput();
             }
-            boolean whole = episode.strikes().isEmpty()
+            boolean whole = episode.plannedFaults().isEmpty()
                     || recorder.record(cluster.awaitWhole()).found().isEmpty();
             if (whole) {
                 settle(jobs);
@@ -59,15 +59,16 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
 
     private List<Job> runUnderFaults() throws IOException, InterruptedException {
         List<List<String>> targets = new ArrayList<>();
-        for (Strike strike : episode.strikes()) {
-            targets.add(cluster.resolve(strike.machines()));
+        for (PlannedFault planned : episode.plannedFaults()) {
+            targets.add(cluster.resolve(planned.machines()));
         }
         RunningJob first = submit(episode.submissions().get(0), "");
         CompletableFuture<List<RunningJob>> jobs = Background.start(() -> submitOthersBehind(first));
         List<CompletableFuture<Fault>> faults = IntStream.range(0, targets.size())
-                .mapToObj(i -> Background.start(() -> inflict(episode.strikes().get(i), targets.get(i), first, jobs)))
+                .mapToObj(i ->
+                        Background.start(() -> inject(episode.plannedFaults().get(i), targets.get(i), first, jobs)))
                 .toList();
-        first.await(Moment.PROFILE);
+        first.await(InjectionPoint.PROFILE);
         recorder.record(cluster.inspectProcessList());
         List<Job> ended =
                 jobs.join().stream().flatMap(job -> finish(job).stream()).toList();
@@ -77,7 +78,7 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
 
     /** Jobs take turns. The first must have the first turn, or the others would be over before its faults. */
     private List<RunningJob> submitOthersBehind(RunningJob first) throws IOException {
-        first.await(episode.scenario() == Scenario.OVERWRITE_RACE ? Moment.START : Moment.PROFILE);
+        first.await(episode.scenario() == Scenario.OVERWRITE_RACE ? InjectionPoint.START : InjectionPoint.PROFILE);
         List<RunningJob> jobs = new ArrayList<>(List.of(first));
         for (Submission submission :
                 episode.submissions().subList(1, episode.submissions().size())) {
@@ -86,20 +87,22 @@ record EpisodePlayer(Cluster cluster, Reference reference, Recorder recorder, Pa
         return jobs;
     }
 
-    private Fault inflict(
-            Strike strike, List<String> targets, RunningJob first, CompletableFuture<List<RunningJob>> jobs)
+    private Fault inject(
+            PlannedFault planned, List<String> targets, RunningJob first, CompletableFuture<List<RunningJob>> jobs)
             throws InterruptedException {
-        first.await(strike.moment());
-        Thread.sleep(strike.delay().toMillis());
+        first.await(planned.point());
+        Thread.sleep(planned.delay().toMillis());
         long startMillis = System.currentTimeMillis();
-        Runnable undo = cluster.machines().inflict(strike.kind(), targets);
-        if (strike.hold().equals(Strike.LASTING)) {
-            jobs.join().stream().filter(job -> !targets.contains(job.client())).forEach(job -> job.await(Moment.DONE));
+        Runnable undo = cluster.machines().inject(planned.kind(), targets);
+        if (planned.hold().equals(PlannedFault.LASTING)) {
+            jobs.join().stream()
+                    .filter(job -> !targets.contains(job.client()))
+                    .forEach(job -> job.await(InjectionPoint.DONE));
         } else {
-            Thread.sleep(strike.hold().toMillis());
+            Thread.sleep(planned.hold().toMillis());
         }
         undo.run();
-        return recorder.record(new Fault(strike.kind(), targets, Span.since(startMillis)));
+        return recorder.record(new Fault(planned.kind(), targets, Span.since(startMillis)));
     }
 
     /** Does what the docs tell a user to do after a failure or an unknown outcome, and at times after a success. */

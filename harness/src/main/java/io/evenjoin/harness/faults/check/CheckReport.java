@@ -17,14 +17,16 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What a history covered, and each promise's violations in it. */
-public final class Verdict {
+public final class CheckReport {
     private final History history;
-    private final List<Ordeal> faulted;
+    private final List<JobUnderFaults> faulted;
     private final Map<Promise, List<String>> violations = new EnumMap<>(Promise.class);
 
-    public Verdict(History history) {
+    public CheckReport(History history) {
         this.history = history;
-        this.faulted = Ordeal.ofEachJob(history).filter(Ordeal::faulted).toList();
+        this.faulted = JobUnderFaults.ofEachJob(history)
+                .filter(JobUnderFaults::faulted)
+                .toList();
         for (Promise promise : Promise.values()) {
             violations.put(promise, promise.violations(history));
         }
@@ -66,61 +68,63 @@ public final class Verdict {
                 "%d jobs, %d of them faulted; %d reads%n",
                 history.jobs().count(), faulted.size(), history.all(Read.class).count());
         out.println("faulted jobs by exit code: "
-                + tally(faulted.stream().map(ordeal -> ordeal.job().reply().exitCode())));
-        out.println(
-                "by way: " + tally(faulted.stream().map(ordeal -> ordeal.job().way())));
+                + countEach(faulted.stream().map(tested -> tested.job().reply().exitCode())));
+        out.println("by way: "
+                + countEach(faulted.stream().map(tested -> tested.job().mode())));
         out.println("by fault: "
-                + tally(faulted.stream()
-                        .flatMap(ordeal ->
-                                ordeal.faults().stream().map(Fault::kind).distinct())));
-        out.println("by stage struck: " + tally(faulted.stream().flatMap(Verdict::stagesStruck)));
+                + countEach(faulted.stream()
+                        .flatMap(tested ->
+                                tested.faults().stream().map(Fault::kind).distinct())));
+        out.println("by stage struck: " + countEach(faulted.stream().flatMap(CheckReport::stagesHit)));
         out.printf(
                 "calm seconds by client %s; slowest job that had to survive %.0f s; highest load ratio %.2f%n",
                 history.jobs()
                         .map(Job::client)
                         .distinct()
                         .sorted()
-                        .map(client -> Math.round(Outcomes.calmSeconds(history, client)))
+                        .map(client -> Math.round(OutcomeChecks.calmSeconds(history, client)))
                         .toList(),
                 faulted.stream()
-                        .filter(Ordeal::timed)
-                        .mapToDouble(ordeal -> ordeal.job().span().seconds())
+                        .filter(JobUnderFaults::timed)
+                        .mapToDouble(tested -> tested.job().span().seconds())
                         .max()
                         .orElse(0),
-                Loads.reports(history).mapToDouble(Loads::ratio).max().orElse(0));
+                LoadChecks.reports(history).mapToDouble(LoadChecks::ratio).max().orElse(0));
     }
 
     private void printStatements(PrintStream out) {
-        List<Trial> ours = Trial.ours(history).toList();
+        List<StatementUnderFaults> ours = StatementUnderFaults.ours(history).toList();
         out.printf(
                 "%d statements with evenjoin, %d of them faulted; %d reads%n",
                 ours.size(),
-                ours.stream().filter(trial -> !trial.faults().isEmpty()).count(),
+                ours.stream().filter(tested -> !tested.faults().isEmpty()).count(),
                 history.all(Read.class).count());
-        out.println("by outcome: " + tally(Trial.all(history).map(Verdict::outcome)));
+        out.println("by outcome: " + countEach(StatementUnderFaults.all(history).map(CheckReport::outcome)));
         out.println("by sink: "
-                + tally(ours.stream().map(trial -> trial.execution().request().sink())));
+                + countEach(
+                        ours.stream().map(tested -> tested.execution().request().sink())));
         out.println("by fault: "
-                + tally(ours.stream().flatMap(trial -> trial.faults().stream().map(Fault::kind))));
-        out.println("by stage struck: " + tally(ours.stream().flatMap(Trial::stagesStruck)));
+                + countEach(
+                        ours.stream().flatMap(tested -> tested.faults().stream().map(Fault::kind))));
+        out.println("by stage struck: " + countEach(ours.stream().flatMap(StatementUnderFaults::stagesHit)));
         out.println("by Spark's reaction: "
-                + tally(ours.stream()
-                        .flatMap(trial -> trial.execution().lines(Execution.REACTION).stream()
+                + countEach(ours.stream()
+                        .flatMap(tested -> tested.execution().lines(Execution.REACTION).stream()
                                 .distinct())));
     }
 
-    private static String outcome(Trial trial) {
-        return trial.execution().frontend()
-                + (!trial.execution().finished() ? " failed" : trial.exact() ? " exact" : " wrong");
+    private static String outcome(StatementUnderFaults tested) {
+        return tested.execution().frontend()
+                + (!tested.execution().finished() ? " failed" : tested.exact() ? " exact" : " wrong");
     }
 
-    private static Stream<String> stagesStruck(Ordeal ordeal) {
-        return ordeal.faults().stream()
-                .map(fault -> ordeal.job().stageAt(fault.span().startMillis()))
+    private static Stream<String> stagesHit(JobUnderFaults tested) {
+        return tested.faults().stream()
+                .map(fault -> tested.job().stageAt(fault.span().startMillis()))
                 .distinct();
     }
 
-    private static <T> Map<T, Long> tally(Stream<T> values) {
+    private static <T> Map<T, Long> countEach(Stream<T> values) {
         return values.collect(groupingBy(value -> value, TreeMap::new, counting()));
     }
 }

@@ -8,20 +8,20 @@ import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Inspection;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Read;
+import io.evenjoin.harness.faults.history.Read.Observation;
 import io.evenjoin.harness.faults.history.Read.Purpose;
-import io.evenjoin.harness.faults.history.Read.Sight;
 import io.evenjoin.harness.faults.history.Reply;
 import io.evenjoin.harness.faults.history.Request;
 import io.evenjoin.harness.faults.history.Setup;
 import io.evenjoin.harness.faults.history.Span;
-import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Writes a history by hand, in seconds. It opens with a calm job of 10 s on five workers. */
-final class Story {
+/** Builds a history for a test, with times in seconds. It opens with a fault-free job of 10 s on five workers. */
+final class HistoryBuilder {
     static final Fingerprint INNER = new Fingerprint(1_000_000, "id BIGINT", "11");
     static final Fingerprint FULL = new Fingerprint(1_000_000, "id BIGINT", "22");
     static final Reply COMMITTED = committed(1.0, 200_000, 200_000, 200_000, 200_000, 200_000);
@@ -32,17 +32,17 @@ final class Story {
 
     private final List<Event> events = new ArrayList<>();
 
-    Story() {
+    HistoryBuilder() {
         add(new Setup("abc", 1, List.of("coordinator"), List.of("w1", "w2", "w3", "w4", "w5")));
         add(new Job(
                 "calm",
                 0,
                 "client",
-                new Request(Way.FOLDER, "calm", false, List.of(), INNER),
+                new Request(SubmitMode.FOLDER, "calm", false, List.of(), INNER),
                 span(-20, -10),
                 List.of(),
                 COMMITTED));
-        add(new Read(Purpose.AUDIT, "calm", span(-9, -9), Sight.ROWS, List.of("a"), INNER, ""));
+        add(new Read(Purpose.AUDIT, "calm", span(-9, -9), Observation.ROWS, List.of("a"), INNER, ""));
     }
 
     static Reply failure(int exitCode, String error) {
@@ -62,68 +62,76 @@ final class Story {
         return new Reply(0, "{\"already_committed\": true, " + reply.lastLine().substring(1), "");
     }
 
-    Story job(int from, int until, Fingerprint expected, Reply reply) {
-        return job(from, until, new Request(Way.FOLDER, "out", false, List.of(expected.hashSum()), expected), reply);
+    HistoryBuilder job(int from, int until, Fingerprint expected, Reply reply) {
+        return job(
+                from,
+                until,
+                new Request(SubmitMode.FOLDER, "out", false, List.of(expected.hashSum()), expected),
+                reply);
     }
 
     /** The same command again, which finds the result of the job that gave this reply and does no work. */
-    Story repeat(int from, int until, Fingerprint expected, Reply reply) {
-        Request request = new Request(Way.FOLDER, "out", false, List.of(expected.hashSum()), expected);
+    HistoryBuilder repeat(int from, int until, Fingerprint expected, Reply reply) {
+        Request request = new Request(SubmitMode.FOLDER, "out", false, List.of(expected.hashSum()), expected);
         return add(new Job("job" + events.size(), 1, "client", request, span(from, until), List.of(), repeated(reply)));
     }
 
-    Story overwrite(int from, int until, Fingerprint expected, Reply reply) {
-        return job(from, until, new Request(Way.FOLDER, "out", true, List.of(expected.hashSum()), expected), reply);
-    }
-
-    Story limited(long maxRows, Reply reply) {
+    HistoryBuilder overwrite(int from, int until, Fingerprint expected, Reply reply) {
         return job(
-                0, 10, new Request(Way.FOLDER, "out", false, List.of("--max-output-rows", "" + maxRows), INNER), reply);
+                from, until, new Request(SubmitMode.FOLDER, "out", true, List.of(expected.hashSum()), expected), reply);
     }
 
-    Story submitted(Way way, Fingerprint expected, Reply reply) {
-        return job(0, 10, new Request(way, "out", false, List.of(), expected), reply);
+    HistoryBuilder limited(long maxRows, Reply reply) {
+        return job(
+                0,
+                10,
+                new Request(SubmitMode.FOLDER, "out", false, List.of("--max-output-rows", "" + maxRows), INNER),
+                reply);
+    }
+
+    HistoryBuilder submitted(SubmitMode mode, Fingerprint expected, Reply reply) {
+        return job(0, 10, new Request(mode, "out", false, List.of(), expected), reply);
     }
 
     /** An overwriting job whose last stage is not the commit. */
-    Story stoppedIn(String stage, int from, int until, Reply reply) {
+    HistoryBuilder stoppedIn(String stage, int from, int until, Reply reply) {
         List<Job.Stage> stages = List.of(new Job.Stage(stage, 1000L * (until - 1)));
-        Request request = new Request(Way.FOLDER, "out", true, List.of(), FULL);
+        Request request = new Request(SubmitMode.FOLDER, "out", true, List.of(), FULL);
         return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply));
     }
 
     /** An overwriting job that tells of its stages, and ends 10 s after its commit. */
-    Story racer(int from, int commitsAt, Fingerprint expected, Reply reply) {
+    HistoryBuilder racer(int from, int commitsAt, Fingerprint expected, Reply reply) {
         List<Job.Stage> stages = new ArrayList<>(List.of(new Job.Stage("profile", 1000L * from)));
         Stream.of("commit", "commit: checked", "commit: published")
                 .limit(reply.committed() ? 3 : 2)
                 .forEach(name -> stages.add(new Job.Stage(name, 1000L * commitsAt)));
-        Request request = new Request(Way.FOLDER, "out", true, List.of(expected.hashSum()), expected);
+        Request request = new Request(SubmitMode.FOLDER, "out", true, List.of(expected.hashSum()), expected);
         return add(new Job("job" + events.size(), 1, "client", request, span(from, commitsAt + 10), stages, reply))
                 .fault(from, commitsAt, FaultKind.LATE_RENAMES, "relay");
     }
 
-    Story fault(int from, int until, FaultKind kind, String... machines) {
+    HistoryBuilder fault(int from, int until, FaultKind kind, String... machines) {
         return add(new Fault(kind, List.of(machines), span(from, until)));
     }
 
-    Story poll(int at, Fingerprint rows, String... files) {
-        return add(new Read(Purpose.POLL, "out", span(at, at), Sight.ROWS, List.of(files), rows, ""));
+    HistoryBuilder poll(int at, Fingerprint rows, String... files) {
+        return add(new Read(Purpose.POLL, "out", span(at, at), Observation.ROWS, List.of(files), rows, ""));
     }
 
-    Story audit(int at, Fingerprint rows, String... files) {
-        return add(new Read(Purpose.AUDIT, "out", span(at, at), Sight.ROWS, List.of(files), rows, ""));
+    HistoryBuilder audit(int at, Fingerprint rows, String... files) {
+        return add(new Read(Purpose.AUDIT, "out", span(at, at), Observation.ROWS, List.of(files), rows, ""));
     }
 
-    Story read(int at, Purpose purpose, Sight sight) {
-        return add(new Read(purpose, "out", span(at, at), sight, List.of(), null, ""));
+    HistoryBuilder read(int at, Purpose purpose, Observation observation) {
+        return add(new Read(purpose, "out", span(at, at), observation, List.of(), null, ""));
     }
 
-    Story listing(int at, String... files) {
-        return add(new Read(Purpose.POLL, "out", span(at, at), Sight.UNREACHABLE, List.of(files), null, ""));
+    HistoryBuilder listing(int at, String... files) {
+        return add(new Read(Purpose.POLL, "out", span(at, at), Observation.UNREACHABLE, List.of(files), null, ""));
     }
 
-    Story inspection(Inspection.Subject subject, String... found) {
+    HistoryBuilder inspection(Inspection.Subject subject, String... found) {
         return add(new Inspection(subject, span(0, 0), List.of(found)));
     }
 
@@ -131,12 +139,12 @@ final class Story {
         return new History(events);
     }
 
-    private Story job(int from, int until, Request request, Reply reply) {
+    private HistoryBuilder job(int from, int until, Request request, Reply reply) {
         List<Job.Stage> stages = List.of(new Job.Stage("commit", 1000L * (until - 1)));
         return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply));
     }
 
-    Story add(Event event) {
+    HistoryBuilder add(Event event) {
         events.add(event);
         return this;
     }

@@ -1,7 +1,7 @@
 package io.evenjoin.harness.faults.check;
 
-import static io.evenjoin.harness.faults.check.Story.FULL;
-import static io.evenjoin.harness.faults.check.Story.INNER;
+import static io.evenjoin.harness.faults.check.HistoryBuilder.FULL;
+import static io.evenjoin.harness.faults.check.HistoryBuilder.INNER;
 import static io.evenjoin.harness.faults.history.FaultKind.KILL;
 import static io.evenjoin.harness.faults.history.FaultKind.REPLACE_INPUT;
 import static io.evenjoin.harness.faults.history.Frontend.CONTROL;
@@ -21,7 +21,7 @@ import io.evenjoin.harness.faults.history.Execution;
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.History;
-import io.evenjoin.harness.faults.history.Read.Sight;
+import io.evenjoin.harness.faults.history.Read.Observation;
 import io.evenjoin.harness.faults.history.Recorder;
 import io.evenjoin.harness.faults.history.Reply;
 import io.evenjoin.harness.faults.history.Sink;
@@ -34,17 +34,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Plants a violation for each check of statements. The first version of a result is {@code INNER}, and a second is {@code FULL}. */
-class StatementsTest {
+class StatementChecksTest {
     private static final Fingerprint OTHER = new Fingerprint(INNER.rows(), INNER.columns(), "12");
     private static final Reply JOINED = finished("(5) EvenJoin");
     private static final Reply WRITTEN = finished("(5) EvenJoinWrite\nplan: Arguments: whole or missing");
     private static final Reply WRITTEN_WITHOUT_CLAIM =
             finished("(5) EvenJoinWrite\nplan: Arguments: not atomic: a reader may see a part");
     private static final Reply BY_SPARK = finished("(5) SortMergeJoin");
-    private static final Reply THROWN = Story.failure(Reply.UNKNOWN, "SparkException");
-    private static final Reply CHANGED = Story.failure(Reply.FAILED, "INPUT_CHANGED");
+    private static final Reply THROWN = HistoryBuilder.failure(Reply.UNKNOWN, "SparkException");
+    private static final Reply CHANGED = HistoryBuilder.failure(Reply.FAILED, "INPUT_CHANGED");
 
-    private final Story story = new Story();
+    private final HistoryBuilder builder = new HistoryBuilder();
 
     @Test
     void acceptsAFailureThatTheControlSharesAndAControlThatIsWrong(@TempDir Path folder) throws IOException {
@@ -52,9 +52,9 @@ class StatementsTest {
         execute(CONTROL, AGGREGATE, 20, 30, THROWN, OTHER);
         execute(CONTROL, AGGREGATE, 40, 50, BY_SPARK, OTHER);
         Recorder recorder = new Recorder(folder.resolve("history.jsonl"));
-        story.history().events().forEach(recorder::record);
+        builder.history().events().forEach(recorder::record);
 
-        assertThat(History.read(List.of(recorder.file()))).isEqualTo(story.history());
+        assertThat(History.read(List.of(recorder.file()))).isEqualTo(builder.history());
         assertBroken();
     }
 
@@ -73,7 +73,7 @@ class StatementsTest {
 
     @Test
     void catchesAFailedCommandThoughTheControlFails() {
-        execute(SQL_COMMAND, AGGREGATE, 0, 10, Story.FAILED, OTHER).fault(5, 11, KILL, "w1");
+        execute(SQL_COMMAND, AGGREGATE, 0, 10, HistoryBuilder.FAILED, OTHER).fault(5, 11, KILL, "w1");
         execute(CONTROL, AGGREGATE, 20, 30, THROWN, OTHER);
         assertBroken(Promise.SURVIVES_MINORITY);
     }
@@ -101,7 +101,7 @@ class StatementsTest {
 
     @Test
     void catchesAnEmptiedPartition() {
-        execute(SPARK_WITH_JAR, INSERT_OVERWRITE, 0, 10, JOINED, INNER).read(11, AUDIT, Sight.NOTHING);
+        execute(SPARK_WITH_JAR, INSERT_OVERWRITE, 0, 10, JOINED, INNER).read(11, AUDIT, Observation.NOTHING);
         assertBroken(Promise.EXACT);
     }
 
@@ -164,14 +164,14 @@ class StatementsTest {
     @Test
     void catchesDamagedFiles() {
         execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER)
-                .read(5, POLL, Sight.DAMAGED)
+                .read(5, POLL, Observation.DAMAGED)
                 .audit(11, INNER, "a");
         assertBroken(Promise.ALL_OR_NOTHING);
     }
 
     @Test
     void acceptsTheNewVersionOfAReplacedInput() {
-        execute(JOIN_COMMAND, WRITE, 0, 10, Story.COMMITTED, INNER)
+        execute(JOIN_COMMAND, WRITE, 0, 10, HistoryBuilder.COMMITTED, INNER)
                 .fault(5, 5, REPLACE_INPUT)
                 .audit(11, FULL, "a");
         assertBroken();
@@ -181,7 +181,7 @@ class StatementsTest {
     void acceptsTheErrorForAReplacedInput() {
         execute(JOIN_COMMAND, WRITE, 0, 10, CHANGED, INNER)
                 .fault(5, 5, REPLACE_INPUT)
-                .read(11, AUDIT, Sight.NOTHING);
+                .read(11, AUDIT, Observation.NOTHING);
         assertBroken();
     }
 
@@ -195,7 +195,7 @@ class StatementsTest {
 
     @Test
     void catchesAMixOfTwoVersions() {
-        execute(JOIN_COMMAND, WRITE, 0, 10, Story.COMMITTED, INNER)
+        execute(JOIN_COMMAND, WRITE, 0, 10, HistoryBuilder.COMMITTED, INNER)
                 .fault(5, 5, REPLACE_INPUT)
                 .audit(11, OTHER, "a");
         assertBroken(Promise.ALL_OR_NOTHING, Promise.ONE_VERSION);
@@ -203,7 +203,7 @@ class StatementsTest {
 
     @Test
     void catchesAReplacedInputThatIsCalledCorrupt() {
-        execute(JOIN_COMMAND, WRITE, 0, 10, Story.failure(Reply.BAD_USAGE, "CORRUPT_INPUT"), INNER)
+        execute(JOIN_COMMAND, WRITE, 0, 10, HistoryBuilder.failure(Reply.BAD_USAGE, "CORRUPT_INPUT"), INNER)
                 .fault(5, 5, REPLACE_INPUT);
         assertBroken(Promise.ONE_VERSION);
     }
@@ -220,12 +220,13 @@ class StatementsTest {
         assertBroken(Promise.TAKEN_OVER);
     }
 
-    private Story execute(Frontend frontend, Sink sink, int from, int until, Reply reply, Fingerprint answer) {
+    private HistoryBuilder execute(Frontend frontend, Sink sink, int from, int until, Reply reply, Fingerprint answer) {
         List<String> queries = sink.overwrites() ? List.of("first", "second") : List.of("only");
         String out = frontend == CONTROL ? "control" : "out";
         SqlRequest request =
                 new SqlRequest(frontend, sink, "clicks", out, queries, false, Map.of(), List.of(INNER, FULL));
-        return story.add(new Execution(1, "a join", request, Story.span(from, until), List.of(), reply, answer));
+        return builder.add(
+                new Execution(1, "a join", request, HistoryBuilder.span(from, until), List.of(), reply, answer));
     }
 
     private static Reply finished(String plan) {
@@ -233,6 +234,6 @@ class StatementsTest {
     }
 
     private void assertBroken(Promise... promises) {
-        assertThat(new Verdict(story.history()).broken()).containsExactly(promises);
+        assertThat(new CheckReport(builder.history()).broken()).containsExactly(promises);
     }
 }

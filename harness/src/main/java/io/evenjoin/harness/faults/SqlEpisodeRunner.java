@@ -16,11 +16,11 @@ import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.Recorder;
 import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.history.SqlRequest;
-import io.evenjoin.harness.faults.schedule.Moment;
+import io.evenjoin.harness.faults.schedule.InjectionPoint;
+import io.evenjoin.harness.faults.schedule.PlannedFault;
 import io.evenjoin.harness.faults.schedule.SqlEpisode;
 import io.evenjoin.harness.faults.schedule.SqlEpisode.Run;
 import io.evenjoin.harness.faults.schedule.SqlScenario;
-import io.evenjoin.harness.faults.schedule.Strike;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Plays an episode of {@code faults sql} and records it. It judges nothing.
+ * Runs an episode of {@code faults sql} and records it. It judges nothing.
  *
  * <pre>
  *   with evenjoin   |-- profile -- route -- join --|
@@ -39,7 +39,7 @@ import java.util.concurrent.CompletableFuture;
  *   a reader        ................................ audit                              audit
  * </pre>
  */
-record SqlEpisodePlayer(
+record SqlEpisodeRunner(
         Cluster cluster,
         SqlClient client,
         SqlReference reference,
@@ -82,7 +82,7 @@ record SqlEpisodePlayer(
         ResultReader reader = new ResultReader(cluster.store(), request.out(), recorder, SLOW_LISTING);
         RunningCommand command = client.submit(request, logFolder.resolve(request.out() + "-" + run.frontend()));
         List<CompletableFuture<?>> beside = new ArrayList<>();
-        run.strikes().forEach(strike -> beside.add(Background.start(() -> inflict(strike, command))));
+        run.plannedFaults().forEach(planned -> beside.add(Background.start(() -> inject(planned, command))));
         if (request.sink().ourWrite() && run.frontend() != Frontend.CONTROL) {
             beside.add(Background.start(() -> reader.pollUntil(command.outcome()::isDone)));
         }
@@ -92,7 +92,7 @@ record SqlEpisodePlayer(
         System.err.printf(
                 "  %s %s: exit code %d after %.0f s%n",
                 run.frontend(),
-                run.strikes(),
+                run.plannedFaults(),
                 execution.reply().exitCode(),
                 execution.span().seconds());
         beside.forEach(CompletableFuture::join);
@@ -115,27 +115,27 @@ record SqlEpisodePlayer(
                 Fingerprint.ofReport(rows));
     }
 
-    private Fault inflict(Strike strike, RunningCommand command) throws IOException, InterruptedException {
-        command.await(strike.moment());
-        Thread.sleep(strike.delay().toMillis());
+    private Fault inject(PlannedFault planned, RunningCommand command) throws IOException, InterruptedException {
+        command.await(planned.point());
+        Thread.sleep(planned.delay().toMillis());
         long startMillis = System.currentTimeMillis();
         if (episode.scenario() == SqlScenario.CHANGING_INPUT) {
             cluster.store().moveFiles(ownClicks() + "-next", ownClicks());
         } else {
-            Runnable undo = cluster.machines().inflict(strike.kind(), strike.machines());
-            if (strike.hold().equals(Strike.LASTING)) {
-                command.await(Moment.DONE);
+            Runnable undo = cluster.machines().inject(planned.kind(), planned.machines());
+            if (planned.hold().equals(PlannedFault.LASTING)) {
+                command.await(InjectionPoint.DONE);
             } else {
-                Thread.sleep(strike.hold().toMillis());
+                Thread.sleep(planned.hold().toMillis());
             }
             undo.run();
         }
-        return recorder.record(new Fault(strike.kind(), strike.machines(), Span.since(startMillis)));
+        return recorder.record(new Fault(planned.kind(), planned.machines(), Span.since(startMillis)));
     }
 
     /** Stores the input that will be replaced, and its replacement. Returns the true result of each. */
     private List<Fingerprint> putVersions() throws IOException, SQLException {
-        Clicks next = episode.runs().get(0).strikes().get(0).kind() == FaultKind.SHORTEN_INPUT
+        Clicks next = episode.runs().get(0).plannedFaults().get(0).kind() == FaultKind.SHORTEN_INPUT
                 ? Clicks.SHORTER
                 : Clicks.SAME_LENGTH;
         int workers = cluster.setup().workers().size();

@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
-/** Plays a schedule's episodes until the time or the episodes run out. */
-final class Campaign {
+/** Runs a schedule's episodes until the time or the episodes run out. */
+final class ScheduleRunner {
     /** What a dead job left is removed by the next one, once HDFS has not heard from it for a minute. */
     private static final Duration DEAD_JOBS_LEASE = Duration.ofSeconds(65);
 
@@ -127,7 +127,7 @@ final class Campaign {
     private boolean play(Cluster cluster, Reference reference, Episode episode)
             throws IOException, InterruptedException {
         System.err.println(episode);
-        boolean whole = new EpisodePlayer(cluster, reference, recorder(), folder().resolve("jobs"), episode).play();
+        boolean whole = new EpisodeRunner(cluster, reference, recorder(), folder().resolve("jobs"), episode).play();
         audit(cluster.store(), episode.outs());
         earlierOuts = episode.outs();
         return whole;

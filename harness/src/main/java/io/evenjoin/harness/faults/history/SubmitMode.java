@@ -1,7 +1,7 @@
 package io.evenjoin.harness.faults.history;
 
 /** How a client asks for a join. */
-public enum Way {
+public enum SubmitMode {
     /** {@code join --out}. */
     FOLDER,
     /** {@code join --out-table}. */

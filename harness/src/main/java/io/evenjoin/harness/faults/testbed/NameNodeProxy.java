@@ -14,16 +14,16 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Stands between embedded jobs and the name nodes, and can make their renames late. Left alone, jobs reach their commits
+ * A TCP proxy between embedded jobs and the name nodes, which can make their renames late. Left alone, jobs reach their commits
  * seconds apart, and each is through in milliseconds.
  *
  * <pre>
  *   job A   ---- rename ....|- look - rename ...|.. - rename .. - done
  *   job B   -------- rename |--- look - rename .|...................... arrives, from a look before A's commit
- *                           gate                gate
+ *                           barrier             barrier
  * </pre>
  */
-final class Relay {
+final class NameNodeProxy {
     /** A call waits for the others, and is then late, within its own time-out. */
     private static final int GATHERING_SECONDS = 10;
 
@@ -36,7 +36,7 @@ final class Relay {
     private final Random random;
     private volatile Optional<List<CountDownLatch>> gates = Optional.empty();
 
-    Relay(long seed) {
+    NameNodeProxy(long seed) {
         random = new Random(seed);
     }
 
@@ -100,8 +100,8 @@ final class Relay {
             if (gate.getCount() > 0) {
                 gate.countDown();
                 if (!gate.await(GATHERING_SECONDS, TimeUnit.SECONDS)) {
-                    // One of them has died, and will come to no gate.
-                    gates.forEach(Relay::lift);
+                    // One of them has died, and will reach no barrier.
+                    gates.forEach(NameNodeProxy::lift);
                 }
                 return;
             }

@@ -2,8 +2,8 @@ package io.evenjoin.harness.faults.schedule;
 
 import java.util.List;
 
-/** A bad moment for a fault, known by the job's progress lines. A job that skips one reaches it at its commit. */
-public enum Moment {
+/** A point in a job at which a fault is injected, known by the job's progress lines. A job that skips one reaches it at its commit. */
+public enum InjectionPoint {
     /** The executors are yet to be launched. */
     START("start", 1),
     PROFILE("profile", 1),
@@ -26,7 +26,7 @@ public enum Moment {
     private final String stage;
     private final int occurrence;
 
-    Moment(String stage, int occurrence) {
+    InjectionPoint(String stage, int occurrence) {
         this.stage = stage;
         this.occurrence = occurrence;
     }

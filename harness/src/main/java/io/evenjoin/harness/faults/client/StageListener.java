@@ -35,9 +35,9 @@ import scala.jdk.javaapi.CollectionConverters;
  *   halfway   half of the last of those has ended        half of it has ended
  * </pre>
  */
-public final class StageAnnouncer extends SparkListener {
+public final class StageListener extends SparkListener {
     /** A constant, since the harness itself has no Spark and cannot load this class. */
-    static final String NAME = "io.evenjoin.harness.faults.client.StageAnnouncer";
+    static final String NAME = "io.evenjoin.harness.faults.client.StageListener";
 
     /** The command line silences {@code System.err}. */
     private final PrintStream stderr = new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8);

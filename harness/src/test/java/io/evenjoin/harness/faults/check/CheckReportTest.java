@@ -1,21 +1,21 @@
 package io.evenjoin.harness.faults.check;
 
-import static io.evenjoin.harness.faults.check.Story.COMMITTED;
-import static io.evenjoin.harness.faults.check.Story.FAILED;
-import static io.evenjoin.harness.faults.check.Story.FULL;
-import static io.evenjoin.harness.faults.check.Story.INNER;
-import static io.evenjoin.harness.faults.check.Story.KILLED;
-import static io.evenjoin.harness.faults.check.Story.OCCUPIED;
-import static io.evenjoin.harness.faults.check.Story.committed;
+import static io.evenjoin.harness.faults.check.HistoryBuilder.COMMITTED;
+import static io.evenjoin.harness.faults.check.HistoryBuilder.FAILED;
+import static io.evenjoin.harness.faults.check.HistoryBuilder.FULL;
+import static io.evenjoin.harness.faults.check.HistoryBuilder.INNER;
+import static io.evenjoin.harness.faults.check.HistoryBuilder.KILLED;
+import static io.evenjoin.harness.faults.check.HistoryBuilder.OCCUPIED;
+import static io.evenjoin.harness.faults.check.HistoryBuilder.committed;
 import static io.evenjoin.harness.faults.history.FaultKind.FREEZE;
 import static io.evenjoin.harness.faults.history.FaultKind.KILL;
 import static io.evenjoin.harness.faults.history.FaultKind.PARTITION;
 import static io.evenjoin.harness.faults.history.FaultKind.POWER_LOSS;
+import static io.evenjoin.harness.faults.history.Read.Observation.DAMAGED;
+import static io.evenjoin.harness.faults.history.Read.Observation.NOTHING;
+import static io.evenjoin.harness.faults.history.Read.Observation.UNREACHABLE;
 import static io.evenjoin.harness.faults.history.Read.Purpose.AUDIT;
 import static io.evenjoin.harness.faults.history.Read.Purpose.POLL;
-import static io.evenjoin.harness.faults.history.Read.Sight.DAMAGED;
-import static io.evenjoin.harness.faults.history.Read.Sight.NOTHING;
-import static io.evenjoin.harness.faults.history.Read.Sight.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.harness.faults.history.FaultKind;
@@ -24,7 +24,7 @@ import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Inspection;
 import io.evenjoin.harness.faults.history.Recorder;
 import io.evenjoin.harness.faults.history.Reply;
-import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,46 +32,46 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Plants a violation of each promise, and expects that promise to be named, and no other. */
-class VerdictTest {
+class CheckReportTest {
     private static final Fingerprint ONE_ROW_SWAPPED = new Fingerprint(INNER.rows(), INNER.columns(), "12");
     private static final Fingerprint HALF = new Fingerprint(INNER.rows() / 2, INNER.columns(), "5");
 
-    private final Story story = new Story();
+    private final HistoryBuilder builder = new HistoryBuilder();
 
     @Test
     void acceptsARoughHistoryThatKeepsEveryPromise(@TempDir Path folder) throws IOException {
-        story.job(0, 100, INNER, FAILED).fault(5, 101, KILL, "w1", "w2", "w3").read(102, AUDIT, NOTHING);
-        story.job(110, 120, INNER, KILLED).fault(119, 121, KILL, "client").poll(119, INNER, "a");
-        story.job(130, 135, INNER, COMMITTED).job(130, 135, FULL, OCCUPIED);
-        story.fault(136, 140, POWER_LOSS, "coordinator")
+        builder.job(0, 100, INNER, FAILED).fault(5, 101, KILL, "w1", "w2", "w3").read(102, AUDIT, NOTHING);
+        builder.job(110, 120, INNER, KILLED).fault(119, 121, KILL, "client").poll(119, INNER, "a");
+        builder.job(130, 135, INNER, COMMITTED).job(130, 135, FULL, OCCUPIED);
+        builder.fault(136, 140, POWER_LOSS, "coordinator")
                 .read(137, POLL, UNREACHABLE)
                 .audit(141, INNER, "a");
-        story.overwrite(150, 230, FULL, COMMITTED).fault(155, 231, FREEZE, "w1", "w2");
-        story.poll(200, INNER, "a").poll(229, FULL, "b").audit(240, FULL, "b");
+        builder.overwrite(150, 230, FULL, COMMITTED).fault(155, 231, FREEZE, "w1", "w2");
+        builder.poll(200, INNER, "a").poll(229, FULL, "b").audit(240, FULL, "b");
         Recorder recorder = new Recorder(folder.resolve("history.jsonl"));
-        story.history().events().forEach(recorder::record);
+        builder.history().events().forEach(recorder::record);
 
         History reread = History.read(List.of(recorder.file()));
 
-        assertThat(reread).isEqualTo(story.history());
-        assertThat(new Verdict(reread).broken()).isEmpty();
+        assertThat(reread).isEqualTo(builder.history());
+        assertThat(new CheckReport(reread).broken()).isEmpty();
     }
 
     @Test
     void catchesAWrongRowBehindTheRightCount() {
-        story.job(0, 10, INNER, COMMITTED).audit(11, ONE_ROW_SWAPPED, "a");
+        builder.job(0, 10, INNER, COMMITTED).audit(11, ONE_ROW_SWAPPED, "a");
         assertBroken(Promise.EXACT, Promise.ALL_OR_NOTHING);
     }
 
     @Test
     void catchesAWrongReportedCount() {
-        story.job(0, 10, HALF, COMMITTED).audit(11, HALF, "a");
+        builder.job(0, 10, HALF, COMMITTED).audit(11, HALF, "a");
         assertBroken(Promise.EXACT);
     }
 
     @Test
     void catchesAnOverwriteThatKeptTheOldResult() {
-        story.job(0, 10, INNER, COMMITTED)
+        builder.job(0, 10, INNER, COMMITTED)
                 .audit(11, INNER, "a")
                 .overwrite(20, 30, FULL, COMMITTED)
                 .audit(31, INNER, "a");
@@ -80,70 +80,70 @@ class VerdictTest {
 
     @Test
     void catchesAGlimpseOfHalfTheResult() {
-        story.job(0, 10, INNER, COMMITTED).poll(9, HALF, "a").audit(11, INNER, "a", "b");
+        builder.job(0, 10, INNER, COMMITTED).poll(9, HALF, "a").audit(11, INNER, "a", "b");
         assertBroken(Promise.ALL_OR_NOTHING, Promise.ONE_WINNER);
     }
 
     @Test
     void catchesAGlimpseOfAnUnfinishedFile() {
-        story.job(0, 10, INNER, COMMITTED).read(9, POLL, DAMAGED).audit(11, INNER, "a");
+        builder.job(0, 10, INNER, COMMITTED).read(9, POLL, DAMAGED).audit(11, INNER, "a");
         assertBroken(Promise.ALL_OR_NOTHING);
     }
 
     @Test
     void catchesAResultLeftByAFailedJob() {
-        story.job(0, 10, INNER, FAILED).fault(5, 11, FREEZE, "coordinator").audit(12, INNER, "a");
+        builder.job(0, 10, INNER, FAILED).fault(5, 11, FREEZE, "coordinator").audit(12, INNER, "a");
         assertBroken(Promise.ALL_OR_NOTHING);
     }
 
     @Test
     void catchesTwoWinnersOfOneFolder() {
-        story.job(0, 10, INNER, COMMITTED).job(0, 10, FULL, COMMITTED).audit(11, FULL, "b");
+        builder.job(0, 10, INNER, COMMITTED).job(0, 10, FULL, COMMITTED).audit(11, FULL, "b");
         assertBroken(Promise.EXACT);
     }
 
     @Test
     void acceptsOneWinnerOfTwoOverwritesAndALaterOneThatReplacesIt() {
-        story.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, OCCUPIED).audit(12, INNER, "a");
-        story.racer(13, 18, FULL, COMMITTED).read(17, POLL, NOTHING).audit(30, FULL, "b");
+        builder.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, OCCUPIED).audit(12, INNER, "a");
+        builder.racer(13, 18, FULL, COMMITTED).read(17, POLL, NOTHING).audit(30, FULL, "b");
         assertBroken();
     }
 
     @Test
     void catchesTwoWinnersOfTwoOverwrites() {
-        story.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, COMMITTED).audit(30, FULL, "b");
+        builder.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, COMMITTED).audit(30, FULL, "b");
         assertBroken(Promise.EXACT, Promise.ONE_WINNER);
     }
 
     @Test
     void catchesALoserThatMovedTheWinnersResultForAMoment() {
-        story.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, OCCUPIED);
-        story.read(12, POLL, NOTHING).audit(30, INNER, "a");
+        builder.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, OCCUPIED);
+        builder.read(12, POLL, NOTHING).audit(30, INNER, "a");
         assertBroken(Promise.DURABLE);
     }
 
     @Test
     void catchesAnOverwriteThatLostToNobody() {
-        story.racer(0, 10, INNER, COMMITTED).racer(30, 40, FULL, OCCUPIED).audit(60, INNER, "a");
+        builder.racer(0, 10, INNER, COMMITTED).racer(30, 40, FULL, OCCUPIED).audit(60, INNER, "a");
         assertBroken(Promise.SURVIVES_MINORITY, Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesAnOverwriteThatLostToARivalWhoseResultNeverShowed() {
-        story.overwrite(0, 10, INNER, KILLED).fault(9, 9, KILL, "client");
-        story.racer(10, 15, FULL, OCCUPIED).read(30, AUDIT, NOTHING);
+        builder.overwrite(0, 10, INNER, KILLED).fault(9, 9, KILL, "client");
+        builder.racer(10, 15, FULL, OCCUPIED).read(30, AUDIT, NOTHING);
         assertBroken(Promise.SURVIVES_MINORITY, Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesAZombiesLateEmptyFile() {
-        story.job(0, 10, INNER, COMMITTED).poll(11, INNER, "a").audit(20, INNER, "a", "zombie");
+        builder.job(0, 10, INNER, COMMITTED).poll(11, INNER, "a").audit(20, INNER, "a", "zombie");
         assertBroken(Promise.ONE_WINNER);
     }
 
     @Test
     void catchesACommitUndoneByAPowerLoss() {
-        story.job(0, 10, INNER, COMMITTED)
+        builder.job(0, 10, INNER, COMMITTED)
                 .fault(11, 12, POWER_LOSS, "coordinator")
                 .read(20, AUDIT, NOTHING);
         assertBroken(Promise.DURABLE);
@@ -151,13 +151,13 @@ class VerdictTest {
 
     @Test
     void catchesBlocksLostWithOneMachine() {
-        story.job(0, 10, INNER, COMMITTED).fault(11, 12, POWER_LOSS, "w1").read(20, AUDIT, UNREACHABLE);
+        builder.job(0, 10, INNER, COMMITTED).fault(11, 12, POWER_LOSS, "w1").read(20, AUDIT, UNREACHABLE);
         assertBroken(Promise.DURABLE);
     }
 
     @Test
     void catchesAnOldResultLostByAFailedOverwrite() {
-        story.job(0, 10, INNER, COMMITTED)
+        builder.job(0, 10, INNER, COMMITTED)
                 .audit(11, INNER, "a")
                 .overwrite(20, 30, FULL, FAILED)
                 .fault(25, 31, FREEZE, "coordinator")
@@ -167,102 +167,102 @@ class VerdictTest {
 
     @Test
     void catchesAnOverwriteThatDeletesFirst() {
-        story.job(0, 10, INNER, COMMITTED).audit(11, INNER, "a");
-        story.overwrite(20, 30, FULL, COMMITTED).read(22, POLL, NOTHING).audit(31, FULL, "b");
+        builder.job(0, 10, INNER, COMMITTED).audit(11, INNER, "a");
+        builder.overwrite(20, 30, FULL, COMMITTED).read(22, POLL, NOTHING).audit(31, FULL, "b");
         assertBroken(Promise.DURABLE);
     }
 
     @Test
     void catchesACommitThatNobodyReadBack() {
-        story.job(0, 10, INNER, COMMITTED);
+        builder.job(0, 10, INNER, COMMITTED);
         assertBroken(Promise.DURABLE);
     }
 
     @Test
     void catchesAJobFailedByAMinority() {
-        story.job(0, 10, INNER, FAILED).fault(5, 11, PARTITION, "w1", "w2");
+        builder.job(0, 10, INNER, FAILED).fault(5, 11, PARTITION, "w1", "w2");
         assertBroken(Promise.SURVIVES_MINORITY);
     }
 
     @Test
     void catchesAJobThatDoesNotWaitForTheCoordinator() {
-        story.job(0, 10, INNER, FAILED).fault(5, 20, KILL, "coordinator");
+        builder.job(0, 10, INNER, FAILED).fault(5, 20, KILL, "coordinator");
         assertBroken(Promise.PATIENT);
     }
 
     @Test
     void catchesARerunThatDoesNotSettle() {
-        story.job(0, 10, INNER, KILLED).fault(9, 11, KILL, "client").job(20, 25, INNER, OCCUPIED);
+        builder.job(0, 10, INNER, KILLED).fault(9, 11, KILL, "client").job(20, 25, INNER, OCCUPIED);
         assertBroken(Promise.SURVIVES_MINORITY, Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesAJobThatWaitsForAFrozenWorker() {
-        story.job(0, 81, INNER, COMMITTED).fault(5, 82, FREEZE, "w1").audit(90, INNER, "a");
+        builder.job(0, 81, INNER, COMMITTED).fault(5, 82, FREEZE, "w1").audit(90, INNER, "a");
         assertBroken(Promise.BOUNDED_DELAY);
     }
 
     @Test
     void catchesAJobThatWaitsForACrawlingWorker() {
-        story.job(0, 81, INNER, COMMITTED).fault(5, 82, FaultKind.CRAWL, "w1").audit(90, INNER, "a");
+        builder.job(0, 81, INNER, COMMITTED).fault(5, 82, FaultKind.CRAWL, "w1").audit(90, INNER, "a");
         assertBroken(Promise.BOUNDED_DELAY);
     }
 
     @Test
     void catchesAJobFailedByAFlappingLink() {
-        story.job(0, 10, INNER, FAILED).fault(5, 11, FaultKind.FLAP_LINKS, "w1");
+        builder.job(0, 10, INNER, FAILED).fault(5, 11, FaultKind.FLAP_LINKS, "w1");
         assertBroken(Promise.SURVIVES_MINORITY);
     }
 
     @Test
     void catchesALateErrorWithTooFewMachines() {
-        story.job(0, 126, INNER, FAILED).fault(5, 127, KILL, "w1", "w2", "w3");
+        builder.job(0, 126, INNER, FAILED).fault(5, 127, KILL, "w1", "w2", "w3");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesALateErrorOfAJobThatWaitedForItsTurn() {
-        story.stoppedIn("profile", 0, 180, FAILED).fault(5, 181, KILL, "w1", "w2", "w3");
+        builder.stoppedIn("profile", 0, 180, FAILED).fault(5, 181, KILL, "w1", "w2", "w3");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesAnUnknownOutcomeBeforeAnyCommit() {
-        story.stoppedIn("join 1", 0, 10, Story.failure(Reply.UNKNOWN, "COMMIT_UNKNOWN"))
+        builder.stoppedIn("join 1", 0, 10, HistoryBuilder.failure(Reply.UNKNOWN, "COMMIT_UNKNOWN"))
                 .fault(5, 11, FREEZE, "coordinator");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesAnOldResultHiddenByAJobThatNeverCommits() {
-        story.job(0, 10, INNER, COMMITTED).audit(11, INNER, "a");
-        story.stoppedIn("join 1", 20, 30, FAILED).fault(25, 31, FREEZE, "coordinator");
-        story.read(22, POLL, NOTHING).audit(32, INNER, "a");
+        builder.job(0, 10, INNER, COMMITTED).audit(11, INNER, "a");
+        builder.stoppedIn("join 1", 20, 30, FAILED).fault(25, 31, FREEZE, "coordinator");
+        builder.read(22, POLL, NOTHING).audit(32, INNER, "a");
         assertBroken(Promise.DURABLE);
     }
 
     @Test
     void catchesAJobFailedByAMinoritysFullDisks() {
-        story.job(0, 10, INNER, FAILED).fault(5, 11, FaultKind.FILL_DISK, "w1", "w2");
+        builder.job(0, 10, INNER, FAILED).fault(5, 11, FaultKind.FILL_DISK, "w1", "w2");
         assertBroken(Promise.SURVIVES_MINORITY);
     }
 
     @Test
     void catchesAHang() {
-        story.job(0, 300, INNER, new Reply(Reply.HUNG, "", "")).fault(5, 10, FREEZE, "coordinator");
+        builder.job(0, 300, INNER, new Reply(Reply.HUNG, "", "")).fault(5, 10, FREEZE, "coordinator");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesAStackTrace() {
-        story.job(0, 10, INNER, new Reply(Reply.FAILED, FAILED.lastLine(), "error: oops\n\tat a.B.c(B.java:1)"))
+        builder.job(0, 10, INNER, new Reply(Reply.FAILED, FAILED.lastLine(), "error: oops\n\tat a.B.c(B.java:1)"))
                 .fault(5, 11, FREEZE, "coordinator");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesAnOverloadedWorker() {
-        story.job(0, 10, INNER, committed(2.05, 410_000, 290_000, 300_000))
+        builder.job(0, 10, INNER, committed(2.05, 410_000, 290_000, 300_000))
                 .fault(5, 6, KILL, "w1")
                 .audit(11, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
@@ -270,94 +270,94 @@ class VerdictTest {
 
     @Test
     void catchesARatioThatLeavesOutIdleWorkers() {
-        story.job(0, 10, INNER, committed(1.0, 500_000, 500_000)).audit(11, INNER, "a");
+        builder.job(0, 10, INNER, committed(1.0, 500_000, 500_000)).audit(11, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
     }
 
     @Test
     void acceptsARepeatThatTellsOfAJobWhichHadFewerWorkers() {
         Reply ofThree = committed(1.3, 420_000, 290_000, 290_000);
-        story.job(0, 10, INNER, ofThree).fault(0, 11, KILL, "w1", "w2");
-        story.repeat(20, 25, INNER, ofThree).audit(26, INNER, "a");
+        builder.job(0, 10, INNER, ofThree).fault(0, 11, KILL, "w1", "w2");
+        builder.repeat(20, 25, INNER, ofThree).audit(26, INNER, "a");
         assertBroken();
     }
 
     @Test
     void catchesAnUnevenJobThatOnlyItsRepeatTellsOf() {
-        story.job(0, 10, INNER, KILLED).fault(9, 11, KILL, "client");
-        story.repeat(20, 25, INNER, committed(1.3, 420_000, 290_000, 290_000));
-        story.fault(20, 25, KILL, "w1", "w2").audit(26, INNER, "a");
+        builder.job(0, 10, INNER, KILLED).fault(9, 11, KILL, "client");
+        builder.repeat(20, 25, INNER, committed(1.3, 420_000, 290_000, 290_000));
+        builder.fault(20, 25, KILL, "w1", "w2").audit(26, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
     }
 
     @Test
     void catchesAnUnevenJobThatWorksAndThenCallsItselfARepeat() {
-        story.job(0, 10, INNER, KILLED).fault(5, 11, KILL, "client", "w1", "w2");
-        story.job(20, 30, INNER, Story.repeated(committed(1.3, 420_000, 290_000, 290_000)));
-        story.audit(31, INNER, "a");
+        builder.job(0, 10, INNER, KILLED).fault(5, 11, KILL, "client", "w1", "w2");
+        builder.job(20, 30, INNER, HistoryBuilder.repeated(committed(1.3, 420_000, 290_000, 290_000)));
+        builder.audit(31, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
     }
 
     @Test
     void catchesLoadThatNoWorkerOwnsUpTo() {
-        story.job(0, 10, INNER, committed(1.0, 1, 1, 1, 1, 1)).audit(11, INNER, "a");
+        builder.job(0, 10, INNER, committed(1.0, 1, 1, 1, 1, 1)).audit(11, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
     }
 
     @Test
     void catchesAMachineThatStaysDown() {
-        story.inspection(Inspection.Subject.MACHINES_STILL_DOWN, "w1");
+        builder.inspection(Inspection.Subject.MACHINES_STILL_DOWN, "w1");
         assertBroken(Promise.REJOINS);
     }
 
     @Test
     void catchesAbandonedFiles() {
-        story.inspection(Inspection.Subject.ABANDONED_FILES, "_staging/a");
+        builder.inspection(Inspection.Subject.ABANDONED_FILES, "_staging/a");
         assertBroken(Promise.TIDY);
     }
 
     @Test
     void catchesAnExposedSecret() {
-        story.inspection(Inspection.Subject.EXPOSED_SECRETS, "worker.log");
+        builder.inspection(Inspection.Subject.EXPOSED_SECRETS, "worker.log");
         assertBroken(Promise.DISCREET);
     }
 
     @Test
     void acceptsARefusalOfOneRowTooMany() {
-        story.limited(INNER.rows() - 1, Story.REFUSED).read(11, AUDIT, NOTHING);
+        builder.limited(INNER.rows() - 1, HistoryBuilder.REFUSED).read(11, AUDIT, NOTHING);
         assertBroken();
     }
 
     @Test
     void catchesARefusalOfAResultThatJustFits() {
-        story.limited(INNER.rows(), Story.REFUSED);
+        builder.limited(INNER.rows(), HistoryBuilder.REFUSED);
         assertBroken(Promise.REFUSES);
     }
 
     @Test
     void catchesACommitOverTheLimit() {
-        story.limited(INNER.rows() - 1, COMMITTED).audit(11, INNER, "a");
+        builder.limited(INNER.rows() - 1, COMMITTED).audit(11, INNER, "a");
         assertBroken(Promise.ALL_OR_NOTHING, Promise.REFUSES);
     }
 
     @Test
     void catchesAResultLeftByARefusal() {
-        story.limited(1, Story.REFUSED).audit(11, INNER, "a");
+        builder.limited(1, HistoryBuilder.REFUSED).audit(11, INNER, "a");
         assertBroken(Promise.ALL_OR_NOTHING);
     }
 
     @Test
     void catchesAWrongReport() {
         Reply reply = new Reply(0, "{\"report\": [\"b 2\", \"a 1\"]}", "");
-        story.submitted(Way.REPORT, Fingerprint.ofReport(List.of("a 1", "b 2")), reply);
+        builder.submitted(SubmitMode.REPORT, Fingerprint.ofReport(List.of("a 1", "b 2")), reply);
         assertBroken();
-        story.submitted(Way.REPORT, Fingerprint.ofReport(List.of("a 1", "b 3")), reply);
+        builder.submitted(SubmitMode.REPORT, Fingerprint.ofReport(List.of("a 1", "b 3")), reply);
         assertBroken(Promise.EXACT);
     }
 
     @Test
     void catchesAWriteFromSqlThatLacksAPartition() {
-        story.submitted(Way.SQL_PARTITIONED_WRITE, INNER, new Reply(0, "{}", ""))
+        builder.submitted(SubmitMode.SQL_PARTITIONED_WRITE, INNER, new Reply(0, "{}", ""))
                 .audit(11, HALF, "slot=0/a");
         assertBroken(Promise.EXACT, Promise.ALL_OR_NOTHING);
     }
@@ -367,58 +367,59 @@ class VerdictTest {
         Reply batch = new Reply(Reply.FAILED, """
                 {"jobs": [{"line": 1, "status": "committed", "rows": 1000000, "load_ratio": 2.1},
                           {"line": 2, "status": "failed", "error": "JOB_FAILED"}]}""", "line 2: FAILED.");
-        story.submitted(Way.BATCH, INNER, batch.ofLine(1)).audit(11, INNER, "a");
+        builder.submitted(SubmitMode.BATCH, INNER, batch.ofLine(1)).audit(11, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
-        story.submitted(Way.BATCH, FULL, batch.ofLine(2));
+        builder.submitted(SubmitMode.BATCH, FULL, batch.ofLine(2));
         assertBroken(Promise.SURVIVES_MINORITY, Promise.EVEN_LOAD);
     }
 
     @Test
     void catchesAListingOfHalfTheFilesThatCouldNotBeRead() {
-        story.job(0, 10, INNER, COMMITTED).listing(9, "a").audit(11, INNER, "a", "b");
+        builder.job(0, 10, INNER, COMMITTED).listing(9, "a").audit(11, INNER, "a", "b");
         assertBroken(Promise.ALL_OR_NOTHING);
     }
 
     @Test
     void catchesAFailureWithoutItsLineOfJson() {
-        story.job(0, 10, INNER, new Reply(Reply.FAILED, "", "error: oops")).fault(5, 11, FREEZE, "coordinator");
+        builder.job(0, 10, INNER, new Reply(Reply.FAILED, "", "error: oops")).fault(5, 11, FREEZE, "coordinator");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesTooFewMachinesUnderAnotherName() {
-        story.job(0, 70, INNER, Story.failure(Reply.FAILED, "JOB_FAILED")).fault(5, 71, KILL, "w1", "w2", "w3");
+        builder.job(0, 70, INNER, HistoryBuilder.failure(Reply.FAILED, "JOB_FAILED"))
+                .fault(5, 71, KILL, "w1", "w2", "w3");
         assertBroken(Promise.EXPLICIT_FAILURE);
     }
 
     @Test
     void catchesAJobFailedBySlowWorkers() {
-        story.job(0, 10, INNER, FAILED).fault(0, 11, FaultKind.SLOW, "w1", "w2", "w3", "w4");
+        builder.job(0, 10, INNER, FAILED).fault(0, 11, FaultKind.SLOW, "w1", "w2", "w3", "w4");
         assertBroken(Promise.SURVIVES_MINORITY);
     }
 
     @Test
     void catchesAFastWorkerThatDoesTheSlowOnesWork() {
-        story.job(0, 200, INNER, committed(1.0, 600_000, 100_000, 100_000, 100_000, 100_000));
-        story.fault(0, 201, FaultKind.SLOW, "w2", "w3", "w4", "w5").audit(202, INNER, "a");
+        builder.job(0, 200, INNER, committed(1.0, 600_000, 100_000, 100_000, 100_000, 100_000));
+        builder.fault(0, 201, FaultKind.SLOW, "w2", "w3", "w4", "w5").audit(202, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
     }
 
     @Test
     void catchesOneWorkerThatDoesItAllAfterAPause() {
-        story.job(0, 60, INNER, committed(1.0, 1_000_000)).audit(61, INNER, "a");
-        story.fault(5, 45, FaultKind.PAUSE, "coordinator", "w1", "w2", "w3", "w4", "w5", "client");
+        builder.job(0, 60, INNER, committed(1.0, 1_000_000)).audit(61, INNER, "a");
+        builder.fault(5, 45, FaultKind.PAUSE, "coordinator", "w1", "w2", "w3", "w4", "w5", "client");
         assertBroken(Promise.EVEN_LOAD);
     }
 
     @Test
     void catchesALoadThatIsSplitBetweenTwoEntries() {
-        story.job(0, 10, INNER, committed(1.5, 300_000, 300_000, 100_000, 100_000, 100_000, 100_000));
-        story.audit(11, INNER, "a");
+        builder.job(0, 10, INNER, committed(1.5, 300_000, 300_000, 100_000, 100_000, 100_000, 100_000));
+        builder.audit(11, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
     }
 
     private void assertBroken(Promise... promises) {
-        assertThat(new Verdict(story.history()).broken()).containsExactly(promises);
+        assertThat(new CheckReport(builder.history()).broken()).containsExactly(promises);
     }
 }

@@ -8,30 +8,30 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Works the load ratio out again from each worker's counts, and does not take the job's word for it alone. */
-final class Loads {
+final class LoadChecks {
     private static final double MAX_RATIO = 2.0;
     private static final long MIN_AVERAGE_ROWS = 100_000;
 
-    private Loads() {}
+    private LoadChecks() {}
 
     static Stream<String> uneven(History history) {
         return reports(history)
-                .flatMap(ordeal -> miscount(ordeal).or(() -> excess(ordeal)).map(flaw -> ordeal + " " + flaw).stream());
+                .flatMap(tested -> miscount(tested).or(() -> excess(tested)).map(flaw -> tested + " " + flaw).stream());
     }
 
     /** Each job that reports loads, with the faults under which they arose. */
-    static Stream<Ordeal> reports(History history) {
-        return Ordeal.ofEachJob(history)
-                .filter(ordeal -> ordeal.job().stored() && ordeal.job().way().commandLine())
-                .map(ordeal -> ordeal.job().reply().alreadyCommitted() ? asMade(history, ordeal) : ordeal);
+    static Stream<JobUnderFaults> reports(History history) {
+        return JobUnderFaults.ofEachJob(history)
+                .filter(tested -> tested.job().stored() && tested.job().mode().commandLine())
+                .map(tested -> tested.job().reply().alreadyCommitted() ? asMade(history, tested) : tested);
     }
 
     /** A repeat does no work, and tells the loads of the job that did. If that could be one of several, the least faulted counts. */
-    private static Ordeal asMade(History history, Ordeal repeat) {
-        return Ordeal.ofEachJob(history)
+    private static JobUnderFaults asMade(History history, JobUnderFaults repeat) {
+        return JobUnderFaults.ofEachJob(history)
                 .filter(maker -> mayHaveMade(maker.job(), repeat.job()))
-                .max(Comparator.comparingLong(Ordeal::workersUpThroughout))
-                .map(maker -> new Ordeal(repeat.setup(), repeat.job(), maker.faults()))
+                .max(Comparator.comparingLong(JobUnderFaults::workersUpThroughout))
+                .map(maker -> new JobUnderFaults(repeat.setup(), repeat.job(), maker.faults()))
                 .orElse(repeat);
     }
 
@@ -52,47 +52,47 @@ final class Loads {
      * included. Those include every worker that no fault took down, so the total divided by their number is never below
      * it, and equals it in a calm job.
      */
-    static double ratio(Ordeal ordeal) {
-        long busiest = workers(ordeal).mapToLong(Loads::load).max().orElse(0);
+    static double ratio(JobUnderFaults tested) {
+        long busiest = workers(tested).mapToLong(LoadChecks::load).max().orElse(0);
         return Math.max(
-                ordeal.job().reply().summary().path("load_ratio").asDouble(),
-                (double) busiest * ordeal.workersUpThroughout() / Math.max(1, total(ordeal)));
+                tested.job().reply().summary().path("load_ratio").asDouble(),
+                (double) busiest * tested.workersUpThroughout() / Math.max(1, total(tested)));
     }
 
-    private static Optional<String> miscount(Ordeal ordeal) {
-        JsonNode summary = ordeal.job().reply().summary();
+    private static Optional<String> miscount(JobUnderFaults tested) {
+        JsonNode summary = tested.job().reply().summary();
         if (!summary.path("load_ratio").isNumber()) {
             return Optional.of("reports no load ratio");
         }
-        if (workers(ordeal).count() > ordeal.setup().workers().size()) {
+        if (workers(tested).count() > tested.setup().workers().size()) {
             return Optional.of("splits some worker's load in two: " + summary.path("workers"));
         }
-        long rowsOut = workers(ordeal)
+        long rowsOut = workers(tested)
                 .mapToLong(worker -> worker.path("rows_out").asLong())
                 .sum();
-        boolean packed = ordeal.job().request().options().contains("--packed");
+        boolean packed = tested.job().request().options().contains("--packed");
         long storedRows = summary.path(packed ? "stored_rows" : "rows").asLong();
-        return ordeal.job().way().detailed() && rowsOut != storedRows
+        return tested.job().mode().detailed() && rowsOut != storedRows
                 ? Optional.of("has workers that emitted %d rows, for a result of %d".formatted(rowsOut, storedRows))
                 : Optional.empty();
     }
 
     /** A batch gives no counts, so its jobs are taken to be large enough. */
-    private static Optional<String> excess(Ordeal ordeal) {
-        boolean promised = !ordeal.job().way().detailed()
-                || total(ordeal) >= MIN_AVERAGE_ROWS * ordeal.setup().workers().size();
-        return promised && ratio(ordeal) > MAX_RATIO
+    private static Optional<String> excess(JobUnderFaults tested) {
+        boolean promised = !tested.job().mode().detailed()
+                || total(tested) >= MIN_AVERAGE_ROWS * tested.setup().workers().size();
+        return promised && ratio(tested) > MAX_RATIO
                 ? Optional.of("has a load ratio of %.2f: %s"
-                        .formatted(ratio(ordeal), workers(ordeal).toList()))
+                        .formatted(ratio(tested), workers(tested).toList()))
                 : Optional.empty();
     }
 
-    private static Stream<JsonNode> workers(Ordeal ordeal) {
-        return ordeal.job().reply().summary().path("workers").valueStream();
+    private static Stream<JsonNode> workers(JobUnderFaults tested) {
+        return tested.job().reply().summary().path("workers").valueStream();
     }
 
-    private static long total(Ordeal ordeal) {
-        return workers(ordeal).mapToLong(Loads::load).sum();
+    private static long total(JobUnderFaults tested) {
+        return workers(tested).mapToLong(LoadChecks::load).sum();
     }
 
     private static long load(JsonNode worker) {

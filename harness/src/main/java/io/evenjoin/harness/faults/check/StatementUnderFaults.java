@@ -13,10 +13,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** An execution of a statement, with the faults that it met and the reads of what it wrote. */
-record Trial(Execution execution, List<Fault> faults, List<Read> reads) {
-    static Stream<Trial> all(History history) {
+record StatementUnderFaults(Execution execution, List<Fault> faults, List<Read> reads) {
+    static Stream<StatementUnderFaults> all(History history) {
         return history.executions()
-                .map(execution -> new Trial(
+                .map(execution -> new StatementUnderFaults(
                         execution,
                         history.all(Fault.class)
                                 .filter(fault -> fault.span().overlaps(execution.span()))
@@ -25,12 +25,12 @@ record Trial(Execution execution, List<Fault> faults, List<Read> reads) {
     }
 
     /** All but the controls. */
-    static Stream<Trial> ours(History history) {
-        return all(history).filter(trial -> trial.execution().frontend() != Frontend.CONTROL);
+    static Stream<StatementUnderFaults> ours(History history) {
+        return all(history).filter(tested -> tested.execution().frontend() != Frontend.CONTROL);
     }
 
     /** The executions of the same episode through that frontend. */
-    Stream<Trial> beside(History history, Frontend frontend) {
+    Stream<StatementUnderFaults> beside(History history, Frontend frontend) {
         return all(history)
                 .filter(other -> other.execution().episode() == execution.episode()
                         && other.execution().frontend() == frontend);
@@ -63,7 +63,7 @@ record Trial(Execution execution, List<Fault> faults, List<Read> reads) {
                 .isPresent();
     }
 
-    Stream<String> stagesStruck() {
+    Stream<String> stagesHit() {
         return faults.stream()
                 .map(fault -> Job.Stage.at(execution.stages(), fault.span().startMillis()));
     }
@@ -80,6 +80,6 @@ record Trial(Execution execution, List<Fault> faults, List<Read> reads) {
                         faults.stream()
                                 .map(fault -> fault.kind() + " " + fault.machines())
                                 .toList(),
-                        stagesStruck().toList());
+                        stagesHit().toList());
     }
 }

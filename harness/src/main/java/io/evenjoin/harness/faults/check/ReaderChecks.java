@@ -3,13 +3,13 @@ package io.evenjoin.harness.faults.check;
 import io.evenjoin.harness.faults.history.Execution;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Read;
-import io.evenjoin.harness.faults.history.Read.Sight;
+import io.evenjoin.harness.faults.history.Read.Observation;
 import io.evenjoin.harness.faults.history.Sink;
 import java.util.Collections;
 import java.util.stream.Stream;
 
 /**
- * Holds the reads of a statement's folder against what docs/spark.md and the plan claim for the write.
+ * Checks the reads of a statement's folder against what docs/spark.md and the plan claim for the write.
  *
  * <pre>
  *   a new folder                    nothing, or the whole result
@@ -17,18 +17,18 @@ import java.util.stream.Stream;
  *   a partitioned folder replaced   also part of one version, but only if the plan says "not atomic"
  * </pre>
  */
-record ReaderClaims(Trial trial, Execution execution) {
+record ReaderChecks(StatementUnderFaults tested, Execution execution) {
     static Stream<String> broken(History history) {
-        return Trial.ours(history)
-                .filter(trial -> trial.execution().request().sink().ourWrite())
-                .flatMap(trial -> trial.reads().stream()
-                        .filter(read -> !new ReaderClaims(trial, trial.execution()).allow(read))
-                        .map(read -> "%s showed %s %s".formatted(trial, read.rows(), read.error())));
+        return StatementUnderFaults.ours(history)
+                .filter(tested -> tested.execution().request().sink().ourWrite())
+                .flatMap(tested -> tested.reads().stream()
+                        .filter(read -> !new ReaderChecks(tested, tested.execution()).allow(read))
+                        .map(read -> "%s showed %s %s".formatted(tested, read.rows(), read.error())));
     }
 
     private boolean allow(Read read) {
         boolean overwrites = execution.request().sink().overwrites();
-        return switch (read.sight()) {
+        return switch (read.observation()) {
             case NOTHING -> true;
             case DAMAGED -> false;
             case UNREACHABLE ->
@@ -40,7 +40,7 @@ record ReaderClaims(Trial trial, Execution execution) {
     }
 
     private boolean mayHaveCommitted() {
-        return execution.reply().mayHaveCommitted() && !trial.blamesInput();
+        return execution.reply().mayHaveCommitted() && !tested.blamesInput();
     }
 
     /** The first version makes a new folder, so there must have been files before. */
@@ -48,7 +48,7 @@ record ReaderClaims(Trial trial, Execution execution) {
         return execution.request().sink() == Sink.PARTITIONED_OVERWRITES
                 && execution.lines(Execution.PLAN).stream().anyMatch(line -> line.contains("not atomic"))
                 && read.purpose() == Read.Purpose.POLL
-                && trial.reads().stream()
+                && tested.reads().stream()
                         .anyMatch(earlier ->
                                 !earlier.files().isEmpty() && earlier.span().endsBefore(read.span()));
     }
@@ -63,7 +63,7 @@ record ReaderClaims(Trial trial, Execution execution) {
     }
 
     private Stream<Read> wholeReads() {
-        return trial.reads().stream().filter(read -> read.sight() == Sight.ROWS && isWhole(read));
+        return tested.reads().stream().filter(read -> read.observation() == Observation.ROWS && isWhole(read));
     }
 
     private boolean isWhole(Read read) {

@@ -5,8 +5,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 
-/** Every chance decision of a schedule. */
-record Dice(Random random) {
+/** Makes every random decision of a schedule, from its seed. */
+record RandomChoices(Random random) {
     <T> T oneOf(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
     }

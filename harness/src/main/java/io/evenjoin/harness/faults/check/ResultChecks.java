@@ -5,17 +5,17 @@ import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Read;
+import io.evenjoin.harness.faults.history.Read.Observation;
 import io.evenjoin.harness.faults.history.Read.Purpose;
-import io.evenjoin.harness.faults.history.Read.Sight;
 import io.evenjoin.harness.faults.history.Span;
-import io.evenjoin.harness.faults.history.Way;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Holds what readers saw against what jobs were told. A folder is a register that a job sets at one unknown instant of
+ * Checks what readers saw against what jobs were told. A folder is a register that a job sets at one unknown instant of
  * its span, so a read is judged only by what is certain:
  *
  * <pre>
@@ -24,10 +24,10 @@ import java.util.stream.Stream;
  *   may see   nothing : nothing or A :    A    : A or B :   B
  * </pre>
  */
-final class Results {
+final class ResultChecks {
     static final long PROGRESS_LAG_MILLIS = 2000;
 
-    private Results() {}
+    private ResultChecks() {}
 
     static Stream<String> wrongAfterCommit(History history) {
         return Stream.concat(
@@ -35,14 +35,14 @@ final class Results {
                     Fingerprint expected = job.request().expected();
                     long reportedRows = job.reply().summary().path("rows").asLong(-1);
                     Stream<String> miscounted =
-                            reportedRows == expected.rows() || !job.way().commandLine()
+                            reportedRows == expected.rows() || !job.mode().commandLine()
                                     ? Stream.empty()
                                     : Stream.of("%s reported %d rows, not %d"
                                             .formatted(job.name(), reportedRows, expected.rows()));
                     return Stream.concat(
                             miscounted,
                             readsAfter(history, job)
-                                    .filter(read -> read.sight() == Sight.ROWS
+                                    .filter(read -> read.observation() == Observation.ROWS
                                             && !read.rows().equals(expected))
                                     .map(read ->
                                             "%s committed %s, not %s".formatted(job.name(), read.rows(), expected)));
@@ -51,13 +51,13 @@ final class Results {
 
     static Stream<String> partlyVisible(History history) {
         return history.readsOfJobs()
-                .filter(read -> switch (read.sight()) {
+                .filter(read -> switch (read.observation()) {
                     case NOTHING -> false;
                     case ROWS -> !isSomeJobsResult(history, read);
                     case UNREACHABLE ->
                         !read.files().isEmpty()
                                 && history.readsOf(read.out())
-                                        .noneMatch(whole -> whole.sight() == Sight.ROWS
+                                        .noneMatch(whole -> whole.observation() == Observation.ROWS
                                                 && whole.files().equals(read.files()));
                     case DAMAGED -> true;
                 })
@@ -67,7 +67,7 @@ final class Results {
 
     /** Catches a second winner, a zombie's late file, and a repeated command that did the work again. */
     static Stream<String> changed(History history) {
-        return sightings(history)
+        return readsOfRows(history)
                 .flatMap(first -> readsAfter(history, first)
                         .filter(later ->
                                 !later.files().isEmpty() && !later.files().equals(first.files()))
@@ -79,9 +79,10 @@ final class Results {
         List<Job> committed = history.jobs().filter(Job::stored).toList();
         Stream<String> gone = Stream.concat(
                         committed.stream().flatMap(job -> readsAfter(history, job)),
-                        sightings(history).flatMap(read -> readsAfter(history, read)))
-                .filter(Results::showsLoss)
-                .map(read -> "%s was committed, then showed %s %s".formatted(read.out(), read.sight(), read.error()));
+                        readsOfRows(history).flatMap(read -> readsAfter(history, read)))
+                .filter(ResultChecks::showsLoss)
+                .map(read ->
+                        "%s was committed, then showed %s %s".formatted(read.out(), read.observation(), read.error()));
         Stream<String> unaudited = committed.stream()
                 .filter(job -> readsAfter(history, job).noneMatch(read -> read.purpose() == Purpose.AUDIT))
                 .map(job -> job.name() + " was never read back");
@@ -90,7 +91,7 @@ final class Results {
 
     private static Stream<String> wrongReports(History history) {
         return history.jobs()
-                .filter(job -> job.way() == Way.REPORT && job.reply().committed())
+                .filter(job -> job.mode() == SubmitMode.REPORT && job.reply().committed())
                 .flatMap(job -> {
                     Fingerprint answer = Fingerprint.ofReport(job.reply()
                             .summary()
@@ -106,7 +107,8 @@ final class Results {
     }
 
     private static boolean showsLoss(Read read) {
-        return read.sight() == Sight.NOTHING || (read.purpose() == Purpose.AUDIT && read.sight() != Sight.ROWS);
+        return read.observation() == Observation.NOTHING
+                || (read.purpose() == Purpose.AUDIT && read.observation() != Observation.ROWS);
     }
 
     private static boolean isSomeJobsResult(History history, Read read) {
@@ -117,14 +119,16 @@ final class Results {
                 .anyMatch(job -> job.request().expected().equals(read.rows()));
     }
 
-    private static Stream<Read> sightings(History history) {
-        return history.readsOfJobs().filter(read -> read.sight() == Sight.ROWS);
+    private static Stream<Read> readsOfRows(History history) {
+        return history.readsOfJobs().filter(read -> read.observation() == Observation.ROWS);
     }
 
     private static Stream<Read> readsAfter(History history, Job job) {
         Span untilCommitted = new Span(
-                job.span().startMillis(), Races.published(job).orElse(job.span().endMillis()));
-        return readsAfter(history, job.out(), untilCommitted, other -> !other.equals(job) && !Races.raced(other, job));
+                job.span().startMillis(),
+                RaceChecks.published(job).orElse(job.span().endMillis()));
+        return readsAfter(
+                history, job.out(), untilCommitted, other -> !other.equals(job) && !RaceChecks.raced(other, job));
     }
 
     private static Stream<Read> readsAfter(History history, Read read) {

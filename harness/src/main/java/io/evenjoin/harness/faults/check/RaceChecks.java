@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  *   job C                                    profile --|    may overwrite it
  * </pre>
  */
-final class Races {
-    private Races() {}
+final class RaceChecks {
+    private RaceChecks() {}
 
     static Stream<String> wonTwice(History history) {
         return history.jobs()
@@ -28,12 +28,12 @@ final class Races {
                         .map(second -> "%s and %s both won %s".formatted(first.name(), second.name(), first.out())));
     }
 
-    /** Whether the rival certainly began before the winner committed. */
+    /** Whether the other job certainly began before the winner committed. */
     static boolean raced(Job rival, Job winner) {
         return !rival.equals(winner)
                 && published(winner).isPresent()
                 && rival.lastStartOf("profile").orElse(Long.MAX_VALUE)
-                        < lastStepBeforePublishing(winner) - Results.PROGRESS_LAG_MILLIS;
+                        < lastStepBeforePublishing(winner) - ResultChecks.PROGRESS_LAG_MILLIS;
     }
 
     /** When the job was heard to say that its own result is in place. */
@@ -41,7 +41,7 @@ final class Races {
         return job.lastStartOf("commit: published");
     }
 
-    /** A job may be frozen between its commit and its word of it. */
+    /** A job may be frozen between its commit and the line that reports it. */
     private static long lastStepBeforePublishing(Job job) {
         return Math.max(
                 job.lastStartOf("commit: checked").orElse(0L),

@@ -1,0 +1,93 @@
+package io.evenjoin.harness.faults.check;
+
+import io.evenjoin.harness.faults.history.Execution;
+import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.Reply;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Checks each execution of a statement against DuckDB's answer and against its control. */
+final class StatementChecks {
+    private static final Pattern OUR_JOIN = Pattern.compile("\\(\\d+\\) EvenJoin.*");
+    private static final Pattern OUR_WRITE = Pattern.compile("\\(\\d+\\) EvenJoinWrite.*");
+
+    private StatementChecks() {}
+
+    static Stream<String> wrong(History history) {
+        return StatementUnderFaults.ours(history)
+                .filter(tested -> tested.execution().finished() && !tested.inputChanged() && !tested.exact())
+                .map(StatementChecks::difference);
+    }
+
+    /** A result of one version of the input is right, and so is the one error that names the cause. */
+    static Stream<String> ofTwoVersions(History history) {
+        return StatementUnderFaults.ours(history)
+                .filter(tested -> tested.inputChanged()
+                        && (tested.execution().finished() ? !tested.exact() : !tested.blamesInput()))
+                .map(tested -> tested.execution().finished() ? difference(tested) : failure(tested));
+    }
+
+    /** Only a control that failed too excuses a failure. */
+    static Stream<String> worseThanControl(History history) {
+        return failed(history)
+                .filter(tested -> tested.execution().frontend() == Frontend.SPARK_WITH_JAR)
+                .filter(tested -> tested.beside(history, Frontend.CONTROL)
+                        .allMatch(control -> control.execution().finished()))
+                .map(StatementChecks::failure);
+    }
+
+    /** The command line meets only minorities, which it must survive whatever the control does. */
+    static Stream<String> commandFailed(History history) {
+        return failed(history)
+                .filter(tested -> !tested.execution().frontend().onStockSpark())
+                .map(StatementChecks::failure);
+    }
+
+    static Stream<String> hung(History history) {
+        return StatementUnderFaults.ours(history)
+                .filter(tested -> tested.execution().reply().exitCode() == Reply.HUNG)
+                .map(tested -> tested + " hung");
+    }
+
+    /** Checks the time against that of the same statement without faults. With only the jar, no time is promised. */
+    static Stream<String> late(History history) {
+        return StatementUnderFaults.ours(history)
+                .filter(tested -> tested.execution().frontend() == Frontend.SQL_COMMAND)
+                .flatMap(tested -> tested.beside(history, Frontend.SQL_COMMAND)
+                        .filter(calm -> calm.faults().isEmpty())
+                        .map(calm -> OutcomeChecks.allowedSeconds(
+                                calm.execution().span().seconds()))
+                        .filter(limit -> tested.execution().span().seconds() > limit)
+                        .map(limit -> "%s was allowed %.0f s".formatted(tested, limit)));
+    }
+
+    /** A statement that fell back to Spark's join or write would keep the other promises without testing them. */
+    static Stream<String> notOurs(History history) {
+        return StatementUnderFaults.ours(history)
+                .filter(tested ->
+                        tested.execution().finished() && tested.execution().frontend() != Frontend.JOIN_COMMAND)
+                .filter(tested -> !tested.execution().request().mayStaySparks())
+                .filter(tested -> tested.execution().lines(Execution.PLAN).stream()
+                        .noneMatch((tested.execution().request().sink().ourWrite() ? OUR_WRITE : OUR_JOIN)
+                                .asMatchPredicate()))
+                .map(tested -> tested + " has a plan without our operator or our write");
+    }
+
+    private static Stream<StatementUnderFaults> failed(History history) {
+        return StatementUnderFaults.ours(history)
+                .filter(tested -> !tested.execution().finished() && !tested.inputChanged());
+    }
+
+    private static String failure(StatementUnderFaults tested) {
+        return tested + " did not finish: " + tested.execution().reply().lastLine();
+    }
+
+    private static String difference(StatementUnderFaults tested) {
+        return "%s gave %s, not %s"
+                .formatted(
+                        tested,
+                        tested.result().orElse(null),
+                        tested.execution().request().expected());
+    }
+}
