@@ -19,6 +19,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 ## An even load
 
 - [The load cap](load-cap.md): Spark schedules as usual, and a task declines to run on an executor that it would overload.
+- [The shim](spark-shim.md): a test finds every use of Spark's private API; one table holds all retries; the quorum is passed explicitly.
 - [The load bound for any input](load-bound.md): a task hands back what is over its budget, and every size is in bytes too.
 - [Task placement in 0.1](placement.md): tasks were pinned to workers. The load cap has replaced most of this.
 - [From 16 workers to 400](scale.md): each shuffle block has a fixed cost, and some machine is always failing.

@@ -74,7 +74,7 @@ class ExecutorResourcesTest {
     }
 
     @Test
-    void spilledBlocksAreEncrypted() {
+    void spilledFramesAreEncrypted() {
         spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), 6000);
         spy(ExecutorResourcesTest::lookAtTheDisk);
         assertThat(spark.sql(SPIED_PAIRS)
@@ -104,7 +104,7 @@ class ExecutorResourcesTest {
     }
 
     @Test
-    void theScanAndEvenTheSmallestWorkspaceAreCharged() {
+    void theScanAndEvenTheSmallestJoinBufferAreCharged() {
         spy(() -> SEEN.add(TaskContext.get().taskMemoryManager().getMemoryConsumptionForThisTask()));
         run("SELECT * FROM l JOIN r ON spy(l.a) = r.b");
         assertThat(seenBytes().getMin()).as("in the profile, which only scans").isGreaterThan(3000L * Long.BYTES / 2);

@@ -118,7 +118,7 @@ class StragglersTest {
     }
 
     @Test
-    void aResultIsCommittedWhileAnOvertakenTaskStillRuns() {
+    void aResultIsCommittedWhileTheLosingAttemptStillRuns() {
         File stalled = folder.resolve("stalled").toFile();
         UDF1<Long, Long> stalling = sum -> {
             TaskContext task = TaskContext.get();

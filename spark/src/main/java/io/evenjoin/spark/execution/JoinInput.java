@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 public interface JoinInput {
     enum Coverage {
         ALL,
-        /** A table that knows its {@link JoinInput#sizesByPartition} may leave out rows, evenly over each partition. */
+        /** An input that knows its {@link JoinInput#sizesByPartition} may leave out rows, evenly over each partition. */
         SAMPLE
     }
     /**
@@ -25,6 +25,6 @@ public interface JoinInput {
     /** How many rows each partition has, and about how many bytes, if that is known without reading them. */
     Optional<List<Volume>> sizesByPartition(Tuning tuning);
 
-    /** Its size in files, or zero if that is unknown. */
+    /** The input's size in files, or zero if that is unknown. */
     long storedBytes();
 }

@@ -3,5 +3,9 @@ package io.evenjoin.spark.execution;
 import io.evenjoin.core.report.JoinReport;
 import java.util.List;
 
-/** @param receipts those of the winning attempts, and no others */
-public record JoinOutcome<R>(List<R> receipts, JoinReport report) {}
+/**
+ * What a join into sinks returns.
+ *
+ * @param taskResults what the sinks of the winning attempts returned, and no others
+ */
+public record JoinOutcome<R>(List<R> taskResults, JoinReport report) {}

@@ -35,11 +35,11 @@ import io.evenjoin.spark.rows.OutputRows;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.TaskKill;
+import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.spark.stage.Timeline;
-import io.evenjoin.spark.stage.WorkRdd;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,24 +55,27 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.internal.SQLConf;
 import org.slf4j.LoggerFactory;
 
-/** One execution of the operator, on the driver. */
+/**
+ * One execution of the operator, on the driver. It samples the keys, may predict the result's size, and runs the rounds with one
+ * of three outputs: sinks ({@link #join}), rows for other operators ({@link #rows}), or a partial aggregate ({@link #aggregated}).
+ */
 public final class JoinRun implements AutoCloseable {
-    /** Rows take about this many times more room in memory than in Parquet. */
-    private static final double EXPANSION = 2.5;
+    /** Rows take about this many times more space in memory than in Parquet. */
+    private static final double MEMORY_PER_STORED_BYTE = 2.5;
 
     private final SparkContext spark;
     private final Operands operands;
-    private final Both<JoinInput> tables;
+    private final Both<JoinInput> inputs;
     private final LiveWorkers workers;
     private final JoinSpec spec;
-    private final RowAccounting ledger;
+    private final RowAccounting accounting;
     private final Timeline timeline;
     private final StageRunner runner;
     private final Runnable check;
     private List<Long> rowsByScanTask = List.of();
-    private DoubleConsumer pairsWatcher = pairs -> {};
+    private DoubleConsumer pairsListener = pairs -> {};
 
-    private interface Pass<T> extends Serializable {
+    private interface ScanPass<T> extends Serializable {
         T over(Rows rows, SideLayout layout);
     }
 
@@ -81,35 +84,36 @@ public final class JoinRun implements AutoCloseable {
             SparkContext spark,
             SQLConf conf,
             Operands operands,
-            Both<JoinInput> tables,
+            Both<JoinInput> inputs,
             Packing packing,
             JoinProgress progress,
             Runnable check) {
         this.check = check;
         this.spark = spark;
         this.operands = operands;
-        this.tables = tables;
+        this.inputs = inputs;
         workers = new LiveWorkers(spark);
         long seed = Setting.SEED.number(conf);
         KeyHash hash = seed == 0 ? KeyHash.random() : KeyHash.of(seed);
-        spec = operands.spec(Tunings.of(spark, conf, workers.now().size()), packing, hash);
-        ledger = new RowAccounting(spec);
+        spec = operands.spec(TuningSettings.of(spark, conf, workers.now().size()), packing, hash);
+        accounting = new RowAccounting(spec);
         timeline = new Timeline(spark, spec, progress);
-        runner = new StageRunner(spark, conf, workers, ledger.loads(), timeline);
+        runner = new StageRunner(spark, conf, workers, accounting.loads(), timeline);
     }
 
+    /** Runs a stage that samples the keys of both sides. */
     public Profile profile() {
         int stride = spec.tuning().sampleStride();
         KeyHash hash = spec.hash();
         Both<SideLayout> keys = operands.layouts().map(SideLayout::keysOnly);
-        Scans scans = Scans.of(spark, tables, keys, spec.tuning(), Coverage.SAMPLE);
-        List<Profile> parts = new ArrayList<>(passOver("profile", scans, keys, (rows, layout) -> {
+        InputScan scan = InputScan.of(spark, inputs, keys, spec.tuning(), Coverage.SAMPLE);
+        List<Profile> parts = new ArrayList<>(passOver("profile", scan, keys, (rows, layout) -> {
             KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride);
             rows.batches().forEachRemaining(sampler::add);
             return sampler.profile();
         }));
         for (int task = 0; task < parts.size(); task++) {
-            parts.set(task, scans.knownRows(task).map(parts.get(task)::scaledTo).orElse(parts.get(task)));
+            parts.set(task, scan.knownRows(task).map(parts.get(task)::scaledTo).orElse(parts.get(task)));
         }
         rowsByScanTask = parts.stream()
                 .map(part -> part.rows().left() + part.rows().right())
@@ -117,27 +121,28 @@ public final class JoinRun implements AutoCloseable {
         return Profile.merge(parts);
     }
 
-    public SizeForecast predict(Profile profile, TileSizeEstimator scale) {
-        List<ExactKeyCounts> byTask = census(profile);
-        ExactKeyCounts census = ExactKeyCounts.merge(byTask);
+    /** Runs stages that count the keys exactly and join some sample rows, to predict the size of the result. */
+    public SizeForecast predict(Profile profile, TileSizeEstimator tileSizes) {
+        List<ExactKeyCounts> byTask = countKeys(profile);
+        ExactKeyCounts keyCounts = ExactKeyCounts.merge(byTask);
         Forecast forecast = new Forecaster(planner(profile), profile)
-                .forecast(census, workers.now().size());
-        return new ResultSizeEstimator(planner(profile), scale, new SparkSampleStages(), forecast, census)
+                .forecast(keyCounts, workers.now().size());
+        return new ResultSizeEstimator(planner(profile), tileSizes, new SparkSampleStages(), forecast, keyCounts)
                 .estimate(byTask.size());
     }
 
-    /** The watcher is told after each routing how many pairs the heavy keys' tiles will visit in all. It may predict, and throw. */
-    public void watchPlannedPairs(DoubleConsumer watcher) {
-        pairsWatcher = watcher;
+    /** The listener is told after each routing how many pairs the tiles of the hot keys will visit in all. It may throw. */
+    public void onPlannedPairs(DoubleConsumer listener) {
+        pairsListener = listener;
     }
 
     /** Runs the join into sinks, one for each attempt of a task. */
     public <R extends Serializable> JoinOutcome<R> join(Profile profile, SinkFactory<R> sinks) {
         SparkStages<R> stages = stages(new SinkOutput<>(sinks));
         try {
-            Rounds.run(planner(profile), profile, stages, ledger);
+            Rounds.run(planner(profile), profile, stages, accounting);
             check.run();
-            return new JoinOutcome<>(stages.receipts(), report(stages));
+            return new JoinOutcome<>(stages.taskResults(), report(stages));
         } finally {
             stages.removeShuffles();
         }
@@ -158,20 +163,21 @@ public final class JoinRun implements AutoCloseable {
                         output));
     }
 
-    /** Runs the join, of {@link Packing#FOLDED}, and closes this run. A group may be in many of the folded rows. */
-    public RDD<InternalRow> folded(PartialAggregate fold, List<Attribute> output, Consumer<JoinReport> reader) {
-        PartialAggregateOutput folds = new PartialAggregateOutput(fold);
-        runAndClose(folds, reader);
-        return folds.rows(spark, output, spec.tuning().cores());
+    /** Runs a join of {@link Packing#AGGREGATED}, and closes this run. One group may be in many of the rows returned. */
+    public RDD<InternalRow> aggregated(
+            PartialAggregate aggregate, List<Attribute> output, Consumer<JoinReport> reader) {
+        PartialAggregateOutput groups = new PartialAggregateOutput(aggregate);
+        runAndClose(groups, reader);
+        return groups.rows(spark, output, spec.tuning().cores());
     }
 
     public JoinSpec spec() {
         return spec;
     }
 
-    /** Those whose tiles have been laid out so far, heaviest first. */
+    /** The hot keys whose tiles have been planned so far, heaviest first. */
     public List<HotKey> hotKeys() {
-        return ledger.hotKeys();
+        return accounting.hotKeys();
     }
 
     @Override
@@ -179,19 +185,19 @@ public final class JoinRun implements AutoCloseable {
         timeline.close();
     }
 
-    /** The shuffles stay, for as long as an RDD may need them. */
-    private SparkStages<Boolean> runAndClose(TaskOutput<Boolean> outlet, Consumer<JoinReport> reader) {
+    /** Leaves the shuffles in place, because an RDD may still need them. */
+    private SparkStages<Boolean> runAndClose(TaskOutput<Boolean> taskOutput, Consumer<JoinReport> reader) {
         try (this) {
-            SparkStages<Boolean> stages = stages(outlet);
+            SparkStages<Boolean> stages = stages(taskOutput);
             Profile profile = profile();
-            Rounds.run(planner(profile), profile, stages, ledger);
+            Rounds.run(planner(profile), profile, stages, accounting);
             check.run();
             reader.accept(report(stages));
             return stages;
         }
     }
 
-    private List<ExactKeyCounts> census(Profile profile) {
+    private List<ExactKeyCounts> countKeys(Profile profile) {
         ExactKeyCounts.Request request = new Forecaster(planner(profile), profile).request();
         return passOver(
                 "count",
@@ -200,30 +206,30 @@ public final class JoinRun implements AutoCloseable {
                         ExactKeyCounts.take(request, rows.side(), layout.key(), layout.labels(), rows.batches()));
     }
 
-    private <T> List<T> passOver(String stage, Both<SideLayout> layouts, Pass<T> pass) {
-        return passOver(stage, Scans.of(spark, tables, layouts, spec.tuning(), Coverage.ALL), layouts, pass);
+    private <T> List<T> passOver(String stage, Both<SideLayout> layouts, ScanPass<T> pass) {
+        return passOver(stage, InputScan.of(spark, inputs, layouts, spec.tuning(), Coverage.ALL), layouts, pass);
     }
 
-    private <T> List<T> passOver(String stage, Scans scans, Both<SideLayout> layouts, Pass<T> pass) {
-        MappedRdd<Rows, T> tasks = new MappedRdd<>(scans.partitions(), (partition, context) -> {
+    private <T> List<T> passOver(String stage, InputScan scan, Both<SideLayout> layouts, ScanPass<T> pass) {
+        MappedRdd<Rows, T> tasks = new MappedRdd<>(scan.partitions(), (partition, context) -> {
             Rows rows = partition.next();
             return List.of(pass.over(rows, layouts.on(rows.side()))).iterator();
         });
-        return runner.collect(stage, tasks, scans.demands(rowsByScanTask));
+        return runner.collect(stage, tasks, scan.costs(rowsByScanTask));
     }
 
-    private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> outlet) {
-        Scans scans = Scans.of(spark, tables, operands.layouts(), spec.tuning(), Coverage.ALL);
+    private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> taskOutput) {
+        InputScan scan = InputScan.of(spark, inputs, operands.layouts(), spec.tuning(), Coverage.ALL);
         return new SparkStages<>(
                 spark,
                 runner,
                 new SparkStages.Setup<>(
                         spec,
                         operands,
-                        scans,
-                        scans.demands(rowsByScanTask),
-                        outlet,
-                        pairsWatcher.andThen(timeline::expect),
+                        scan,
+                        scan.costs(rowsByScanTask),
+                        taskOutput,
+                        pairsListener.andThen(timeline::expect),
                         this::hotKeys));
     }
 
@@ -235,19 +241,21 @@ public final class JoinRun implements AutoCloseable {
         double byTypes = operands.layouts().on(side).columns().stream()
                 .mapToInt(column -> Math.max(Long.BYTES, column.dataType().defaultSize()))
                 .sum();
-        return Math.max(byTypes, rows == 0 ? 0 : EXPANSION * tables.on(side).storedBytes() / rows);
+        return Math.max(
+                byTypes,
+                rows == 0 ? 0 : MEMORY_PER_STORED_BYTE * inputs.on(side).storedBytes() / rows);
     }
 
     private JoinReport report(SparkStages<?> stages) {
         JoinReport report = new JoinReport(
-                ledger.counts(),
-                ledger.loads().report(workers.attendance()),
-                ledger.hotKeys(),
+                accounting.counts(),
+                accounting.loads().report(workers.history()),
+                accounting.hotKeys(),
                 timeline.spans(),
-                ledger.rounds(),
-                ledger.spilledBytes(),
+                accounting.rounds(),
+                accounting.spilledBytes(),
                 stages.shuffledBytes(),
-                ledger.sentRatio(stages.copies().refetchedBytes()),
+                accounting.sentRatio(stages.bucketCache().refetchedBytes()),
                 spec.hash().seed());
         report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
         return report;
@@ -266,7 +274,7 @@ public final class JoinRun implements AutoCloseable {
         public <T> List<T> run(String stage, List<? extends Trial<T>> trials) {
             Operands shipped = operands;
             MappedRdd<Trial<T>, T> tasks = new MappedRdd<>(
-                    new WorkRdd<>(
+                    new ListRdd<>(
                             spark,
                             List.of(),
                             trials.stream().map(List::<Trial<T>>of).toList()),
@@ -284,7 +292,7 @@ public final class JoinRun implements AutoCloseable {
 
     private static final class Discard implements OutputSink<Boolean> {
         @Override
-        public void accept(OutputBatch piece) {}
+        public void accept(OutputBatch output) {}
 
         @Override
         public Boolean finish() {

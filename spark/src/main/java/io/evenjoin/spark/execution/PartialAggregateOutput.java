@@ -34,50 +34,50 @@ import org.apache.spark.storage.StorageLevel;
 import scala.Option;
 
 /**
- * Folds each task's pieces, and leaves the groups in Spark's cache on that worker's disk. So the tiles are joined once,
+ * Aggregates each task's output, and leaves the groups in Spark's cache on that worker's disk. So the tiles are joined once,
  * and again only if the cache is lost.
  *
  * <pre>
- *   tiles --> cached: groups, groups, ..., the attempt --+--> the attempt --> the driver's books
+ *   tiles --> cached: groups, groups, ..., the Attempt --+--> the Attempt --> the driver's row accounting
  *                                                        +--> the groups --> rows, once all rounds have ended
  * </pre>
  */
 final class PartialAggregateOutput implements TaskOutput<Boolean> {
-    /** Millions of groups. Among more, few rows of a task would share one. */
+    /** Enough for millions of groups. With more groups than that, few rows of a task would share one anyway. */
     private static final long MAX_MEMORY_BYTES = 256 << 20;
 
-    private final PartialAggregate fold;
+    private final PartialAggregate aggregate;
     private final List<RDD<Object>> stages = new ArrayList<>();
 
-    /** No record, since Spark may be set to cache with Kryo. */
+    /** A serialised batch of groups. It is not a record, because Spark may be set to cache with Kryo. */
     private static final class Groups implements Serializable {
         private static final long serialVersionUID = 1;
 
         private final int rows;
-        private final byte[] packed;
+        private final byte[] serialized;
 
         Groups(Batch batch) {
             rows = batch.rows();
-            packed = new BatchSerializer().serialize(batch, 0, rows);
+            serialized = new BatchSerializer().serialize(batch, 0, rows);
         }
     }
 
-    PartialAggregateOutput(PartialAggregate fold) {
-        this.fold = fold;
+    PartialAggregateOutput(PartialAggregate aggregate) {
+        this.aggregate = aggregate;
     }
 
     @Override
     public MappedRdd<Object, Attempt<Boolean>> attempts(RDD<TilePlan> tasks, TaskWork work) {
-        PartialAggregate shipped = fold;
+        PartialAggregate shipped = aggregate;
         RDD<Object> cached = new MappedRdd<TilePlan, Object>(
-                        tasks, (tiles, context) -> fold(shipped, work, tiles, context))
+                        tasks, (tiles, context) -> aggregate(shipped, work, tiles, context))
                 .persist(StorageLevel.DISK_ONLY());
         stages.add(cached);
         return new MappedRdd<>(
                 cached, (values, context) -> Iterators.flatMap(values, PartialAggregateOutput::attemptIn));
     }
 
-    /** In few partitions, since what comes next merges the groups of each, and shuffles those that remain. */
+    /** The groups, coalesced to few partitions: the next operator merges those of each partition, and shuffles the rest. */
     RDD<InternalRow> rows(SparkContext spark, List<Attribute> output, int partitions) {
         RDD<Object> all = new UnionRDD<>(spark, Expressions.seq(stages), MappedRdd.anyTag());
         return new MappedRdd<>(all.coalesce(partitions, false, Option.empty(), null), (values, context) -> {
@@ -88,25 +88,26 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
             TaskMemory memory = TaskMemory.reserve(context, 0);
             return Iterators.flatMap(values, value -> {
                 Batch batch = groupsIn(value, output);
-                memory.growTo(2 * batch.sizeBytes(0, batch.rows())); // Packed and unpacked.
+                memory.growTo(2 * batch.sizeBytes(0, batch.rows())); // Serialised and deserialised.
                 return Iterators.map(
                         IntStream.range(0, batch.rows()).iterator(), row -> projection.apply(view.at(batch, row)));
             });
         });
     }
 
-    private static Iterator<Object> fold(
-            PartialAggregate fold, TaskWork work, Iterator<TilePlan> tiles, TaskContext context) {
+    private static Iterator<Object> aggregate(
+            PartialAggregate aggregate, TaskWork work, Iterator<TilePlan> tiles, TaskContext context) {
 
         List<TileOutcome> outcomes = new ArrayList<>();
-        OutputBatches pieces = work.join(tiles, outcomes::add, context);
+        OutputBatches outputs = work.join(tiles, outcomes::add, context);
         TaskMemory memory = TaskMemory.reserve(context, Math.min(work.sinkMemoryBytes(), MAX_MEMORY_BYTES));
-        OutputBatches watched = () -> {
+        OutputBatches killable = () -> {
             TaskKill.throwIfKilled(context);
-            return pieces.next();
+            return outputs.next();
         };
         List<Supplier<Iterator<Object>>> parts = List.of(
-                () -> Iterators.map(new PartialAggregator(fold, work.spec(), watched, memory.getUsed()), Groups::new),
+                () -> Iterators.map(
+                        new PartialAggregator(aggregate, work.spec(), killable, memory.getUsed()), Groups::new),
                 () -> {
                     memory.close();
                     return List.<Object>of(new JavaSerialized<>(Attempt.ended(outcomes, true, context)))
@@ -118,14 +119,14 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
     @SuppressWarnings("unchecked")
     private static Iterator<Attempt<Boolean>> attemptIn(Object value) {
         return value instanceof JavaSerialized<?> attempt
-                ? List.of((Attempt<Boolean>) attempt.thaw()).iterator()
+                ? List.of((Attempt<Boolean>) attempt.deserialize()).iterator()
                 : Collections.emptyIterator();
     }
 
     private static Batch groupsIn(Object value, List<Attribute> output) {
-        BatchBuilder builder = new BatchBuilder(ValueEncoding.shapes(output), 0);
+        BatchBuilder builder = new BatchBuilder(ValueEncoding.columnTypes(output), 0);
         if (value instanceof Groups groups) {
-            builder.deserialize(groups.packed, groups.rows);
+            builder.deserialize(groups.serialized, groups.rows);
         }
         return builder.build();
     }

@@ -14,7 +14,7 @@ import java.util.List;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
-/** Gives each attempt's pieces to a sink of its own. */
+/** Gives the output of each task attempt to a sink of its own. */
 record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializable {
     @Override
     public MappedRdd<TilePlan, Attempt<R>> attempts(RDD<TilePlan> tasks, TaskWork work) {
@@ -26,12 +26,12 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
     private Attempt<R> attempt(TaskWork work, Iterator<TilePlan> tiles, TaskContext context) {
         List<TileOutcome> outcomes = new ArrayList<>();
         String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
-        OutputBatches pieces = work.join(tiles, outcomes::add, context);
+        OutputBatches outputs = work.join(tiles, outcomes::add, context);
         try (OutputSink<R> sink = sinks.open(name, work.sinkMemoryBytes())) {
 
-            for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
+            for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                 TaskKill.throwIfKilled(context);
-                sink.accept(piece);
+                sink.accept(output);
             }
             return Attempt.ended(outcomes, sink.finish(), context);
         }

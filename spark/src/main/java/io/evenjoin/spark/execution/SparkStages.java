@@ -19,10 +19,10 @@ import io.evenjoin.spark.shim.ShuffleFiles;
 import io.evenjoin.spark.shuffle.BucketCache;
 import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageProgress;
 import io.evenjoin.spark.stage.StageRunner;
-import io.evenjoin.spark.stage.WorkRdd;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.Product2;
 
-/** Runs the stages of core's rounds as Spark jobs, and keeps the receipts of the attempts that won. */
+/** Runs the stages of core's rounds as Spark jobs, and keeps the results of the attempts that won. */
 final class SparkStages<R extends Serializable> implements Stages {
     private static final Logger LOG = LoggerFactory.getLogger(SparkStages.class);
 
@@ -45,17 +45,17 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final StageRunner runner;
     private final Setup<R> setup;
     private final List<ShuffleDependency<Integer, Frame, Frame>> shuffles = new ArrayList<>();
-    private final List<R> receipts = new ArrayList<>();
+    private final List<R> taskResults = new ArrayList<>();
     private final List<List<TilePlan>> replay = new ArrayList<>();
-    private final BucketCache copies;
+    private final BucketCache bucketCache;
     private long shuffledBytes;
 
     record Setup<R>(
             JoinSpec spec,
             Operands operands,
-            Scans scans,
-            List<TaskCost> scanDemands,
-            TaskOutput<R> outlet,
+            InputScan scan,
+            List<TaskCost> scanCosts,
+            TaskOutput<R> taskOutput,
             DoubleConsumer expectedPairs,
             Supplier<List<HotKey>> hotKeys) {}
 
@@ -63,7 +63,7 @@ final class SparkStages<R extends Serializable> implements Stages {
         this.spark = spark;
         this.runner = runner;
         this.setup = setup;
-        copies = BucketCache.of(spark);
+        bucketCache = BucketCache.of(spark);
     }
 
     @Override
@@ -71,15 +71,15 @@ final class SparkStages<R extends Serializable> implements Stages {
         return route(
                 routes,
                 new MappedRdd<>(
-                        setup.scans().partitions(),
+                        setup.scan().partitions(),
                         (rows, context) -> List.of(List.of(rows.next())).iterator()),
-                setup.scanDemands());
+                setup.scanCosts());
     }
 
     @Override
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
         TaskWork work = work();
-        RDD<Fetch> fetches = new WorkRdd<>(
+        RDD<Fetch> fetches = new ListRdd<>(
                 spark,
                 shuffles,
                 sources.stream().map(source -> List.of(source.fetch())).toList());
@@ -90,7 +90,7 @@ final class SparkStages<R extends Serializable> implements Stages {
                         (fetch, context) ->
                                 List.of(work.reread(fetch.next(), context)).iterator()),
                 sources.stream().map(Source::cost).toList());
-        copies.removeAll();
+        bucketCache.removeAll();
         return counts;
     }
 
@@ -104,28 +104,28 @@ final class SparkStages<R extends Serializable> implements Stages {
         if (stage.startsWith("join")) {
             logTiles(tasks);
         }
-        MappedRdd<?, Attempt<R>> attempts = setup.outlet()
+        MappedRdd<?, Attempt<R>> attempts = setup.taskOutput()
                 .attempts(
-                        new WorkRdd<>(
+                        new ListRdd<>(
                                 spark, shuffles, tasks.stream().map(Task::tiles).toList()),
                         work());
         List<Attempt<R>> winners =
                 runner.collect(stage, attempts, tasks.stream().map(Task::cost).toList());
         for (int task = 0; task < tasks.size(); task++) {
-            receipts.add(winners.get(task).receipt());
+            taskResults.add(winners.get(task).result());
             shuffledBytes += winners.get(task).fetchedBytes();
-            replay.add(
-                    frozen(tasks.get(task).tiles(), winners.get(task).finished().outcomes()));
+            replay.add(replayOf(
+                    tasks.get(task).tiles(), winners.get(task).finished().outcomes()));
         }
         return winners.stream().map(Attempt::finished).toList();
     }
 
-    List<R> receipts() {
-        return receipts;
+    List<R> taskResults() {
+        return taskResults;
     }
 
-    BucketCache copies() {
-        return copies;
+    BucketCache bucketCache() {
+        return bucketCache;
     }
 
     long shuffledBytes() {
@@ -134,7 +134,7 @@ final class SparkStages<R extends Serializable> implements Stages {
 
     /** The tiles of every round and stage as one RDD. Joining them again gives the same rows. */
     RDD<TilePlan> replay() {
-        return new WorkRdd<>(spark, shuffles, replay);
+        return new ListRdd<>(spark, shuffles, replay);
     }
 
     TaskWork work() {
@@ -143,31 +143,31 @@ final class SparkStages<R extends Serializable> implements Stages {
                 setup.operands(),
                 new Shuffles(
                         shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()),
-                copies,
+                bucketCache,
                 spark.longAccumulator(StageProgress.PAIRS_TRIED));
     }
 
     void removeShuffles() {
-        copies.removeAll();
+        bucketCache.removeAll();
         ShuffleFiles.remove(
                 spark, shuffles.stream().map(ShuffleDependency::shuffleId).toList());
     }
 
-    private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> demands) {
+    private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> costs) {
         LOG.info(
                 "Round {} routes cold keys to {} buckets, and {} hot keys to {} sub-partitions",
                 routes.round(),
                 routes.buckets(),
                 routes.hotRoutes().size(),
                 routes.partitions() - Routes.firstHotPartition(routes.buckets()));
-        ShuffleCounts counts = new ShuffleCounts(routes, demands.size());
+        ShuffleCounts counts = new ShuffleCounts(routes, costs.size());
         MapReports reports = new MapReports(counts);
         spark.register(reports);
         TaskWork work = work();
         MappedRdd<List<Rows>, Product2<Integer, Frame>> mappers =
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
         shuffles.add(runner.shuffle(
-                "route " + routes.round(), mappers, demands, placed -> Shuffles.of(placed, routes.partitions())));
+                "route " + routes.round(), mappers, costs, placed -> Shuffles.of(placed, routes.partitions())));
         return counts;
     }
 
@@ -189,7 +189,7 @@ final class SparkStages<R extends Serializable> implements Stages {
                         .count());
     }
 
-    private static List<TilePlan> frozen(List<TilePlan> tiles, List<TileOutcome> outcomes) {
+    private static List<TilePlan> replayOf(List<TilePlan> tiles, List<TileOutcome> outcomes) {
         return IntStream.range(0, tiles.size())
                 .boxed()
                 .flatMap(tile -> outcomes.get(tile).replayOf(tiles.get(tile)).stream())

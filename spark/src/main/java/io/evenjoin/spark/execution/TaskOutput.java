@@ -10,16 +10,17 @@ import java.util.List;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
-/** Where the pieces of a stage's tiles go. */
+/** Where the output of a stage's tiles goes. */
 interface TaskOutput<R> {
-    /** An RDD whose one value for each task tells how it went. */
+    /** An RDD that joins the tiles of each task, and has one {@link Attempt} in each partition. */
     MappedRdd<?, Attempt<R>> attempts(RDD<TilePlan> tasks, TaskWork work);
 
-    record Attempt<R>(Finished finished, R receipt, long fetchedBytes) implements Serializable {
-        static <R> Attempt<R> ended(List<TileOutcome> outcomes, R receipt, TaskContext context) {
+    /** What a successful task attempt reports to the driver. */
+    record Attempt<R>(Finished finished, R result, long fetchedBytes) implements Serializable {
+        static <R> Attempt<R> ended(List<TileOutcome> outcomes, R result, TaskContext context) {
             return new Attempt<>(
                     new Finished(ExecutorState.self().name(), outcomes),
-                    receipt,
+                    result,
                     context.taskMetrics().shuffleReadMetrics().totalBytesRead());
         }
     }

@@ -36,10 +36,11 @@ import org.apache.spark.util.LongAccumulator;
 import scala.Product2;
 
 /** What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle. */
-record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache copies, LongAccumulator pairsTried)
+record TaskWork(
+        JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache bucketCache, LongAccumulator pairsTried)
         implements Serializable {
-    /** With less a task would only crawl, so it reserves this much before anything else. */
-    private static final long MIN_WORKSPACE_BYTES = 4 << 20;
+    /** The memory that a task reserves before anything else. With less it would be very slow. */
+    private static final long MIN_JOIN_BYTES = 4 << 20;
 
     /** One side's rows for a mapper; see {@link Mapper.Input}. */
     record Rows(Side side, Iterator<Batch> batches) {}
@@ -48,7 +49,7 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache
             Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
         TaskMemory memory = TaskMemory.reserve(context, Mapper.memoryBytes(spec, routes));
         List<Mapper> mappers = new ArrayList<>();
-        Iterator<Frame> blocks = Iterators.flatMap(inputs.iterator(), rows -> {
+        Iterator<Frame> frames = Iterators.flatMap(inputs.iterator(), rows -> {
             Mapper.Input input = new Mapper.Input(
                     rows.side(),
                     rows.batches(),
@@ -57,67 +58,67 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
-        Iterator<Frame> parcels = ShuffleBlockReader.withEndMarkers(blocks, context.partitionId());
-        return Iterators.thenRun(Iterators.map(parcels, block -> Shuffles.record(block, context)), () -> {
+        Iterator<Frame> marked = ShuffleBlockReader.withEndMarkers(frames, context.partitionId());
+        return Iterators.thenRun(Iterators.map(marked, frame -> Shuffles.record(frame, context)), () -> {
             reports.add(
                     new MapReports.Entry(ExecutorState.self().name(), Mapper.report(context.partitionId(), mappers)));
             memory.close();
         });
     }
 
-    /** Rows of an earlier round, in their stable order. The workspace lasts as long as the task. */
+    /** Reads rows of an earlier round, in their stable order. Their buffers last as long as the task. */
     List<Rows> reread(Fetch fetch, TaskContext context) {
         long bytes = Math.min(3 * fetch.bytes(), spec.tuning().taskMemoryBytes() / 3);
         long kept = keepMinimum(context);
-        TaskResources workspace =
-                workspace(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), context);
-        Iterator<Frame> blocks = copies.find(fetch, context).orElseGet(() -> shuffles.read(fetch, context));
-        Both<SpillableBuffer> spools = SpillableBuffer.receive(spec, fetch, blocks, workspace);
-        copies.count(fetch, context);
+        TaskResources resources =
+                resources(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), context);
+        Iterator<Frame> frames = bucketCache.find(fetch, context).orElseGet(() -> shuffles.read(fetch, context));
+        Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, frames, resources);
+        bucketCache.count(fetch, context);
         return List.of(
-                new Rows(Side.LEFT, spools.left().batches()),
-                new Rows(Side.RIGHT, spools.right().batches()));
+                new Rows(Side.LEFT, buffers.left().batches()),
+                new Rows(Side.RIGHT, buffers.right().batches()));
     }
 
-    /** What {@link #join} leaves of the task's memory for whatever takes its pieces. */
+    /** The part of the task's memory that {@link #join} leaves for the consumer of its output. */
     long sinkMemoryBytes() {
         return spec.tuning().taskMemoryBytes() / 3;
     }
 
-    /** The pieces of each tile in turn. */
+    /** Joins the tiles one after another, as their output is read. */
     OutputBatches join(Iterator<TilePlan> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
         PairFilter condition = operands.filter();
 
         long kept = keepMinimum(context);
         return OutputBatches.ofEach(() -> tiles, tile -> {
-            long wanted =
+            long wantedBytes =
                     TaskResources.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
-            TaskMemory memory =
-                    TaskMemory.reserve(context, Math.min(wanted, spec.tuning().taskMemoryBytes() * 2 / 3) - kept);
-            TaskResources workspace = workspace(kept + memory.getUsed(), context);
-            TileJoin join = new TileJoin(spec, counting(condition, tile), tile, workspace);
-            Iterator<Frame> blocks = shuffles.read(tile.fetch(), context);
-            // With all the memory that it wanted, the workspace has room for the blocks until the tile ends.
+            TaskMemory memory = TaskMemory.reserve(
+                    context, Math.min(wantedBytes, spec.tuning().taskMemoryBytes() * 2 / 3) - kept);
+            TaskResources resources = resources(kept + memory.getUsed(), context);
+            TileJoin join = new TileJoin(spec, counting(condition, tile), tile, resources);
+            Iterator<Frame> frames = shuffles.read(tile.fetch(), context);
+            // If the tile got all the memory that it wanted, its frames fit until it ends, and can then be cached.
             List<Frame> held = new ArrayList<>();
-            if (copies.wanted()
+            if (bucketCache.enabled()
                     && tile instanceof TilePlan.Bucket
                     && tile.fetch().round() == 1
-                    && kept + memory.getUsed() >= wanted) {
-                blocks.forEachRemaining(held::add);
+                    && kept + memory.getUsed() >= wantedBytes) {
+                frames.forEachRemaining(held::add);
             }
-            return join.join(held.isEmpty() ? blocks : held.iterator()).thenRun(() -> {
+            return join.join(held.isEmpty() ? frames : held.iterator()).thenRun(() -> {
                 if (!held.isEmpty() && join.outcome().defersRows()) {
-                    copies.keep(tile.fetch(), held);
+                    bucketCache.keep(tile.fetch(), held);
                 }
                 outcomes.accept(join.outcome());
 
-                workspace.close();
+                resources.close();
                 memory.close();
             });
         });
     }
 
-    /** Counts pairs as the tile's plan did: by its candidates, or by its output once that is known and it needs no budget. */
+    /** Counts pairs for the progress report as the plan did: the candidates, or the output if that was known and has no budget. */
     private PairFilter counting(PairFilter condition, TilePlan tile) {
         boolean byOutput =
                 tile instanceof TilePlan.Chunks chunks && chunks.budget().equals(Volume.UNLIMITED);
@@ -130,15 +131,15 @@ record TaskWork(JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache
 
     private long keepMinimum(TaskContext context) {
         return TaskMemory.keepMinimum(
-                context, Math.min(MIN_WORKSPACE_BYTES, spec.tuning().taskMemoryBytes() / 3));
+                context, Math.min(MIN_JOIN_BYTES, spec.tuning().taskMemoryBytes() / 3));
     }
 
-    private static TaskResources workspace(long memoryBytes, TaskContext context) {
-        TaskResources workspace =
+    private static TaskResources resources(long memoryBytes, TaskContext context) {
+        TaskResources resources =
                 new TaskResources(memoryBytes, new ExecutorDisk(), () -> TaskKill.throwIfKilled(context));
         context.addTaskCompletionListener(ended -> {
-            workspace.close();
+            resources.close();
         });
-        return workspace;
+        return resources;
     }
 }

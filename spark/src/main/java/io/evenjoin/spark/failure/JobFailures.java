@@ -33,7 +33,7 @@ public final class JobFailures {
                 .orElseGet(() -> ofUnexpected(failure));
     }
 
-    /** Blames the file only if nothing points elsewhere. */
+    /** The error for a failure while a file was read. It blames the file only if nothing points elsewhere. */
     public static EvenJoinException ofReading(String file, Throwable failure) {
         return StorageFailure.deniedInput(file, failure)
                 .or(() -> unsupported(file, failure))
@@ -41,7 +41,7 @@ public final class JobFailures {
                 .orElseGet(() -> unreadable(file, failure));
     }
 
-    /** Valid files that Spark's reader cannot read. */
+    /** The error for a valid file that Spark's reader cannot read. */
     private static Optional<EvenJoinException> unsupported(String file, Throwable failure) {
         String reason = gist(rootCause(failure));
         String problem;

@@ -41,7 +41,7 @@ record QuorumCheck(SparkContext spark, Optional<Quorum> quorum) implements Healt
         return spark.isLocal() ? 1 : ExecutorState.activeIds(spark).size();
     }
 
-    /** Every started executor has a block manager, and so has the driver. */
+    /** Whether an executor has registered but has no block manager yet. The count includes the driver's. */
     private boolean someAreStarting() {
         boolean awaitsFirst = workers() == 0 && !ExecutorState.isDynamic(spark);
         return !spark.isLocal()

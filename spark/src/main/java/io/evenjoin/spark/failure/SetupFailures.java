@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.UnsupportedFileSystemException;
 
-/** Failures of the installation or the settings, which no second try mends. */
+/** Recognises failures of the installation or the settings, which no retry mends. */
 public final class SetupFailures {
     private static final String READERS_OF_SETTINGS =
             "org\\.apache\\.(spark\\.(internal\\.config\\..*|(ReadOnly)?SparkConf|network\\.util\\.JavaUtils)|hadoop\\.conf\\.Configuration)";

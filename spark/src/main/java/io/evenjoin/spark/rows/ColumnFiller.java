@@ -71,7 +71,7 @@ final class ColumnFiller {
         }
     }
 
-    /** A source may hand out a decimal at another scale than its type's. */
+    /** Rescales the decimal, because a source may give one at another scale than its type's. */
     private Decimal decimalOf(InternalRow row) {
         DecimalType decimalType = (DecimalType) type;
         Decimal value = row.getDecimal(ordinal, decimalType.precision(), decimalType.scale());

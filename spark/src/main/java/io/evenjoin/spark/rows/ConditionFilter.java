@@ -29,16 +29,16 @@ final class ConditionFilter implements PairFilter {
         int[] leftRows = candidates.leftRows();
         int[] rightRows = candidates.rightRows();
         int kept = 0;
-        int shown = RowPairs.PADDING;
+        int leftRow = RowPairs.PADDING;
         for (int i = 0; i < candidates.count(); i++) {
             // A condition may call a slow function of the user's.
             TaskKill.throwIfKilled(task);
-            if (leftRows[i] != shown) {
-                shown = leftRows[i];
-                joined.withLeft(views.left().at(candidates.left(), shown));
+            if (leftRows[i] != leftRow) {
+                leftRow = leftRows[i];
+                joined.withLeft(views.left().at(candidates.left(), leftRow));
             }
             if (predicate.test(joined.withRight(views.right().at(candidates.right(), rightRows[i])))) {
-                leftRows[kept] = shown;
+                leftRows[kept] = leftRow;
                 rightRows[kept++] = rightRows[i];
             }
         }

@@ -18,7 +18,7 @@ import scala.Option;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Catalyst's expressions, as Java can call them. */
+/** Catalyst's expressions and Scala's sequences, as Java can use them. */
 public final class Expressions {
     private Expressions() {}
 
@@ -26,19 +26,19 @@ public final class Expressions {
         return CollectionConverters.<T>asScala(new ArrayList<>(list)).toList();
     }
 
-    /** A copy that can be serialised. */
+    /** Returns a copy, which unlike a view can be serialised. */
     public static <T> List<T> list(scala.collection.Seq<T> seq) {
         return List.copyOf(CollectionConverters.asJava(seq));
     }
 
-    /** Takes every column for nullable: we pad rows, and read past filters that would only drop null keys. */
+    /** Binds with every column nullable, because we pad rows, and read past filters that would only drop null keys. */
     public static Expression bind(Expression expression, List<Attribute> input) {
         List<Attribute> nullable =
                 input.stream().map(column -> column.withNullability(true)).toList();
         return BindReferences.bindReference(expression, package$.MODULE$.AttributeSeq(seq(nullable)), false);
     }
 
-    /** For casts that no time zone affects. */
+    /** A cast that no time zone affects. */
     public static Expression cast(Expression value, DataType type) {
         return new Cast(value, type, Option.empty());
     }

@@ -6,7 +6,7 @@ import org.apache.spark.util.LongAccumulator;
 
 /** A condition on pairs that is false where it throws, and counts those pairs. For use in one task. */
 final class FalseOnError implements Predicate<InternalRow> {
-    /** An exception costs as much as a thousand pairs, so a condition that fails on a whole hot key must not go on. */
+    /** Limits consecutive errors. An exception costs as much as a thousand pairs, too much for a condition that fails on a whole hot key. */
     private static final int MAX_ERRORS_WITHOUT_MATCH = 100_000;
 
     private final Predicate<InternalRow> condition;

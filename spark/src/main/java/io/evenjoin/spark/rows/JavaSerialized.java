@@ -25,7 +25,7 @@ public final class JavaSerialized<T> implements Serializable {
     }
 
     @SuppressWarnings("unchecked")
-    public T thaw() {
+    public T deserialize() {
         try (ObjectInputStream input = new ObjectInputStream(new ByteArrayInputStream(bytes))) {
             return (T) input.readObject();
         } catch (IOException | ClassNotFoundException e) {

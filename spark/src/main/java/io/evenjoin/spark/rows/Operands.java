@@ -44,7 +44,7 @@ public record Operands(
     public JoinSpec spec(Tuning tuning, Packing packing, KeyHash hash) {
         return new JoinSpec(
                 type,
-                layouts.map(SideLayout::shapes),
+                layouts.map(SideLayout::columnTypes),
                 layouts.map(SideLayout::key),
                 band,
                 !residual.isEmpty(),
@@ -53,7 +53,7 @@ public record Operands(
                 hash);
     }
 
-    /** For use in one task. */
+    /** Compiles the residual condition. For use in one task. */
     public PairFilter filter() {
         return residual.stream()
                 .reduce(And::new)

@@ -16,30 +16,30 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 
-/** Expands pieces into rows, for the operators above ours. For use in one task. */
+/** Expands the join's output batches into rows, for the operators above ours. For use in one task. */
 public final class OutputRows implements Iterator<InternalRow> {
-    private final OutputBatches pieces;
+    private final OutputBatches outputs;
     private final Both<RowView> views;
     private final UnsafeProjection projection;
     private final JoinedRow joined = new JoinedRow();
     private final TaskContext task = TaskContext.get();
-    private OutputBatch piece;
+    private OutputBatch current;
     private long rowsDone;
-    private int leftShown;
+    private int lastLeftRow;
 
-    public OutputRows(OutputBatches pieces, Both<SideLayout> layouts, List<Attribute> output) {
-        this.pieces = pieces;
-        views = layouts.map(layout -> layout.viewFor(output));
-        projection = SideLayout.projection(layouts, output);
+    public OutputRows(OutputBatches outputs, Both<SideLayout> layouts, List<Attribute> columns) {
+        this.outputs = outputs;
+        views = layouts.map(layout -> layout.viewFor(columns));
+        projection = SideLayout.projection(layouts, columns);
     }
 
     @Override
     public boolean hasNext() {
-        if (piece == null || rowsDone == piece.rows()) {
-            piece = pieces.next();
+        if (current == null || rowsDone == current.rows()) {
+            current = outputs.next();
             rowsDone = 0;
         }
-        return piece != null;
+        return current != null;
     }
 
     @Override
@@ -47,12 +47,12 @@ public final class OutputRows implements Iterator<InternalRow> {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        if (piece instanceof RowPairs pairs) {
-            show(pairs.leftRows()[(int) rowsDone], pairs.rightRows()[(int) rowsDone]);
+        if (current instanceof RowPairs pairs) {
+            pointAt(pairs.leftRows()[(int) rowsDone], pairs.rightRows()[(int) rowsDone]);
         } else {
-            Tile.Chunk left = ((Tile) piece).left();
-            Tile.Chunk right = ((Tile) piece).right();
-            show(
+            Tile.Chunk left = ((Tile) current).left();
+            Tile.Chunk right = ((Tile) current).right();
+            pointAt(
                     left.positions()[left.from() + (int) (rowsDone / right.rows())],
                     right.positions()[right.from() + (int) (rowsDone % right.rows())]);
         }
@@ -60,13 +60,13 @@ public final class OutputRows implements Iterator<InternalRow> {
         return projection.apply(joined);
     }
 
-    private void show(int leftRow, int rightRow) {
+    private void pointAt(int leftRow, int rightRow) {
         TaskKill.throwIfKilled(task);
-        if (rowsDone == 0 || leftRow != leftShown) {
+        if (rowsDone == 0 || leftRow != lastLeftRow) {
 
-            leftShown = leftRow;
-            joined.withLeft(views.left().at(piece.batch(Side.LEFT), leftRow));
+            lastLeftRow = leftRow;
+            joined.withLeft(views.left().at(current.batch(Side.LEFT), leftRow));
         }
-        joined.withRight(views.right().at(piece.batch(Side.RIGHT), rightRow));
+        joined.withRight(views.right().at(current.batch(Side.RIGHT), rightRow));
     }
 }

@@ -9,7 +9,7 @@ import org.apache.spark.sql.catalyst.expressions.BoundReference;
 
 /** Collects some fields of Spark's rows into batches. Each batch is valid until the next is begun. */
 public final class RowBatcher {
-    /** Keeps a batch of fat rows small. */
+    /** Keeps a batch of wide rows small. */
     public static final long MAX_BATCH_BYTES = 1 << 20;
 
     private final BatchBuilder builder;
@@ -19,7 +19,7 @@ public final class RowBatcher {
 
     public RowBatcher(List<BoundReference> fields, int batchRows) {
         this.batchRows = batchRows;
-        builder = new BatchBuilder(ValueEncoding.shapes(fields), batchRows);
+        builder = new BatchBuilder(ValueEncoding.columnTypes(fields), batchRows);
         fillers = new ColumnFiller[fields.size()];
         for (int i = 0; i < fillers.length; i++) {
             fillers[i] = new ColumnFiller(fields.get(i).ordinal(), fields.get(i).dataType(), builder.column(i));
@@ -40,12 +40,12 @@ public final class RowBatcher {
         };
     }
 
-    /** At least one row, and fewer than the most only if they end or are fat. */
-    public Batch take(Iterator<InternalRow> rows, int most) {
+    /** Takes at least one row, and fewer than {@code maxRows} only if the rows end or the batch is full by its bytes. */
+    public Batch take(Iterator<InternalRow> rows, int maxRows) {
         begin();
         do {
             append(rows.next());
-        } while (count < most && builder.sizeBytes() < MAX_BATCH_BYTES && rows.hasNext());
+        } while (count < maxRows && builder.sizeBytes() < MAX_BATCH_BYTES && rows.hasNext());
         return build();
     }
 

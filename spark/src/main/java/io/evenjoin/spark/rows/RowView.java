@@ -30,7 +30,7 @@ import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.unsafe.Platform;
 import org.apache.spark.unsafe.types.UTF8String;
 
-/** Shows one row of a batch at a time to Spark's expressions. Only the wanted columns are read. */
+/** Presents one row of a batch at a time to Spark's expressions. Only the wanted columns are read. */
 public final class RowView {
     private final DataType[] types;
     private final ValueEncoding[] encodings;
@@ -50,7 +50,7 @@ public final class RowView {
                 Arrays.stream(encodings).map(RowView::cell).toArray(MutableValue[]::new));
     }
 
-    /** Always the same object, changed. {@link RowPairs#PADDING} gives a row of nulls. */
+    /** Returns the same mutable row each time. {@link RowPairs#PADDING} gives a row of nulls. */
     public InternalRow at(Batch batch, int position) {
         for (int ordinal : wanted) {
             Column column = batch.column(ordinal);

@@ -83,8 +83,8 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
         return columns;
     }
 
-    public List<ColumnType> shapes() {
-        return ValueEncoding.shapes(columns());
+    public List<ColumnType> columnTypes() {
+        return ValueEncoding.columnTypes(columns());
     }
 
     /** The same key, with only the columns that it needs. */
@@ -105,7 +105,7 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
     }
 
     /** Adds the computed columns to scanned batches. For use in one task. */
-    public UnaryOperator<Batch> completer(int batchRows) {
+    public UnaryOperator<Batch> columnComputer(int batchRows) {
         if (computed.isEmpty()) {
             return UnaryOperator.identity();
         }
@@ -128,7 +128,7 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
         };
     }
 
-    /** For use in one task. */
+    /** Prints the key of a row, for reports. For use in one task. */
     public KeyLabels labels() {
         List<Expression> columns = columns();
         RowView view = new RowView(columns, column -> true);

@@ -34,11 +34,11 @@ public enum ValueEncoding {
     /** Anything else: the bytes of an UnsafeRow with that one field. */
     OPAQUE(ColumnType.BYTES, Void.class);
 
-    private final ColumnType shape;
+    private final ColumnType columnType;
     private final Class<?> physicalType;
 
-    ValueEncoding(ColumnType shape, Class<?> physicalType) {
-        this.shape = shape;
+    ValueEncoding(ColumnType columnType, Class<?> physicalType) {
+        this.columnType = columnType;
         this.physicalType = physicalType;
     }
 
@@ -55,12 +55,12 @@ public enum ValueEncoding {
         return OPAQUE;
     }
 
-    public ColumnType shape() {
-        return shape;
+    public ColumnType columnType() {
+        return columnType;
     }
 
-    public static List<ColumnType> shapes(List<? extends Expression> columns) {
-        return columns.stream().map(column -> of(column.dataType()).shape).toList();
+    public static List<ColumnType> columnTypes(List<? extends Expression> columns) {
+        return columns.stream().map(column -> of(column.dataType()).columnType).toList();
     }
 
     /** The type as Spark holds it in a row. */

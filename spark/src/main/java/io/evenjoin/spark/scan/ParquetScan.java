@@ -123,7 +123,7 @@ public final class ParquetScan {
         return context.sc()
                 .makeRDD(Expressions.seq(tasks), ClassTag.apply(JavaSerialized.class))
                 .toJavaRDD()
-                .flatMap(parts -> reader.read(parts.thaw()))
+                .flatMap(parts -> reader.read(parts.deserialize()))
                 .rdd();
     }
 

@@ -19,33 +19,33 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.util.LongAccumulator;
 
 /**
- * A bucket that passes keys on is read again by the next round. Where every bucket has such a key, that would double the
- * shuffle; so its worker keeps the blocks on its own disk.
+ * A cache of the buckets that defer keys to the next round, which reads them again. If every bucket had such a key, that would
+ * double the shuffle; so the worker keeps the bucket's frames on its own disk.
  *
  * <pre>
- *   every mapper --> bucket --+--> the light keys' pairs
- *                             +--> copy --> route 2, on the same worker; anywhere else it fetches the bucket again
+ *   every mapper --> bucket --+--> the pairs of its light keys
+ *                             +--> cache --> route 2, on the same worker; any other worker fetches the bucket again
  * </pre>
  *
- * A copy has the very blocks that a fetch would bring, and is checked like them. So none is ever needed.
+ * On a miss the bucket is fetched again. Cached frames are checked like fetched ones.
  */
-public record BucketCache(LocalBlocks store, boolean wanted, LongAccumulator refetched) implements Serializable {
+public record BucketCache(LocalBlocks store, boolean enabled, LongAccumulator refetched) implements Serializable {
     public static BucketCache of(SparkContext spark) {
         return new BucketCache(LocalBlocks.create(spark), !spark.isLocal(), spark.longAccumulator());
     }
 
-    public void keep(Fetch bucket, List<Frame> blocks) {
-        store.put(idOf(bucket), Iterators.map(blocks.iterator(), BucketCache::toBytes));
+    public void keep(Fetch bucket, List<Frame> frames) {
+        store.put(idOf(bucket), Iterators.map(frames.iterator(), BucketCache::toBytes));
     }
 
-    /** A task that has failed once leaves the copy alone: it may be why. */
+    /** A task that has failed once ignores the cache, which may be what made it fail. */
     public Optional<Iterator<Frame>> find(Fetch fetch, TaskContext context) {
         return fetch.round() == 1 && context.attemptNumber() == 0
-                ? store.get(idOf(fetch)).map(copy -> Iterators.map(copy, bytes -> toBlock((byte[]) bytes)))
+                ? store.get(idOf(fetch)).map(copy -> Iterators.map(copy, bytes -> toFrame((byte[]) bytes)))
                 : Optional.empty();
     }
 
-    /** Call once a later round's mapper has received its rows. */
+    /** Counts the bytes of a miss. To be called once a later round's mapper has received its rows. */
     public void count(Fetch fetch, TaskContext context) {
         if (context.taskMetrics().shuffleReadMetrics().remoteBytesRead() > 0) {
             refetched.add(fetch.bytes());
@@ -56,29 +56,29 @@ public record BucketCache(LocalBlocks store, boolean wanted, LongAccumulator ref
         return refetched.sum();
     }
 
-    /** Does not wait. */
+    /** Runs in the background. */
     public void removeAll() {
-        if (wanted) {
+        if (enabled) {
             store.removeAll();
         }
     }
 
-    /** A bucket is one slot of the first round. */
+    /** A bucket is one partition of the first round. */
     private static int idOf(Fetch fetch) {
         return fetch.spans().get(0).partition();
     }
 
-    private static byte[] toBytes(Frame block) {
+    private static byte[] toBytes(Frame frame) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
-            block.writeTo(new DataOutputStream(bytes));
+            frame.writeTo(new DataOutputStream(bytes));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return bytes.toByteArray();
     }
 
-    private static Frame toBlock(byte[] bytes) {
+    private static Frame toFrame(byte[] bytes) {
         try {
             return Frame.readFrom(new DataInputStream(new ByteArrayInputStream(bytes)));
         } catch (IOException e) {

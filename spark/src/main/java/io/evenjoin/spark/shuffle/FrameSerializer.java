@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 import scala.reflect.ClassTag;
 
 /**
- * Puts blocks through Spark's shuffle as they are. The key is a block's slot, which its header already has. Spark tells
- * the end of a stream and a failed fetch by the IOException, so those are thrown unwrapped.
+ * Writes frames to Spark's shuffle as they are. The key is left out, because the frame's header has its partition. Spark
+ * recognises the end of a stream and a failed fetch by their IOException, so those are thrown unwrapped.
  */
 final class FrameSerializer extends Serializer implements Serializable {
     private static final long serialVersionUID = 1;
@@ -70,13 +70,13 @@ final class FrameSerializer extends Serializer implements Serializable {
         }
 
         @Override
-        public <T> SerializationStream writeKey(T slot, ClassTag<T> tag) {
+        public <T> SerializationStream writeKey(T partition, ClassTag<T> tag) {
             return this;
         }
 
         @Override
-        public <T> SerializationStream writeObject(T block, ClassTag<T> tag) {
-            unwrapped(() -> ((Frame) block).writeTo(output));
+        public <T> SerializationStream writeObject(T frame, ClassTag<T> tag) {
+            unwrapped(() -> ((Frame) frame).writeTo(output));
             return this;
         }
 
@@ -114,7 +114,7 @@ final class FrameSerializer extends Serializer implements Serializable {
             }
         }
 
-        /** Only the {@link ShuffleBlockReader} can tell Spark whose output is damaged. It finds that the parcel ends too soon. */
+        /** Ends the stream, so that {@link ShuffleBlockReader} misses an end marker. Only it knows whose output is damaged. */
         private static EOFException endAt(IOException damage) {
             LoggerFactory.getLogger(FrameSerializer.class).warn("A shuffle block cannot be read", damage);
             return new EOFException();

@@ -20,12 +20,12 @@ import org.apache.spark.shuffle.ShuffleHandle;
 import scala.Product2;
 
 /**
- * Reads parcels with Spark's shuffle reader, and checks that each is whole. Spark takes a truncated block for the end of its
- * stream, and a corrupt one for a failure of the task, which reading it again would not mend. So every parcel has an end marker,
- * and one that is missing is reported as a failed fetch: Spark then runs that mapper again.
+ * Reads shuffle blocks with Spark's shuffle reader, and checks that each is whole. Spark takes a truncated block for the end of its
+ * stream, and a corrupt one for a failure of the task, which reading it again would not mend. So every block has an end marker,
+ * and a missing one is reported as a fetch failure: Spark then runs that mapper again.
  *
  * <pre>
- *   block block block end | block bl#ck block end | block blo
+ *   frame frame frame end | frame fr#me frame end | frame fra
  *   whole                   stops at the damage     stops short
  * </pre>
  */
@@ -43,22 +43,23 @@ public final class ShuffleBlockReader {
         unopened = new ArrayDeque<>(spans);
     }
 
-    /** One mapper's blocks, and then an end marker for each slot that it has used. The shuffle keeps their order in a slot. */
-    public static Iterator<Frame> withEndMarkers(Iterator<Frame> blocks, int mapper) {
-        BitSet slots = new BitSet();
-        Supplier<Iterator<Frame>> noted = () -> Iterators.map(blocks, block -> {
-            slots.set(block.header().partition());
-            return block;
+    /** One mapper's frames, and then an end marker for each partition that it has used. The shuffle keeps their order in a partition. */
+    public static Iterator<Frame> withEndMarkers(Iterator<Frame> frames, int mapper) {
+        BitSet partitions = new BitSet();
+        Supplier<Iterator<Frame>> recorded = () -> Iterators.map(frames, frame -> {
+            partitions.set(frame.header().partition());
+            return frame;
         });
-        Supplier<Iterator<Frame>> markers = () ->
-                slots.stream().mapToObj(slot -> Frame.endOfBlock(slot, mapper)).iterator();
-        return Iterators.flatMap(List.of(noted, markers).iterator(), Supplier::get);
+        Supplier<Iterator<Frame>> markers = () -> partitions.stream()
+                .mapToObj(partition -> Frame.endOfBlock(partition, mapper))
+                .iterator();
+        return Iterators.flatMap(List.of(recorded, markers).iterator(), Supplier::get);
     }
 
-    /** The blocks of the spans, in no fixed order and without the end markers. */
+    /** The frames of the spans, in no fixed order and without the end markers. */
     static Iterator<Frame> read(ShuffleHandle shuffle, List<Span> spans, TaskContext task) {
         ShuffleBlockReader reader = new ShuffleBlockReader(shuffle, spans, task);
-        return Iterators.flatMap(spans.iterator(), span -> reader.nextSpan().blocks());
+        return Iterators.flatMap(spans.iterator(), span -> reader.nextSpan().frames());
     }
 
     /** Small spans are fetched side by side, up to Spark's limit on a reader's bytes in flight, so that their waits overlap. */
@@ -97,22 +98,23 @@ public final class ShuffleBlockReader {
             return this;
         }
 
-        Iterator<Frame> blocks() {
+        Iterator<Frame> frames() {
             return Iterators.thenRun(
                     Iterators.flatMap(records, record -> unlessMarker(record._2())), this::requireAllEnded);
         }
 
-        private Iterator<Frame> unlessMarker(Frame block) {
-            range.addRecordsRead(block.header().rows() - 1L);
-            if (block.endsBlock() && block.header().partition() == span.partition()) {
-                awaited.remove(block.header().mapper());
+        private Iterator<Frame> unlessMarker(Frame frame) {
+            // Spark has counted the frame as one record.
+            range.addRecordsRead(frame.header().rows() - 1L);
+            if (frame.endsBlock() && frame.header().partition() == span.partition()) {
+                awaited.remove(frame.header().mapper());
             }
-            return block.endsBlock()
+            return frame.endsBlock()
                     ? Collections.emptyIterator()
-                    : List.of(block).iterator();
+                    : List.of(frame).iterator();
         }
 
-        /** An interrupt also ends a stream, and is nobody's damage. */
+        /** Checks for a kill first, because an interrupt also ends a stream early. */
         private void requireAllEnded() {
             TaskKill.throwIfKilled(task);
             awaited.forEach(mapper -> range.failFetch(

@@ -14,17 +14,17 @@ import org.apache.spark.shuffle.ShuffleHandle;
 import scala.Product2;
 import scala.Tuple2;
 
-/** The shuffles of a join's rounds so far, as its tasks read them. A slot is a partition of Spark's. */
+/** The shuffles of a join's rounds so far, as its tasks read them. */
 public record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
 
-    public static ShuffleDependency<Integer, Frame, Frame> of(RDD<Product2<Integer, Frame>> blocks, int slots) {
-        return MapStage.shuffle(blocks, slots, new FrameSerializer());
+    public static ShuffleDependency<Integer, Frame, Frame> of(RDD<Product2<Integer, Frame>> frames, int partitions) {
+        return MapStage.shuffle(frames, partitions, new FrameSerializer());
     }
 
-    /** Spark counts a block as one record. Its other rows are added, here and in {@link ShuffleBlockReader}. */
-    public static Product2<Integer, Frame> record(Frame block, TaskContext context) {
-        TaskCounters.addShuffledRows(context, block.header().rows() - 1L);
-        return new Tuple2<>(block.header().partition(), block);
+    /** Spark counts a frame as one record. Its other rows are added, here and in {@link ShuffleBlockReader}. */
+    public static Product2<Integer, Frame> record(Frame frame, TaskContext context) {
+        TaskCounters.addShuffledRows(context, frame.header().rows() - 1L);
+        return new Tuple2<>(frame.header().partition(), frame);
     }
 
     public Iterator<Frame> read(Fetch fetch, TaskContext context) {

@@ -22,29 +22,29 @@ import org.apache.spark.SparkContext;
  * Runs a join, and refuses it as soon as it is certain to be too large. An estimate only decides whether to look closer.
  *
  * <pre>
- *   profile --&gt; near the ResultLimit? --no--------------------------&gt; join --+--&gt; more rows than the limit (RowLimitCheck)
- *                     | yes                                        ^      +--&gt; it has filled the disk (FreeSpaceCheck)
- *                     +--&gt; count the keys, weigh blocks --&gt; over? -+ no
+ *   profile --> near the ResultLimit? --no-------------------------> join --+--> more rows than the limit (RowLimitCheck)
+ *                     | yes                                       ^         +--> it has filled the disk (FreeSpaceCheck)
+ *                     +--> count keys, join a sample --> over? ---+ no
  * </pre>
  */
 public record BoundedJoin(
         SparkContext spark,
         PlannedJoin join,
-        TileSizeEstimator scale,
-        ResultLimit ceiling,
-        FreeSpaceCheck room,
+        TileSizeEstimator tileSizes,
+        ResultLimit limit,
+        FreeSpaceCheck freeSpace,
         Refusal refusal) {
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
-        try (RowLimitCheck watch = new RowLimitCheck(spark, ceiling.maxRows());
-                JoinRun run = join.newRun(room.measuring(watch.checking(progress)))) {
+        try (RowLimitCheck rowLimit = new RowLimitCheck(spark, limit.maxRows());
+                JoinRun run = join.newRun(freeSpace.measuring(rowLimit.checking(progress)))) {
             Profile profile = run.profile();
             refuseInAdvance(run, profile);
             try {
-                JoinOutcome<R> outcome = run.join(profile, ceiling.limitsRows() ? watch.counting(sinks) : sinks);
-                watch.requireWithin(outcome.report().counts().stored());
+                JoinOutcome<R> outcome = run.join(profile, limit.limitsRows() ? rowLimit.counting(sinks) : sinks);
+                rowLimit.requireWithin(outcome.report().counts().stored());
                 return outcome;
             } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
-                refuseFor(watch.breachBehind(failure).or(() -> room.breachBehind(failure)), run, run.hotKeys());
+                refuseFor(rowLimit.explain(failure).or(() -> freeSpace.explain(failure)), run, run.hotKeys());
                 throw failure;
             }
         }
@@ -53,22 +53,22 @@ public record BoundedJoin(
     /** Predicts once at most: now, or under a condition as soon as a routing shows how many pairs there are to test. */
     private void refuseInAdvance(JoinRun run, Profile profile) {
         Planner planner = run.planner(profile);
-        if (ceiling.isThreatenedBy(planner, profile, scale.maxSideRows())) {
+        if (limit.isThreatenedBy(planner, profile, tileSizes.maxSideRows())) {
             refuseIfPredicted(run, profile);
             return;
         }
         AtomicBoolean predicted = new AtomicBoolean();
-        run.watchPlannedPairs(pairs -> {
-            if (ceiling.isThreatenedBy(planner, pairs) && !predicted.getAndSet(true)) {
+        run.onPlannedPairs(pairs -> {
+            if (limit.isThreatenedBy(planner, pairs) && !predicted.getAndSet(true)) {
                 refuseIfPredicted(run, profile);
             }
         });
     }
 
     private void refuseIfPredicted(JoinRun run, Profile profile) {
-        SizeForecast prediction = run.predict(profile, scale);
+        SizeForecast prediction = run.predict(profile, tileSizes);
         refuseFor(
-                room.confirm(ceiling, prediction).breachIn(prediction),
+                freeSpace.confirm(limit, prediction).breachIn(prediction),
                 run,
                 prediction.forecast().hotKeys());
     }

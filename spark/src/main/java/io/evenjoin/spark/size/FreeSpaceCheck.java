@@ -17,27 +17,30 @@ import java.util.function.LongUnaryOperator;
  * is really full, nothing proves that a condition will go on letting pairs through.
  */
 public final class FreeSpaceCheck {
-    /** Less than all, since HDFS may keep three copies where two are needed, and later rounds shuffle too. */
+    /**
+     * The share of the free space that a result must have taken to be blamed. HDFS may keep three copies where two are
+     * needed, and later rounds shuffle too.
+     */
     private static final double SHARE_TO_BLAME = 0.5;
 
     private final LongUnaryOperator freeBytes;
     private final LongSupplier writtenBytes;
     private volatile long freeBeforeWriting = -1;
 
-    /** @param freeBytes from the bytes that are wanted to those that are free; only a lack is certain */
+    /** @param freeBytes given the bytes that are needed, returns those that are free. It is exact only if they are too few. */
     public FreeSpaceCheck(LongUnaryOperator freeBytes, LongSupplier writtenBytes) {
         this.freeBytes = freeBytes;
         this.writtenBytes = writtenBytes;
     }
 
-    /** The ceiling rests on a glance at the free space, which is not enough to refuse a join for. */
-    ResultLimit confirm(ResultLimit ceiling, SizeForecast prediction) {
-        return prediction.leastBytes() > (double) ceiling.maxBytes()
+    /** Measures the free space exactly if the prediction passes the limit, which came from a quick estimate. */
+    ResultLimit confirm(ResultLimit limit, SizeForecast prediction) {
+        return prediction.leastBytes() > (double) limit.maxBytes()
                 ? ResultLimit.ofFreeSpace(freeBytes.applyAsLong((long) prediction.leastBytes()))
-                : ceiling;
+                : limit;
     }
 
-    /** Measures once the input has been routed, since the shuffle may lie on the same disks. */
+    /** Measures the free space once the input has been routed, because the shuffle may lie on the same disks. */
     JoinProgress measuring(JoinProgress progress) {
         return (stage, fraction) -> {
             if (freeBeforeWriting < 0 && stage.startsWith("join")) {
@@ -47,8 +50,8 @@ public final class FreeSpaceCheck {
         };
     }
 
-    /** In what way the result was too large, if that is why the join failed. */
-    Optional<String> breachBehind(Exception failure) {
+    /** Says how the result was too large, if that is why the join failed. */
+    Optional<String> explain(Exception failure) {
         if (freeBeforeWriting < 0 || !StorageFailure.mayBeOutOfSpace(failure)) {
             return Optional.empty();
         }
@@ -56,7 +59,7 @@ public final class FreeSpaceCheck {
             double written = (double) writtenBytes.getAsLong();
             double free = (double) freeBeforeWriting;
             if (written > SHARE_TO_BLAME * free) {
-                // That was a glance too. What is still free was free then.
+                // That was a quick estimate too. Whatever is still free was free then.
                 free = Math.max(free, written + (double) freeBytes.applyAsLong((long) written));
             }
             return written > SHARE_TO_BLAME * free

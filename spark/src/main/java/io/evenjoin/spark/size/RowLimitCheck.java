@@ -22,22 +22,22 @@ import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 final class RowLimitCheck extends SparkListener implements AutoCloseable {
     private final SparkContext spark;
     private final long maxRows;
-    private final RowsByTask made = new RowsByTask();
+    private final RowsByTask rowsByTask = new RowsByTask();
 
     RowLimitCheck(SparkContext spark, long maxRows) {
         this.spark = spark;
         this.maxRows = maxRows;
-        spark.register(made);
+        spark.register(rowsByTask);
         spark.addSparkListener(this);
     }
 
     <R> SinkFactory<R> counting(SinkFactory<R> sinks) {
-        return new CountingSinks<>(sinks, made, maxRows);
+        return new CountingSinks<>(sinks, rowsByTask, maxRows);
     }
 
     JoinProgress checking(JoinProgress progress) {
         return (stage, fraction) -> {
-            requireWithin(made.total());
+            requireWithin(rowsByTask.total());
             progress.update(stage, fraction);
         };
     }
@@ -46,8 +46,8 @@ final class RowLimitCheck extends SparkListener implements AutoCloseable {
         requireWithin(maxRows, rows);
     }
 
-    /** In what way the result was too large, if this watch is why the join failed. Only its errors lack a remedy. */
-    Optional<String> breachBehind(Exception failure) {
+    /** Says how the result was too large, if this check is why the join failed. Only its errors have no remedy. */
+    Optional<String> explain(Exception failure) {
         return EvenJoinException.within(failure)
                 .filter(error -> error.code() == ErrorCode.RESULT_TOO_LARGE
                         && error.remedy().isEmpty())
@@ -67,8 +67,8 @@ final class RowLimitCheck extends SparkListener implements AutoCloseable {
     public void onExecutorMetricsUpdate(SparkListenerExecutorMetricsUpdate heartbeat) {
         for (var task : Expressions.list(heartbeat.accumUpdates())) {
             for (AccumulableInfo update : Expressions.list(task._4())) {
-                if (update.id() == made.id()) {
-                    made.merge((RowsByTask) update.update().get());
+                if (update.id() == rowsByTask.id()) {
+                    rowsByTask.merge((RowsByTask) update.update().get());
                 }
             }
         }
@@ -79,7 +79,8 @@ final class RowLimitCheck extends SparkListener implements AutoCloseable {
         spark.removeSparkListener(this);
     }
 
-    private record CountingSinks<R>(SinkFactory<R> sinks, RowsByTask made, long maxRows) implements SinkFactory<R> {
+    private record CountingSinks<R>(SinkFactory<R> sinks, RowsByTask rowsByTask, long maxRows)
+            implements SinkFactory<R> {
         @Override
         public OutputSink<R> open(String attemptName, long memoryBytes) {
             OutputSink<R> sink = sinks.open(attemptName, memoryBytes);
@@ -88,11 +89,11 @@ final class RowLimitCheck extends SparkListener implements AutoCloseable {
                 private long rows;
 
                 @Override
-                public void accept(OutputBatch piece) {
-                    rows += piece.rows();
+                public void accept(OutputBatch output) {
+                    rows += output.rows();
                     requireWithin(maxRows, rows);
-                    made.add(new RowsByTask.Count(task, rows));
-                    sink.accept(piece);
+                    rowsByTask.add(new RowsByTask.Count(task, rows));
+                    sink.accept(output);
                 }
 
                 @Override

@@ -11,11 +11,11 @@ import org.apache.spark.SparkContext;
 /** The executors to which Spark gives tasks, now and over the course of a job. */
 public final class LiveWorkers {
     private final SparkContext spark;
-    private final WorkerHistory attendance;
+    private final WorkerHistory history;
 
     public LiveWorkers(SparkContext spark) {
         this.spark = spark;
-        attendance = new WorkerHistory(ask());
+        history = new WorkerHistory(find());
     }
 
     public static int coresPerWorker(SparkContext spark, int workers) {
@@ -23,18 +23,18 @@ public final class LiveWorkers {
     }
 
     public List<Worker> now() {
-        List<Worker> workers = ask();
-        attendance.note(workers);
+        List<Worker> workers = find();
+        history.note(workers);
         return workers;
     }
 
-    public WorkerHistory attendance() {
+    public WorkerHistory history() {
         now();
-        return attendance;
+        return history;
     }
 
-    /** In the numeric order of their ids. */
-    private List<Worker> ask() {
+    /** The active executors, in the numeric order of their ids. */
+    private List<Worker> find() {
         if (spark.isLocal()) {
             return List.of(ExecutorState.self());
         }

@@ -50,7 +50,7 @@ final class PlacedRdd<T> extends RDD<T> {
                 .toArray(Partition[]::new);
     }
 
-    /** This is how Spark spells the location of one executor among several on a host. */
+    /** Uses Spark's syntax for one executor among several on a host. */
     @Override
     public Seq<String> getPreferredLocations(Partition partition) {
         return Expressions.seq(placement.preferred(partition.index()).stream()

@@ -14,13 +14,16 @@ import org.apache.spark.scheduler.AccumulableInfo;
  * heartbeats; of several attempts of a task, the one that came furthest counts.
  */
 public final class StageProgress {
-    /** The name of the accumulator that counts the pairs on which a condition was tested, or in a spread tile that passed. */
+    /** The name of the accumulator that counts the pairs which a task has joined. */
     public static final String PAIRS_TRIED = "pairs joined";
 
-    /** Up to this share of its planned work a task is taken at its word. The rest is left for an estimate too low. */
+    /**
+     * A task's progress is reported as it is up to this share of its planned work. Beyond it, progress only approaches 1, because
+     * the plan may have been too low.
+     */
     private static final double TRUSTED_SHARE = 0.95;
 
-    private final List<TaskCost> demands;
+    private final List<TaskCost> costs;
     private final double pairsPerRow;
     private final boolean visitsAllPairs;
     private final double plannedWork;
@@ -29,25 +32,25 @@ public final class StageProgress {
     private final Map<Integer, Double> workByTask = new ConcurrentHashMap<>();
 
     /** @param pairsPerRow how many pairs take as long as one row takes to be read */
-    StageProgress(List<TaskCost> demands, double pairsPerRow, boolean visitsAllPairs) {
+    StageProgress(List<TaskCost> costs, double pairsPerRow, boolean visitsAllPairs) {
 
         this.visitsAllPairs = visitsAllPairs;
-        this.demands = demands;
+        this.costs = costs;
         this.pairsPerRow = pairsPerRow;
-        plannedWork = demands.stream().mapToDouble(this::work).sum();
+        plannedWork = costs.stream().mapToDouble(this::work).sum();
     }
 
-    /** In rows. */
+    /** The stage's planned work, in rows. */
     double plannedWork() {
         return plannedWork;
     }
 
-    /** From 0 to 1. It changes whenever a task does any work, and only then. */
+    /** The share of the stage that is done, from 0 to 1. It changes whenever a task does any work, and only then. */
     double share(List<Integer> unfinished) {
         Set<Integer> open = new HashSet<>(unfinished);
         double left = 0;
-        for (int task = 0; task < demands.size(); task++) {
-            double planned = work(demands.get(task));
+        for (int task = 0; task < costs.size(); task++) {
+            double planned = work(costs.get(task));
             boolean done = completed.contains(task) && !open.contains(task);
             left += done ? 0 : planned * shareLeft(workByTask.getOrDefault(task, 0.0) / planned);
         }
@@ -62,7 +65,7 @@ public final class StageProgress {
     void succeeded(int task, List<AccumulableInfo> metrics) {
         advanced(task, metrics);
         // A tile that proves too heavy is deferred to a later stage, with all its pairs.
-        if (!visitsAllPairs || !demands.get(task).isProduct() || work(metrics) > work(demands.get(task)) / 2) {
+        if (!visitsAllPairs || !costs.get(task).isProduct() || work(metrics) > work(costs.get(task)) / 2) {
             completed.add(task);
         }
     }
@@ -71,8 +74,8 @@ public final class StageProgress {
         return done <= TRUSTED_SHARE ? 1 - done : (1 - TRUSTED_SHARE) * TRUSTED_SHARE / done;
     }
 
-    private double work(TaskCost demand) {
-        return Math.max(1, (double) demand.rows() + demand.pairs() / pairsPerRow);
+    private double work(TaskCost cost) {
+        return Math.max(1, (double) cost.rows() + cost.pairs() / pairsPerRow);
     }
 
     private double work(List<AccumulableInfo> metrics) {

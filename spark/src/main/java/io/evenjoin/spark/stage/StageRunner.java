@@ -53,45 +53,45 @@ public final class StageRunner {
     }
 
     /** Runs a result stage, and returns the one value of each partition. */
-    public <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> demands) {
-        TaskPlacement placement = place(demands);
+    public <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs) {
+        TaskPlacement placement = place(costs);
         RDD<T> placed = new PlacedRdd<>(tasks, placement);
         TaskResults<T> results = new TaskResults<>(placed);
-        run(name, placed, demands, placement, results::submitUnfinished);
+        run(name, placed, costs, placement, results::submitUnfinished);
         return results.values();
     }
 
     /** Runs the map stage of the shuffle that is made from these mappers. */
     public <T, S extends ShuffleDependency<?, ?, ?>> S shuffle(
-            String name, RDD<T> mappers, List<TaskCost> demands, Function<RDD<T>, S> dependency) {
-        TaskPlacement placement = place(demands);
+            String name, RDD<T> mappers, List<TaskCost> costs, Function<RDD<T>, S> dependency) {
+        TaskPlacement placement = place(costs);
         RDD<T> placed = new PlacedRdd<>(mappers, placement);
         S shuffle = dependency.apply(placed);
-        run(name, placed, demands, placement, () -> MapStage.submit(shuffle));
+        run(name, placed, costs, placement, () -> MapStage.submit(shuffle));
         return shuffle;
     }
 
-    private TaskPlacement place(List<TaskCost> demands) {
+    private TaskPlacement place(List<TaskCost> costs) {
         quorum.ifPresent(needed -> needed.await(() -> workers.now().size()));
         List<Worker> live = workers.now();
         Optional<LoadCap> cap = spark.isLocal() || live.isEmpty()
                 ? Optional.empty()
                 : Optional.of(
-                        new LoadCap(demands, live, LiveWorkers.coresPerWorker(spark, live.size()), loads.volumes()));
+                        new LoadCap(costs, live, LiveWorkers.coresPerWorker(spark, live.size()), loads.volumes()));
         TaskPlacement placement =
                 new TaskPlacement(cap, placementWait, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-        follow(placement);
+        updateWorkers(placement);
         return placement;
     }
 
     private void run(
             String name,
             RDD<?> placed,
-            List<TaskCost> demands,
+            List<TaskCost> costs,
             TaskPlacement placement,
             Supplier<SimpleFutureAction<?>> submit) {
-        int tasks = demands.size();
-        StageProgress progress = timeline.begin(name, demands);
+        int tasks = costs.size();
+        StageProgress progress = timeline.begin(name, costs);
         RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout);
         try (TaskEvents unused = new TaskEvents(placed, placement, progress)) {
             for (boolean done = tasks == 0; !done; ) {
@@ -124,7 +124,7 @@ public final class StageRunner {
         try {
             while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
                 timeline.advance(placement.unfinished(tasks));
-                follow(placement);
+                updateWorkers(placement);
             }
             job.value().get().get();
         } finally {
@@ -134,8 +134,8 @@ public final class StageRunner {
         }
     }
 
-    /** Passes on which workers are up, and throws if they have been too few for too long. */
-    private void follow(TaskPlacement placement) {
+    /** Tells the placement which workers are up, and throws if they have been too few for the timeout. */
+    private void updateWorkers(TaskPlacement placement) {
         List<Worker> live = workers.now();
         placement.setWorkers(live, quorum.isPresent() && !quorum.get().isMetBy(live.size()));
         quorum.flatMap(needed -> needed.check(live.size())).ifPresent(tooFew -> {
@@ -143,7 +143,7 @@ public final class StageRunner {
         });
     }
 
-    /** A task that is no longer wanted may be waiting for a machine that is gone, and must give up its core. */
+    /** Makes Spark interrupt the tasks that it cancels. One may be waiting for a machine that is gone, and must give up its core. */
     private SimpleFutureAction<?> submitInterruptibly(Supplier<SimpleFutureAction<?>> submit) {
         String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
         spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");

@@ -61,7 +61,7 @@ final class TaskPlacement {
         return declining;
     }
 
-    /** @param tooFew whether they are fewer than the job's quorum; then they all decline, or they would get all the load */
+    /** @param tooFew whether the workers are fewer than the job's quorum. Then they all decline, or they would get all the load. */
     synchronized void setWorkers(List<Worker> workers, boolean tooFew) {
         live.clear();
         for (Worker worker : workers) {
@@ -98,7 +98,7 @@ final class TaskPlacement {
         }
     }
 
-    /** Those of this many tasks of which no attempt has succeeded. */
+    /** The tasks of which no attempt has succeeded, in a stage of this many. */
     synchronized List<Integer> unfinished(int tasks) {
         return IntStream.range(0, tasks)
                 .filter(task -> !finished.get(task))
@@ -115,7 +115,7 @@ final class TaskPlacement {
             return worker -> ended || !paused;
         }
         Set<Worker> available = available();
-        // Spark starts no speculative attempt beside the attempt that is late.
+        // Spark starts no speculative attempt on the host of the attempt that is late.
         boolean speculative =
                 available.removeAll(attemptsOf(task).map(Attempt::worker).collect(toSet()));
         boolean urgent = speculative || !available.contains(loadCap.get().preferred(task)) || isOverdue(task);

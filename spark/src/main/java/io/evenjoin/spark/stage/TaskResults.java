@@ -40,9 +40,9 @@ public final class TaskResults<T> {
                         () -> BoxedUnit.UNIT);
     }
 
-    /** In the order of the partitions. */
+    /** The values, in the order of the partitions. */
     public List<T> values() {
-        return results.values().stream().map(JavaSerialized::thaw).toList();
+        return results.values().stream().map(JavaSerialized::deserialize).toList();
     }
 
     private static final class OnlyValue<T> extends AbstractFunction1<Iterator<T>, JavaSerialized<T>>

@@ -13,7 +13,7 @@ import org.apache.spark.SparkContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Records a join's stages and their failed attempts, and reports its progress. */
+/** Records and logs the stages of a join with their failed attempts, and turns their progress into that of the whole join. */
 public final class Timeline implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Timeline.class);
 
@@ -56,15 +56,15 @@ public final class Timeline implements AutoCloseable {
         pairsExpected = pairs;
     }
 
-    StageProgress begin(String stage, List<TaskCost> demands) {
+    StageProgress begin(String stage, List<TaskCost> costs) {
         failedAttempts.followThisThread();
-        current = new StageSpan(stage, elapsedMillis(), 0, demands.size(), 0);
-        running = new StageProgress(demands, pairsPerRow, visitsAllPairs);
-        // The tiles that are spread were planned for the stage before, which did not join them.
+        current = new StageSpan(stage, elapsedMillis(), 0, costs.size(), 0);
+        running = new StageProgress(costs, pairsPerRow, visitsAllPairs);
+        // The tiles of a "spread" stage were counted in the stage before, which did not join them.
         doneAfter = stage.startsWith("spread") ? shown : doneAfter;
         doneBefore = doneAfter;
         shown = doneBefore;
-        pairsBegun += demands.stream().mapToDouble(TaskCost::pairs).sum();
+        pairsBegun += costs.stream().mapToDouble(TaskCost::pairs).sum();
         doneAfter += shareOfJob(stage);
         progress.update(stage, doneBefore);
         return running;
@@ -96,7 +96,7 @@ public final class Timeline implements AutoCloseable {
         failedAttempts.close();
     }
 
-    /** A stage of the rounds shares what is left with the pairs that wait for later rounds. */
+    /** The share of the whole job that a stage stands for. A stage of a round leaves some for the pairs that later rounds will join. */
     private double shareOfJob(String stage) {
         if (!stage.contains(" ")) {
             return stage.equals("profile") ? 0.1 : 0.02;

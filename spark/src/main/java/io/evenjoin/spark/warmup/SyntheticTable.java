@@ -24,7 +24,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.parquet.schema.MessageTypeParser;
 
-/** Rows that take the usual branches: keys of every heat, numbers of every spread, long and short text, and nulls. */
+/** Rows that take the usual branches: hot and cold keys, numbers of small and large ranges, long and short text, and nulls. */
 final class SyntheticTable {
     static final int ROWS = 40_000;
     static final List<ScanColumn> COLUMNS = List.of(
@@ -35,7 +35,7 @@ final class SyntheticTable {
             new ScanColumn("LEFT_small", Kind.INT),
             new ScanColumn("LEFT_real", Kind.DOUBLE),
             new ScanColumn("LEFT_label", Kind.STRING));
-    static final List<ColumnType> SHAPES = COLUMNS.stream()
+    static final List<ColumnType> COLUMN_TYPES = COLUMNS.stream()
             .map(column -> column.kind() == Kind.STRING ? ColumnType.BYTES : ColumnType.LONG)
             .toList();
     static final List<Key> KEYS =
@@ -48,7 +48,7 @@ final class SyntheticTable {
 
     private SyntheticTable() {}
 
-    /** Of a file with this table's columns, once for each of the sides. */
+    /** The layout of a file with this table's columns, once for each of the sides. */
     static ResultLayout layout(Side... sides) {
         StringBuilder schema = new StringBuilder();
         List<ResultField> fields = new ArrayList<>();

@@ -47,18 +47,18 @@ import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * Joins two small made-up tables on one thread, from Parquet to Parquet that is thrown away, so that the JVM compiles the
- * engine while its cores are idle. Otherwise every task begins in the interpreter, and then in code that counts its
- * branches in memory that all cores fight over, while the compiler waits for a core. It affects speed only.
+ * Joins two small synthetic tables on one thread, from Parquet to Parquet that is thrown away, so that the JVM compiles the
+ * engine while its cores are idle. Otherwise every task begins in the interpreter, and then in profiling code whose counters
+ * all cores contend for, while the compiler waits for a core. It affects speed only.
  */
 public final class WarmUp implements Stages {
-    /** Small batches make for many calls, and calls are what the compiler goes by. */
+    /** Small batches make for many calls, and the compiler picks methods by their number of calls. */
     private static final Tuning TUNING = new Tuning(2, 64 << 20, 512, 512, 64, 16);
 
     private static final String WORKER = "warm-up";
     private static final int JOINS = 6;
 
-    /** With fewer, it would take a core from Spark's own start. */
+    /** With fewer cores, the warm-up would slow Spark's own start. */
     private static final int MIN_CORES = 4;
 
     private static final AtomicBoolean BEGUN = new AtomicBoolean();
@@ -72,7 +72,7 @@ public final class WarmUp implements Stages {
         this.tables = tables;
         this.spec = new JoinSpec(
                 JoinType.FULL,
-                Both.of(side -> SyntheticTable.SHAPES),
+                Both.of(side -> SyntheticTable.COLUMN_TYPES),
                 Both.of(side -> key),
                 Band.NONE,
                 false,
@@ -82,7 +82,7 @@ public final class WarmUp implements Stages {
         this.hadoop = hadoop;
     }
 
-    /** For a process that will run tasks itself. Only its first call does anything, and nobody waits for that. */
+    /** Starts the warm-up in the background, in a process that will run tasks itself. Only the first call does anything. */
     public static void begin() {
         if (Runtime.getRuntime().availableProcessors() >= MIN_CORES && !BEGUN.getAndSet(true)) {
             DaemonThreads.named("evenjoin-warm-up")
@@ -118,7 +118,7 @@ public final class WarmUp implements Stages {
 
     @Override
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
-        throw new IllegalStateException("The made-up tables need one round only");
+        throw new IllegalStateException("The synthetic tables need one round only");
     }
 
     @Override
@@ -138,10 +138,10 @@ public final class WarmUp implements Stages {
     }
 
     private long join() {
-        RowAccounting ledger = new RowAccounting(spec);
+        RowAccounting accounting = new RowAccounting(spec);
         Profile profile = Profile.merge(List.of(profile(Side.LEFT), profile(Side.RIGHT)));
-        Rounds.run(new Planner(spec, Both.of(side -> 64.0)), profile, this, ledger);
-        return ledger.counts().result().longValueExact();
+        Rounds.run(new Planner(spec, Both.of(side -> 64.0)), profile, this, accounting);
+        return accounting.counts().result().longValueExact();
     }
 
     private Profile profile(Side side) {
@@ -153,17 +153,17 @@ public final class WarmUp implements Stages {
     }
 
     private TileOutcome join(TilePlan tile, ResultWriter writer) {
-        Iterator<Frame> blocks = tile.fetch().spans().stream()
+        Iterator<Frame> frames = tile.fetch().spans().stream()
                 .flatMap(span -> shuffle.stream()
-                        .filter(block -> block.header().partition() == span.partition()
-                                && block.header().mapper() >= span.fromMapper()
-                                && block.header().mapper() < span.toMapper()))
+                        .filter(frame -> frame.header().partition() == span.partition()
+                                && frame.header().mapper() >= span.fromMapper()
+                                && frame.header().mapper() < span.toMapper()))
                 .iterator();
-        try (TaskResources workspace = new TaskResources(TUNING.taskMemoryBytes(), null, () -> {})) {
-            TileJoin join = new TileJoin(spec, null, tile, workspace);
-            OutputBatches pieces = join.join(blocks);
-            for (OutputBatch piece = pieces.next(); piece != null; piece = pieces.next()) {
-                writer.accept(piece);
+        try (TaskResources resources = new TaskResources(TUNING.taskMemoryBytes(), null, () -> {})) {
+            TileJoin join = new TileJoin(spec, null, tile, resources);
+            OutputBatches outputs = join.join(frames);
+            for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
+                writer.accept(output);
             }
             return join.outcome();
         }

@@ -168,7 +168,7 @@ public final class CommittedJoin {
                     ofOneVersion(scans, () -> bounded.run(MergedKeys.before(sinks, join), progress));
             progress.update("commit", DONE_BEFORE_COMMIT);
             List<DataFile> written =
-                    outcome.receipts().stream().flatMap(List::stream).toList();
+                    outcome.taskResults().stream().flatMap(List::stream).toList();
             List<DataFile> files = sinks.complete(written);
             return gate.guard(() -> commit.publish(files, outcome.report(), step -> reach(step, gate, progress)));
         }

@@ -31,7 +31,7 @@ final class MergedKeys<R> implements OutputSink<R> {
 
     static <R> SinkFactory<R> before(SinkFactory<R> sinks, PlannedJoin join) {
         Map<Integer, Integer> rightByLeft = join.mergedKeys();
-        List<ColumnType> leftShapes = join.layouts().left().shapes();
+        List<ColumnType> leftShapes = join.layouts().left().columnTypes();
         return rightByLeft.isEmpty()
                 ? sinks
                 : (attempt, memoryBytes) -> new MergedKeys<>(sinks.open(attempt, memoryBytes), rightByLeft, leftShapes);

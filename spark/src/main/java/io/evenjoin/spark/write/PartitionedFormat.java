@@ -52,7 +52,7 @@ record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implem
     public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
         FileSource files = sources.apply(FileKind.PLAIN);
         FolderBuffers spool =
-                new FolderBuffers(folders.layouts().map(SideLayout::shapes), memoryBytes, new ExecutorDisk());
+                new FolderBuffers(folders.layouts().map(SideLayout::columnTypes), memoryBytes, new ExecutorDisk());
         return new PartitionedWriter(
                 new HiveFolders(folders),
                 spool,

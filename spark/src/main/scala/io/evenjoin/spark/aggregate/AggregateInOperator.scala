@@ -67,7 +67,7 @@ private final class AggregateInOperator(asked: AggregateOverJoin) {
       case other => other
     }
     val encoding = ValueEncoding.of(column.dataType)
-    val isNumber = encoding.shape == ColumnType.LONG && encoding != ValueEncoding.FLOAT
+    val isNumber = encoding.columnType == ColumnType.LONG && encoding != ValueEncoding.FLOAT
     Option.when(isColumn(column) && (isNumber || measure.kind == Measure.Present))(TotalOf(measure.kind.folded, column))
   }
 

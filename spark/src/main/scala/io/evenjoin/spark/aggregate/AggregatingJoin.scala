@@ -69,7 +69,7 @@ final case class EvenJoinAggregateExec(
   override protected def stringArgs: Iterator[Any] = Iterator(groups, totals)
 
   override protected def doExecute(): RDD[InternalRow] = operator.whenReady {
-    operator.newRun(Packing.AGGREGATED, JoinProgress.NONE).folded(fold, Expressions.list(output), operator.show)
+    operator.newRun(Packing.AGGREGATED, JoinProgress.NONE).aggregated(fold, Expressions.list(output), operator.show)
   }
 
   private def operator = child.asInstanceOf[EvenJoinExec]

@@ -46,7 +46,7 @@ private object VersionedParquet {
 
   /** Thawed once on each executor. */
   private final class Shipped(frozen: JavaSerialized[FileVersions]) extends Serializable {
-    @transient lazy val versions: FileVersions = frozen.thaw()
+    @transient lazy val versions: FileVersions = frozen.deserialize()
   }
 
   private def check(file: Path, expected: FileVersions, mayBeMissing: Boolean, hadoop: Configuration): Unit =

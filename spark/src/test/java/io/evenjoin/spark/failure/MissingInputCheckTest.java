@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class MissingInputCheckTest {
     @Test
-    void ringsOnlyForTheJobWhoseInputIsMissing() throws Exception {
+    void failsOnlyForTheJobWhoseInputIsMissing() throws Exception {
         JavaSparkContext spark = new JavaSparkContext(SparkSession.builder()
                 .master("local[2]")
                 .config("spark.ui.enabled", false)

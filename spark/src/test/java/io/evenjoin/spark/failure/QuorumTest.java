@@ -38,7 +38,7 @@ class QuorumTest {
     }
 
     @Test
-    void waitsOutItsPatienceFirst() {
+    void failsOnlyAfterItsTimeout() {
         assertThat(new Quorum(2, Duration.ofHours(1)).check(0)).isEmpty();
     }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class RetryPolicyTest {
     @Test
-    void outlivesAMachinesFailureOnlyWhileTasksFinishAndNoOtherFailure() {
+    void resubmitsAStageAfterAMachinesFailureOnlyWhileTasksFinish() {
         RetryPolicy.ForStage retries = new RetryPolicy.ForStage("join 1", Duration.ofHours(1));
         Exception timeOut = new SparkException("given up", new SocketTimeoutException());
 
@@ -21,12 +21,12 @@ class RetryPolicyTest {
     }
 
     @Test
-    void waitsForHiddenInputUntilItsTimeout() {
-        Exception hidden = new SparkException("given up", new BlockMissingException("/left/1", "no copy", 0));
+    void resubmitsAStageWithUnreachableInputUntilTheTimeout() {
+        Exception unreachable = new SparkException("given up", new BlockMissingException("/left/1", "no copy", 0));
 
-        assertThat(new RetryPolicy.ForStage("join 1", Duration.ofHours(1)).shouldResubmit(hidden, 0))
+        assertThat(new RetryPolicy.ForStage("join 1", Duration.ofHours(1)).shouldResubmit(unreachable, 0))
                 .isTrue();
-        assertThat(new RetryPolicy.ForStage("join 1", Duration.ZERO).shouldResubmit(hidden, 0))
+        assertThat(new RetryPolicy.ForStage("join 1", Duration.ZERO).shouldResubmit(unreachable, 0))
                 .isFalse();
     }
 }

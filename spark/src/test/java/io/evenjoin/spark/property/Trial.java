@@ -121,7 +121,7 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
                 progress);
         check(Stream.concat(
                         Stream.of(ResultWriter.writeEmpty(layout, files(folder))),
-                        outcome.receipts().stream().flatMap(List::stream))
+                        outcome.taskResults().stream().flatMap(List::stream))
                 .map(file -> out.resolve(file.name()))
                 .toList());
         return outcome.report();

@@ -69,8 +69,8 @@ class DamagedShuffleTest {
             return bytes;
         }
 
-        /** To every shuffle file of this executor. */
-        void inflict() throws IOException {
+        /** Damages every shuffle file of this executor. */
+        void apply() throws IOException {
             for (File file :
                     asJava(SparkEnv.get().blockManager().diskBlockManager().getAllFiles())) {
                 if (file.getName().matches("shuffle_.*\\.data")) {
@@ -107,12 +107,12 @@ class DamagedShuffleTest {
 
     @ParameterizedTest
     @EnumSource
-    void theJoinOutlivesFilesThatAre(Damage damage) throws TimeoutException {
+    void theJoinSurvivesFilesThatAre(Damage damage) throws TimeoutException {
         FAILURES.clear();
         File done = folder.resolve("damaged").toFile();
         UDF1<Long, Long> damaging = sum -> {
             if (done.createNewFile()) {
-                damage.inflict();
+                damage.apply();
             }
             return sum;
         };

@@ -127,7 +127,7 @@ class BoundedJoinTest {
     }
 
     @Test
-    void tooLowAGlanceAtTheFreeSpaceIsNoRefusal() {
+    void tooLowAQuickEstimateOfTheFreeSpaceIsNoRefusal() {
         LongUnaryOperator restarted = wanted -> wanted == 0 ? 100 : 1 << 30;
         String sql = JOIN.formatted("xxhash64(id)", 2000);
 
@@ -137,24 +137,24 @@ class BoundedJoinTest {
                 .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.DISK_FULL));
     }
 
-    private long write(String sql, ResultLimit ceiling) {
-        return write(sql, ceiling, ceiling.maxBytes(), Long.MAX_VALUE);
+    private long write(String sql, ResultLimit limit) {
+        return write(sql, limit, limit.maxBytes(), Long.MAX_VALUE);
     }
 
-    private long write(String sql, ResultLimit ceiling, long freeBytes, long fullAfterBytes) {
-        return write(sql, ceiling, wanted -> freeBytes, fullAfterBytes);
+    private long write(String sql, ResultLimit limit, long freeBytes, long fullAfterBytes) {
+        return write(sql, limit, wanted -> freeBytes, fullAfterBytes);
     }
 
     /** Returns the bytes written, on a disk that says what was free and is full after so many bytes. */
-    private long write(String sql, ResultLimit ceiling, LongUnaryOperator freeBytes, long fullAfterBytes) {
+    private long write(String sql, ResultLimit limit, LongUnaryOperator freeBytes, long fullAfterBytes) {
         PlannedJoin join = PlannedJoin.of(spark.sql(sql));
         ResultLayout layout = ParquetLayouts.of(join.schema(), join.columns());
         AtomicLong written = new AtomicLong();
         String disk = UUID.randomUUID().toString();
         WRITTEN.put(disk, written);
-        FreeSpaceCheck room =
+        FreeSpaceCheck freeSpace =
                 new FreeSpaceCheck(wanted -> Math.max(0, freeBytes.applyAsLong(wanted) - written.get()), written::get);
-        new BoundedJoin(spark.sparkContext(), join, join.scale(), ceiling, room, Refusal.UNQUOTED)
+        new BoundedJoin(spark.sparkContext(), join, join.scale(), limit, freeSpace, Refusal.UNQUOTED)
                 .run(
                         (attempt, memoryBytes) ->
                                 new ResultWriter(layout, () -> new NewFile(attempt, fileOn(disk, fullAfterBytes))),

@@ -105,7 +105,7 @@ class PredictionTest {
                         (attempt, memoryBytes) ->
                                 new ResultWriter(layout, () -> new NewFile(attempt, OutputStream.nullOutputStream())),
                         JoinProgress.NONE)
-                .receipts()
+                .taskResults()
                 .stream()
                 .<DataFile>flatMap(List::stream)
                 .toList();

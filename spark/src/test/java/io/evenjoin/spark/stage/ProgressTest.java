@@ -45,7 +45,7 @@ class ProgressTest {
                             SEEN.release();
                         }
                     });
-            assertThat(outcome.receipts()).as("seen, among %s", shown).contains(true);
+            assertThat(outcome.taskResults()).as("seen, among %s", shown).contains(true);
             assertThat(shown).isSorted();
         }
     }
@@ -55,9 +55,9 @@ class ProgressTest {
         private boolean seen;
 
         @Override
-        public void accept(OutputBatch piece) {
-            long rowsToPause = ROWS_TO_PAUSE.getAndAdd(-piece.rows());
-            if (rowsToPause > 0 && rowsToPause <= piece.rows()) {
+        public void accept(OutputBatch output) {
+            long rowsToPause = ROWS_TO_PAUSE.getAndAdd(-output.rows());
+            if (rowsToPause > 0 && rowsToPause <= output.rows()) {
                 seen = Uninterruptibles.tryAcquireUninterruptibly(SEEN, 30, TimeUnit.SECONDS);
             }
         }

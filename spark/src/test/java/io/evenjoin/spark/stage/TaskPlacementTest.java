@@ -40,14 +40,14 @@ class TaskPlacementTest {
     }
 
     @Test
-    void butNotForOneThatTakesNoTasks() {
+    void aTaskDoesNotWaitForAWorkerThatTakesNoTasks() {
         nowMillis += WAIT.toMillis();
 
         assertThat(placement.launch(3)).isEmpty();
     }
 
     @Test
-    void norForOneThatIsGone() {
+    void aTaskDoesNotWaitForAWorkerThatIsGone() {
         placement.setWorkers(WORKERS.subList(0, 1), false);
 
         assertThat(placement.preferred(3)).isEmpty();
@@ -55,7 +55,7 @@ class TaskPlacementTest {
     }
 
     @Test
-    void aDeclinedAttemptIsNoSignOfLife() {
+    void aDeclinedAttemptDoesNotMakeItsWorkerAvailable() {
         nowMillis += WAIT.toMillis() - 1;
         start(3, WORKERS.get(1));
         nowMillis += 1;

@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
-    /** In a job its failure would pass unseen, and only cost time. */
+    /** In a job, a failure of the warm-up would go unnoticed and only cost time. */
     @Test
     void runsToTheEndOnEachKindOfKey() throws IOException {
         assertThat(WarmUp.run(SyntheticTable.KEYS.size())).isGreaterThan(10L * SyntheticTable.ROWS);

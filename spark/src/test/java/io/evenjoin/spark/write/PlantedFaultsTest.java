@@ -43,7 +43,7 @@ class PlantedFaultsTest {
                                 times),
                         JoinProgress.NONE);
                 List<DataFile> files =
-                        outcome.receipts().stream().flatMap(List::stream).toList();
+                        outcome.taskResults().stream().flatMap(List::stream).toList();
                 assertThatThrownBy(() -> Manifest.of("job", null, files, outcome.report()))
                         .hasMessageContaining("[COUNTS_DISAGREE]")
                         .hasMessageContaining("made 30000 rows");

@@ -9,17 +9,17 @@ import io.evenjoin.spark.stage.LiveWorkers;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
-/** Works out the sizes of a join from the settings and the cluster. */
-final class Tunings {
-    /** As Spark's memory manager has them. */
+/** Works out the {@link Tuning} of a join from the settings and the cluster. */
+final class TuningSettings {
+    /** The same values as in Spark's memory manager. */
     private static final long RESERVED_BYTES = 300L << 20;
 
     private static final double DEFAULT_MEMORY_FRACTION = 0.6;
 
-    /** The limit of those settings that arrays are sized by. */
+    /** The upper limit of the settings that decide the size of an array. */
     private static final int MAX_ALLOCATED_FOR = 1 << 20;
 
-    private Tunings() {}
+    private TuningSettings() {}
 
     static Tuning of(SparkContext spark, SQLConf conf, int workers) {
         int cores = spark.defaultParallelism();

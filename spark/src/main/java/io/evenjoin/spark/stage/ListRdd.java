@@ -11,15 +11,15 @@ import org.apache.spark.rdd.RDD;
 import scala.collection.Iterator;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Hands each task its items of work. It depends on the shuffles that they read, so Spark recomputes what is lost. */
-public final class WorkRdd<T> extends RDD<T> {
+/** An RDD whose partitions hold given lists of work. It depends on the shuffles that the work reads, so Spark recomputes what is lost. */
+public final class ListRdd<T> extends RDD<T> {
     private static final long serialVersionUID = 1;
 
     private final transient List<List<T>> work;
 
     private record Items(int index, List<?> items) implements Partition {}
 
-    public WorkRdd(SparkContext spark, List<? extends Dependency<?>> shuffles, List<List<T>> work) {
+    public ListRdd(SparkContext spark, List<? extends Dependency<?>> shuffles, List<List<T>> work) {
         super(spark, Expressions.<Dependency<?>>seq(shuffles), MappedRdd.anyTag());
         this.work = work;
     }

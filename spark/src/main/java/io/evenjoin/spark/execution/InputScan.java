@@ -25,15 +25,15 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 
-/** Both tables as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
-record Scans(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
-    static Scans of(
-            SparkContext spark, Both<JoinInput> tables, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
-        Both<RDD<Rows>> sides = Both.of(side -> scan(side, tables.on(side), layouts.on(side), tuning, coverage));
+/** The scans of both inputs as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
+record InputScan(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
+    static InputScan of(
+            SparkContext spark, Both<JoinInput> inputs, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
+        Both<RDD<Rows>> sides = Both.of(side -> scan(side, inputs.on(side), layouts.on(side), tuning, coverage));
         List<Optional<Volume>> knownSizes = new ArrayList<>();
         for (Side side : Side.values()) {
-            // A table with no rows has no split, and yet Spark gives it a partition.
-            tables.on(side)
+            // An input with no rows has no split, and yet Spark gives it a partition.
+            inputs.on(side)
                     .sizesByPartition(tuning)
                     .filter(sizes -> !sizes.isEmpty())
                     .ifPresentOrElse(
@@ -41,7 +41,7 @@ record Scans(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
                             () -> knownSizes.addAll(
                                     Collections.nCopies(sides.on(side).getNumPartitions(), Optional.empty())));
         }
-        return new Scans(
+        return new InputScan(
                 new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()),
                 knownSizes);
     }
@@ -51,29 +51,29 @@ record Scans(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
     }
 
     /** @param rows how many each partition has, if they have been counted */
-    List<TaskCost> demands(List<Long> rows) {
-        List<TaskCost> demands = new ArrayList<>();
+    List<TaskCost> costs(List<Long> rows) {
+        List<TaskCost> costs = new ArrayList<>();
         int tasks = partitions.getNumPartitions();
         for (int task = 0; task < tasks; task++) {
-            demands.add(new TaskCost(
+            costs.add(new TaskCost(
                     rows.size() == tasks ? rows.get(task) : knownRows(task).orElse(1L),
                     0,
                     knownSizes.get(task).orElse(Volume.NONE).bytes(),
                     ExecutorState.preferredHosts(partitions, task)));
         }
-        return demands;
+        return costs;
     }
 
-    private static RDD<Rows> scan(Side side, JoinInput table, SideLayout layout, Tuning tuning, Coverage coverage) {
-        RDD<Batch> scanned = table.scan(layout.scanned(), tuning, coverage);
+    private static RDD<Rows> scan(Side side, JoinInput input, SideLayout layout, Tuning tuning, Coverage coverage) {
+        RDD<Batch> scanned = input.scan(layout.scanned(), tuning, coverage);
         return new MappedRdd<>(scanned, (batches, context) -> {
             RetryPolicy.delayFailureOnMissingInput(context);
-            UnaryOperator<Batch> completer = layout.completer(tuning.batchRows());
-            Iterator<Batch> completed = Iterators.map(batches, batch -> {
+            UnaryOperator<Batch> columnComputer = layout.columnComputer(tuning.batchRows());
+            Iterator<Batch> withComputed = Iterators.map(batches, batch -> {
                 TaskKill.throwIfKilled(context);
-                return completer.apply(batch);
+                return columnComputer.apply(batch);
             });
-            return List.of(new Rows(side, completed)).iterator();
+            return List.of(new Rows(side, withComputed)).iterator();
         });
     }
 }
