@@ -19,7 +19,6 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 ## An even load
 
 - [The load cap](load-cap.md): Spark schedules as usual, and a task declines to run on an executor that it would overload.
-- [The shim](spark-shim.md): a test finds every use of Spark's private API; one table holds all retries; the quorum is passed explicitly.
 - [The load bound for any input](load-bound.md): a task hands back what is over its budget, and every size is in bytes too.
 - [Task placement in 0.1](placement.md): tasks were pinned to workers. The load cap has replaced most of this.
 - [From 16 workers to 400](scale.md): each shuffle block has a fixed cost, and some machine is always failing.
@@ -65,7 +64,6 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Undocumented Spark behaviour](what-spark-users-assume.md): overwriting one's own input, `randomSplit`, and other things that users rely on.
 - [Errors in an ON clause](errors-in-conditions.md): counted first, and raised only if Spark would reach them.
 - [Progress and metrics](progress.md): our tasks report Spark's own metrics, and progress is computed from them.
-- [Splitting the command line into three modules](modules.md): where the cluster launcher and the reference went, and what they share.
 - [Batches of jobs](night.md): a fair pool for each job, and how the finish is predicted.
 - [Tables that other programs wrote](other-tables.md): partition folder names, hidden files and other inputs that were misread.
 
@@ -73,6 +71,11 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 - [Executors on small workers](cluster-startup.md): jobs take turns, and executors start from a class-data archive.
 - [Recovering a coordinator](cluster-catch-up.md): one with an old or empty disk copies what it lacks before it may vote.
+
+## The layout of the code
+
+- [Spark's private API](spark-shim.md): all of it is in shim packages, which a test checks; and all retries are in one table.
+- [Splitting the command line into three modules](modules.md): where the cluster launcher and the reference went, and what they share.
 
 ## Testing
 

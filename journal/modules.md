@@ -30,7 +30,7 @@ would not have been on. A reader who wanted the commands had to pass ZooKeeper's
 
 ## The options
 
-**The reference's Spark jobs.** `verify --on-workers` and `generate --cluster` run under the same retries and time-outs as a join,
+**The reference's Spark jobs.** `verify --on-workers` and `generate --cluster` run under the same retries and timeouts as a join,
 and those live in the module `spark`. `reference` could have depended on `spark`, with a test to keep it out of the operator.
 Instead it declares an interface of one method, `JobRunner`, and `cli` supplies it. The operator is not even on the reference's class
 path. The kernels are, since `storage` depends on `core`, so `ArchitectureTest` lists the few classes of `core` that the reference may use.
