@@ -20,6 +20,10 @@ A task's work is its rows, plus its pairs at 1/8 of a row if they are tested and
 are rough guesses; they only balance unlike tasks of one stage. A task's planned pairs are an estimate, so beyond 95% of them its
 share approaches 100% without reaching it: it still advances, and is not taken for hung.
 
+A spread tile counts only the pairs that pass, and there each weighs as a whole row. At 1/8, its planned work was mostly the rows
+that it reads, which the heartbeats showed only at the task's end: a twentieth of the join showed as a fiftieth. `ProgressTest` then
+passed only where the stage before had happened to show some progress. It missed in 11 of 56 runs in warm JVMs, and now in none.
+
 Heartbeats come every second in embedded Spark, where we set that, and every 5 or 10 s on a cluster. Hence the 15 s.
 
 **A wrong guess.** At first each stage kept its fixed share of the job, and `join 1` ended at 94%. But a key under a band is often

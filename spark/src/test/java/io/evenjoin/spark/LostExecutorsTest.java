@@ -127,7 +127,7 @@ class LostExecutorsTest {
         String query = "SELECT l.id % 7 a, count(*) + sum(r.id) b FROM " + DISTINCT_SIDES + " GROUP BY 1";
         Dataset<Row> report = spark.sql(query);
         spark.conf().set("spark.sql.adaptive.enabled", false);
-        assertThat(plan(report)).contains("Fold");
+        assertThat(plan(report)).contains("EvenJoinAggregate");
         report.queryExecution().toRdd(); // This joins the tiles, and leaves their groups on the executors.
         spark.conf().unset("spark.sql.adaptive.enabled");
 

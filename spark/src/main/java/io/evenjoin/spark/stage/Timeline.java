@@ -59,9 +59,11 @@ public final class Timeline implements AutoCloseable {
     StageProgress begin(String stage, List<TaskCost> costs) {
         failedAttempts.followThisThread();
         current = new StageSpan(stage, elapsedMillis(), 0, costs.size(), 0);
-        running = new StageProgress(costs, pairsPerRow, visitsAllPairs);
+        // A spread tile counts only the pairs that pass. Each stands for all that failed, so it weighs at least as a row.
+        boolean spread = stage.startsWith("spread");
+        running = new StageProgress(costs, spread ? 1 : pairsPerRow, visitsAllPairs);
         // The tiles of a "spread" stage were counted in the stage before, which did not join them.
-        doneAfter = stage.startsWith("spread") ? shown : doneAfter;
+        doneAfter = spread ? shown : doneAfter;
         doneBefore = doneAfter;
         shown = doneBefore;
         pairsBegun += costs.stream().mapToDouble(TaskCost::pairs).sum();
