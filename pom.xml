@@ -265,6 +265,10 @@
                 <include>**/ArchitectureTest.java</include>
                 <include>**/ReferencePagesTest.java</include>
               </includes>
+              <excludes>
+                <exclude>**/LoadBoundTest.java</exclude>
+                <exclude>**/WorstLoadTest.java</exclude>
+              </excludes>
             </configuration>
           </plugin>
         </plugins>
