@@ -243,6 +243,19 @@
       </build>
     </profile>
 
+    <!-- With under eight cores, a fork for every four would leave one, which keeps little more than a core busy. -->
+    <profile>
+      <id>few-cores</id>
+      <activation>
+        <file>
+          <missing>/sys/devices/system/cpu/cpu7</missing>
+        </file>
+      </activation>
+      <properties>
+        <forkCount>2</forkCount>
+      </properties>
+    </profile>
+
     <!-- The fast tests, none of which starts Spark. -Dtest overrides the list. -->
     <profile>
       <id>quick</id>

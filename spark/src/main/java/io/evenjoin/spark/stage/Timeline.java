@@ -59,7 +59,7 @@ public final class Timeline implements AutoCloseable {
     StageProgress begin(String stage, List<TaskCost> costs) {
         failedAttempts.followThisThread();
         current = new StageSpan(stage, elapsedMillis(), 0, costs.size(), 0);
-        // A spread tile counts only the pairs that pass. Each stands for all that failed, so it weighs at least as a row.
+        // A spread tile counts only the pairs that pass. Each stands for those that failed too, so it weighs as a row.
         boolean spread = stage.startsWith("spread");
         running = new StageProgress(costs, spread ? 1 : pairsPerRow, visitsAllPairs);
         // The tiles of a "spread" stage were counted in the stage before, which did not join them.
