@@ -2,15 +2,15 @@ package io.evenjoin.cli.cluster;
 
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.JsonSummary;
+import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.ClassArchive;
 import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.cluster.layout.Node;
 import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Role;
-import io.evenjoin.cluster.layout.SafeFiles;
 import io.evenjoin.cluster.layout.WorkerSize;
 import io.evenjoin.cluster.node.NodeProcess;
-import io.evenjoin.cluster.store.Store;
+import io.evenjoin.cluster.store.MetadataStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ public final class NodeCommand {
             throws IOException, InterruptedException {
         NodeFolder folder = new NodeFolder(dir);
         try (Closeable claim = folder.claim()) {
-            new Store(folder).create();
+            new MetadataStore(folder).create();
         }
         Console.of(command).printSummary(JsonSummary.withStatus("created").with("dir", folder.root()));
     }
@@ -69,7 +69,7 @@ public final class NodeCommand {
     void client(@Mixin NodeOptions options) throws IOException, InterruptedException {
         NodeFolder folder = options.folder();
         try (Closeable claim = folder.claim()) {
-            SafeFiles.writeJson(folder.description(), options.node(Role.CLIENT));
+            AtomicFiles.writeJson(folder.description(), options.node(Role.CLIENT));
         }
         new ClassArchive(Installation.current()).ensure(Console.of(command)::tell);
         Console.of(command).printSummary(JsonSummary.withStatus("created").with("dir", folder.root()));

@@ -3,7 +3,7 @@ package io.evenjoin.cli.cluster;
 import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cluster.client.ClusterStatus;
 import io.evenjoin.cluster.client.ClusterStatus.NodeStatus;
-import io.evenjoin.cluster.daemon.Jvm;
+import io.evenjoin.cluster.daemon.DaemonJvm;
 import io.evenjoin.cluster.layout.Port;
 
 /** The JSON fields of a cluster's status. */
@@ -28,7 +28,8 @@ final class StatusSummary {
 
     private static JsonSummary of(NodeStatus status) {
         JsonSummary daemons = new JsonSummary();
-        status.processes().forEach(process -> Jvm.nameOf(process).ifPresent(name -> daemons.with(name, process.pid())));
+        status.processes()
+                .forEach(process -> DaemonJvm.nameOf(process).ifPresent(name -> daemons.with(name, process.pid())));
         return new JsonSummary()
                 .with("name", status.name())
                 .with("role", status.node().role())

@@ -10,7 +10,7 @@ import io.evenjoin.cluster.client.LocalNodes;
 import io.evenjoin.cluster.layout.Cluster;
 import io.evenjoin.cluster.layout.LocalCluster;
 import io.evenjoin.cluster.layout.WorkerSize;
-import io.evenjoin.cluster.store.Store;
+import io.evenjoin.cluster.store.MetadataStore;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,7 +78,7 @@ final class UpCommand implements Callable<Integer> {
                 DEFAULT_SIZE.overriddenBy(cores, memory),
                 Objects.requireNonNullElse(firstPort, Cluster.DEFAULT_FIRST_PORT),
                 Math.min(workerCount, Cluster.DEFAULT_COPIES));
-        new Store(ClusterFolder.of(cluster, path).localNodes().get(0).folder()).create();
+        new MetadataStore(ClusterFolder.of(cluster, path).localNodes().get(0).folder()).create();
         return cluster;
     }
 

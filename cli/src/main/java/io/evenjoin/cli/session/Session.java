@@ -1,7 +1,7 @@
 package io.evenjoin.cli.session;
 
 import io.evenjoin.cluster.client.ClusterClient;
-import io.evenjoin.cluster.layout.Patience;
+import io.evenjoin.cluster.layout.PollTimer;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.storage.store.DaemonThreads;
@@ -70,7 +70,7 @@ public final class Session implements AutoCloseable {
     public void awaitWorkers(Consumer<String> tell) throws Exception {
         prepare(spark::join);
         SparkContext context = spark().sparkContext();
-        cluster.ifPresentOrElse(client -> client.awaitTurn(context, tell), () -> awaitSteadyExecutors(context));
+        cluster.ifPresentOrElse(client -> client.awaitExecutors(context, tell), () -> awaitSteadyExecutors(context));
     }
 
     /**
@@ -81,13 +81,13 @@ public final class Session implements AutoCloseable {
         if (context.isLocal() || ExecutorState.isDynamic(context)) {
             return;
         }
-        Patience overall = new Patience(EXECUTOR_START_TIMEOUT);
-        Patience quiet = new Patience(QUIET_PERIOD);
-        for (int seen = 0; overall.waitsLonger() && !context.isStopped(); ) {
+        PollTimer overall = new PollTimer(EXECUTOR_START_TIMEOUT);
+        PollTimer quiet = new PollTimer(QUIET_PERIOD);
+        for (int seen = 0; overall.pauseUnlessExpired() && !context.isStopped(); ) {
             int executors = ExecutorState.registered(context);
             if (executors == 0 || executors > seen) {
-                quiet.renew();
-            } else if (!quiet.waitsLonger()) {
+                quiet.restart();
+            } else if (!quiet.pauseUnlessExpired()) {
                 return;
             }
             seen = executors;

@@ -5,7 +5,7 @@ import static java.util.Map.entry;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.layout.Installation;
-import io.evenjoin.cluster.shim.StrayCheck;
+import io.evenjoin.cluster.shim.StaleExecutorCheck;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.resilience.FaultSettings;
@@ -149,7 +149,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     private SparkConf sparkConf() {
         SparkConf conf = new SparkConf();
         cluster.ifPresent(client -> conf.set("spark.executor.memory", client.awaitExecutorHeapMebibytes() + "m"));
-        cluster.ifPresent(client -> StrayCheck.ofNewApplication().forEach(conf::set));
+        cluster.ifPresent(client -> StaleExecutorCheck.ofNewApplication().forEach(conf::set));
         values.forEach(conf::set);
         return conf;
     }

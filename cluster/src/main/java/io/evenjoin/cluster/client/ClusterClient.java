@@ -1,10 +1,10 @@
 package io.evenjoin.cluster.client;
 
 import io.evenjoin.cluster.daemon.WorkerDaemons;
+import io.evenjoin.cluster.layout.ClusterSettings;
 import io.evenjoin.cluster.layout.Leaders.Master;
 import io.evenjoin.cluster.layout.Leaders.Worker;
-import io.evenjoin.cluster.layout.Patience;
-import io.evenjoin.cluster.layout.Settings;
+import io.evenjoin.cluster.layout.PollTimer;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.failure.RetryPolicy;
@@ -21,13 +21,18 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
 
-/** What a command needs to use the cluster that {@code --cluster} names. No wait here outlasts its {@link Vigil}. */
+/**
+ * What a command needs to use the cluster that {@code --cluster} names. Every wait here fails once
+ * the cluster has had too few machines for the timeout; see {@link QuorumWait}.
+ */
 public final class ClusterClient {
-    /** Longer than Spark takes to start, if the master accepts it. */
-    private static final int SUSPICIOUS_SECONDS = 8;
+    /**
+     * How long a call may take before the secret is checked: longer than a driver needs to start.
+     */
+    private static final int SECRET_CHECK_SECONDS = 8;
 
     private final ClusterFolder folder;
-    private final Vigil vigil;
+    private final QuorumWait quorumWait;
 
     public ClusterClient(Path folder) throws IOException {
         this(folder, Map.of());
@@ -35,21 +40,24 @@ public final class ClusterClient {
 
     public ClusterClient(Path folder, Map<String, String> usersSettings) throws IOException {
         this.folder = ClusterFolder.open(folder);
-        this.vigil = Vigil.over(this.folder, usersSettings);
+        this.quorumWait = QuorumWait.of(this.folder, usersSettings);
     }
 
-    /** Waits for an active name node. Bare paths are in the cluster's HDFS. The workers have our jars already. */
+    /**
+     * Returns the Spark settings of a driver, after waiting for an active name node. Paths without
+     * a scheme are in the cluster's HDFS. The workers have our jars already.
+     */
     public Map<String, String> settings() {
-        vigil.awaitNameNode();
-        Map<String, String> settings = Settings.ofSparkClient(folder.client());
+        quorumWait.awaitNameNode();
+        Map<String, String> settings = ClusterSettings.ofSparkClient(folder.client());
         settings.put("spark.executor.defaultJavaOptions", WorkerDaemons.EXECUTOR_OPTIONS);
         return settings;
     }
 
     /** Waits for enough workers, and returns the largest heap that all of them can give an executor. */
     public int awaitExecutorHeapMebibytes() {
-        for (Patience pace = Patience.endless(); ; pace.pause()) {
-            Optional<Master> master = vigil.master();
+        for (PollTimer pace = PollTimer.endless(); ; pace.pause()) {
+            Optional<Master> master = quorumWait.master();
             if (master.isPresent()) {
                 return master.get().workers().stream()
                         .mapToInt(Worker::memoryMebibytes)
@@ -59,18 +67,21 @@ public final class ClusterClient {
         }
     }
 
-    /** Runs work that reads from the cluster on a thread of its own, and leaves it behind if too few machines are left. */
+    /**
+     * Runs work that reads from the cluster on a thread of its own, and abandons it if too few
+     * machines are left.
+     */
     public <T> T read(Callable<T> work) throws InterruptedException {
-        FutureTask<T> task = new FutureTask<>(() -> RetryPolicy.runListing(vigil.patience(), work));
+        FutureTask<T> task = new FutureTask<>(() -> RetryPolicy.runListing(quorumWait.timeout(), work));
         DaemonThreads.named("read-cluster").newThread(task).start();
         try {
             for (int seconds = 1; ; seconds++) {
                 try {
                     return task.get(1, TimeUnit.SECONDS);
                 } catch (TimeoutException stillWorking) {
-                    Optional<Master> master = vigil.master();
-                    if (master.isPresent() && seconds % SUSPICIOUS_SECONDS == 0) {
-                        new Handshake(folder.client().cluster())
+                    Optional<Master> master = quorumWait.master();
+                    if (master.isPresent() && seconds % SECRET_CHECK_SECONDS == 0) {
+                        new SecretCheck(folder.client().cluster())
                                 .requireAcceptedBy(master.get().host());
                     }
                 }
@@ -84,21 +95,27 @@ public final class ClusterClient {
 
     /** The command's one quorum. The waits here count the master's workers on it, and the jobs' monitors go on from there. */
     public Quorum quorum() {
-        return vigil.quorum();
+        return quorumWait.quorum();
     }
 
-    /** Waits for the application's {@link Turn}. */
-    public void awaitTurn(SparkContext spark, Consumer<String> tell) {
+    /** Waits until the application has its executors; see {@link ResourceWait}. */
+    public void awaitExecutors(SparkContext spark, Consumer<String> tell) {
 
-        Turn turn = new Turn(folder.client().cluster(), tell);
-        for (Patience pace = Patience.endless(); !spark.isStopped(); pace.pause()) {
-            if (vigil.master().filter(master -> turn.hasCome(master, spark)).isPresent()) {
+        ResourceWait resources = new ResourceWait(folder.client().cluster(), tell);
+        for (PollTimer pace = PollTimer.endless(); !spark.isStopped(); pace.pause()) {
+            if (quorumWait
+                    .master()
+                    .filter(master -> resources.isOver(master, spark))
+                    .isPresent()) {
                 return;
             }
         }
     }
 
-    /** Whether the active master knows nothing of this application, as after a power loss. It gets no workers again. */
+    /**
+     * Whether the active master no longer knows this application, as after a power loss. It will
+     * get no more executors.
+     */
     public boolean hasForgotten(SparkContext spark) {
         return folder.leaders()
                 .master()

@@ -1,11 +1,11 @@
 package io.evenjoin.cluster.client;
 
+import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.Leaders;
 import io.evenjoin.cluster.layout.LocalCluster;
 import io.evenjoin.cluster.layout.Node;
 import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Role;
-import io.evenjoin.cluster.layout.SafeFiles;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
@@ -17,7 +17,7 @@ import java.util.Optional;
 /**
  * What {@code --cluster} names: the folder of a whole local cluster, or of one node of any cluster.
  *
- * @param client whose address a client on this machine uses
+ * @param client the node whose address a driver on this machine uses
  */
 public record ClusterFolder(Path path, Node client, List<LocalNode> localNodes) {
     public static ClusterFolder open(Path path) throws IOException {
@@ -32,7 +32,7 @@ public record ClusterFolder(Path path, Node client, List<LocalNode> localNodes) 
                     path + " is not the folder of a cluster or of a node.",
                     "Start one with `evenjoin cluster up --workers 4 --dir " + path + "`.");
         }
-        Node node = SafeFiles.JSON.readValue(folder.description().toFile(), Node.class);
+        Node node = AtomicFiles.JSON.readValue(folder.description().toFile(), Node.class);
         return new ClusterFolder(
                 path, node, node.role() == Role.CLIENT ? List.of() : List.of(new LocalNode(node.host(), node, folder)));
     }

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A cluster at one moment, as far as this machine can see. */
+/** The state of a cluster at one moment, as seen from this machine. */
 public record ClusterStatus(
         Cluster cluster, Optional<Master> master, Optional<NameNode> nameNode, List<NodeStatus> nodes) {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
@@ -88,7 +88,7 @@ public record ClusterStatus(
             try (Socket socket = new Socket()) {
                 socket.connect(
                         new InetSocketAddress(node.host(), node.cluster().port(daemon.port())), CONNECT_TIMEOUT_MILLIS);
-            } catch (IOException silence) {
+            } catch (IOException noAnswer) {
                 return false;
             }
         }

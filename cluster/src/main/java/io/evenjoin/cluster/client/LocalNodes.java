@@ -2,11 +2,11 @@ package io.evenjoin.cluster.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cluster.client.ClusterStatus.NodeStatus;
+import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.Cluster;
 import io.evenjoin.cluster.layout.Installation;
-import io.evenjoin.cluster.layout.Patience;
+import io.evenjoin.cluster.layout.PollTimer;
 import io.evenjoin.cluster.layout.Role;
-import io.evenjoin.cluster.layout.SafeFiles;
 import io.evenjoin.cluster.layout.WorkerSize;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -23,10 +23,10 @@ import java.util.function.Consumer;
 
 /** Starts and stops the nodes on this machine, each as the same {@code evenjoin node} that a real machine runs. */
 public record LocalNodes(ClusterFolder folder) {
-    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-    /** Returns when every node serves. */
+    /** Starts the nodes that are down, and returns when all are up. */
     public ClusterStatus start(WorkerSize size, Consumer<String> tell) throws IOException {
         Map<LocalNode, Process> started = new LinkedHashMap<>();
         for (LocalNode node : folder.localNodes()) {
@@ -35,48 +35,48 @@ public record LocalNodes(ClusterFolder folder) {
             }
         }
         tell.accept("Starting " + started.size() + " of " + folder.localNodes().size() + " nodes in " + folder.path());
-        return awaitWhole(started, tell);
+        return awaitAllUp(started, tell);
     }
 
-    private ClusterStatus awaitWhole(Map<LocalNode, Process> started, Consumer<String> tell) throws IOException {
-        Patience patience = new Patience(PATIENCE);
+    private ClusterStatus awaitAllUp(Map<LocalNode, Process> started, Consumer<String> tell) throws IOException {
+        PollTimer timer = new PollTimer(TIMEOUT);
         while (true) {
             ClusterStatus status = ClusterStatus.of(folder);
-            if (isWhole(status)) {
+            if (isAllUp(status)) {
                 return status;
             }
             for (Map.Entry<LocalNode, Process> node : started.entrySet()) {
                 if (!node.getValue().isAlive()) {
-                    throw refusal(node.getKey(), node.getValue());
+                    throw startFailure(node.getKey(), node.getValue());
                 }
             }
-            if (!patience.waitsLonger()) {
+            if (!timer.pauseUnlessExpired()) {
                 tell.accept(status.toText());
                 throw new EvenJoinException(
                         ErrorCode.TOO_FEW_MACHINES,
-                        "Not every node serves after " + PATIENCE.toMinutes() + " minutes.",
+                        "Not every node serves after " + TIMEOUT.toMinutes() + " minutes.",
                         "See the logs in " + folder.path().resolve("*/logs") + ".");
             }
         }
     }
 
-    /** Kills them, which frozen ones cannot ignore, and which loses nothing that was saved. */
+    /** Kills the nodes. That works on frozen processes too, and loses nothing that was saved. */
     public void stop() throws IOException {
         List<ProcessHandle> processes = new ArrayList<>();
         for (LocalNode node : folder.localNodes()) {
             processes.addAll(node.processes());
         }
         processes.forEach(ProcessHandle::destroyForcibly);
-        Patience patience = new Patience(PATIENCE);
-        // A process that has ended but that nobody has waited for still counts as alive. It has no command.
+        PollTimer timer = new PollTimer(TIMEOUT);
+        // A zombie process still counts as alive, but has no command.
         while (processes.stream().anyMatch(process -> process.info().command().isPresent())) {
-            if (!patience.waitsLonger()) {
+            if (!timer.pauseUnlessExpired()) {
                 throw new IOException("Some of these processes have not ended: " + processes);
             }
         }
     }
 
-    private boolean isWhole(ClusterStatus status) {
+    private boolean isAllUp(ClusterStatus status) {
         long workers = folder.localNodes().stream()
                 .filter(local -> local.node().role() == Role.WORKER)
                 .count();
@@ -90,7 +90,7 @@ public record LocalNodes(ClusterFolder folder) {
         Files.createDirectories(node.folder().logs());
         ProcessBuilder process = new ProcessBuilder(command(node, size))
                 .directory(node.folder().root().toFile())
-                .redirectOutput(lastWords(node).toFile())
+                .redirectOutput(outputFile(node).toFile())
                 .redirectError(Redirect.DISCARD);
         process.environment().put("JAVA_HOME", System.getProperty("java.home"));
         process.environment().put("EVENJOIN_HEAP", "128m");
@@ -119,9 +119,9 @@ public record LocalNodes(ClusterFolder folder) {
         return command;
     }
 
-    private static EvenJoinException refusal(LocalNode node, Process ended) throws IOException {
-        List<String> lines = Files.readAllLines(lastWords(node));
-        JsonNode error = SafeFiles.JSON.readTree(lines.isEmpty() ? "{}" : lines.get(lines.size() - 1));
+    private static EvenJoinException startFailure(LocalNode node, Process ended) throws IOException {
+        List<String> lines = Files.readAllLines(outputFile(node));
+        JsonNode error = AtomicFiles.JSON.readTree(lines.isEmpty() ? "{}" : lines.get(lines.size() - 1));
         return new EvenJoinException(
                 ErrorCode.valueOf(error.path("error").asText(ErrorCode.JOB_FAILED.name())),
                 node.name() + " did not start. "
@@ -129,7 +129,7 @@ public record LocalNodes(ClusterFolder folder) {
                 error.path("remedy").asText("See the logs in " + node.folder().logs() + "."));
     }
 
-    private static Path lastWords(LocalNode node) {
+    private static Path outputFile(LocalNode node) {
         return node.folder().logs().resolve("node.out");
     }
 }

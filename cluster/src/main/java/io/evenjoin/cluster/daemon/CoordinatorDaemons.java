@@ -6,12 +6,12 @@ import static io.evenjoin.cluster.layout.DaemonKind.MASTER;
 import static io.evenjoin.cluster.layout.DaemonKind.NAME_NODE;
 import static io.evenjoin.cluster.layout.DaemonKind.ZOOKEEPER;
 
+import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.Cluster;
+import io.evenjoin.cluster.layout.ClusterSettings;
 import io.evenjoin.cluster.layout.Node;
 import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Port;
-import io.evenjoin.cluster.layout.SafeFiles;
-import io.evenjoin.cluster.layout.Settings;
 import io.evenjoin.cluster.shim.DurableRecovery;
 import io.evenjoin.cluster.shim.EvictingMaster;
 import java.io.IOException;
@@ -20,11 +20,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Starts a coordinator's daemons. */
+/**
+ * Configures and starts a coordinator's daemons: master and name node, and with standbys also
+ * ZooKeeper, a journal node and a failover controller.
+ */
 public final class CoordinatorDaemons {
     public static final String NAME_NODE_CLASS = "org.apache.hadoop.hdfs.server.namenode.NameNode";
 
-    /** The longest session also bounds how long a silent master stays the active one. */
+    /** {@code maxSessionTimeout} also bounds how long an unresponsive master stays active. */
     private static final String ZOOKEEPER_SETTINGS = """
             tickTime=1000
             initLimit=10
@@ -67,7 +70,7 @@ public final class CoordinatorDaemons {
         if (cluster.hasStandbys()) {
             String journal = cluster.coordinatorsAt(Port.JOURNAL_NODE, ";") + "/" + Cluster.NAME_SERVICE;
             settings.put("dfs.namenode.shared.edits.dir", "qjournal://" + journal);
-            settings.put("dfs.ha.namenode.id", Settings.nameNodeId(node.coordinatorIndex()));
+            settings.put("dfs.ha.namenode.id", ClusterSettings.nameNodeId(node.coordinatorIndex()));
             settings.put("dfs.ha.zkfc.port", port(Port.FAILOVER));
             settings.put("ha.zookeeper.quorum", zooKeeper());
             settings.put("dfs.journalnode.edits.dir", folder.store(JOURNAL_NODE).toString());
@@ -78,7 +81,7 @@ public final class CoordinatorDaemons {
     }
 
     private Process startMaster() throws IOException {
-        Jvm jvm = jvms.spark(MASTER).withOptions("-Xmx1g");
+        DaemonJvm jvm = jvms.spark(MASTER).withOptions("-Xmx1g");
         if (cluster.hasStandbys()) {
             jvm.withProperty("spark.deploy.recoveryMode", "ZOOKEEPER")
                     .withProperty("spark.deploy.zookeeper.url", zooKeeper());
@@ -105,7 +108,7 @@ public final class CoordinatorDaemons {
     }
 
     private Process startZooKeeper() throws IOException {
-        SafeFiles.write(folder.store(ZOOKEEPER).resolve("myid"), node.coordinatorIndex() + "\n");
+        AtomicFiles.write(folder.store(ZOOKEEPER).resolve("myid"), node.coordinatorIndex() + "\n");
         StringBuilder settings = new StringBuilder(ZOOKEEPER_SETTINGS + "dataDir=" + folder.store(ZOOKEEPER) + "\n");
         for (String host : cluster.coordinators()) {
             settings.append("server.%d=%s:%s;%s\n"
@@ -116,7 +119,8 @@ public final class CoordinatorDaemons {
                             cluster.address(host, Port.ZOOKEEPER)));
         }
         Path file = jvms.writeConf("zoo.cfg", settings.toString());
-        // ZooKeeper does not force its first snapshot. If a power loss has taken that, the log alone is complete.
+        // ZooKeeper does not fsync its first snapshot. If a power loss has destroyed it, the log
+        // alone is complete.
         return jvms.plain(ZOOKEEPER)
                 .withProperty("zookeeper.snapshot.trust.empty", true)
                 .withOptions("-Xmx256m")

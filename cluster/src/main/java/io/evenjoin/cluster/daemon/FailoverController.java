@@ -5,13 +5,13 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
 
-/** HDFS's failover controller, after making sure of the node in ZooKeeper without which it will not start. */
+/** Runs HDFS's failover controller, after creating the znode without which it will not start. */
 public final class FailoverController {
     private static final int RETRY_MILLIS = 500;
 
     private FailoverController() {}
 
-    /** Takes ZooKeeper's addresses. */
+    /** The argument is ZooKeeper's connect string. */
     public static void main(String[] args) throws Exception {
         try (CuratorFramework zooKeeper = CuratorFrameworkFactory.builder()
                 .connectString(args[0])
@@ -21,6 +21,6 @@ public final class FailoverController {
             zooKeeper.start();
             zooKeeper.checkExists().creatingParentsIfNeeded().forPath("/hadoop-ha/" + Cluster.NAME_SERVICE + "/any");
         }
-        Tether.run("org.apache.hadoop.hdfs.tools.DFSZKFailoverController");
+        DaemonMain.run("org.apache.hadoop.hdfs.tools.DFSZKFailoverController");
     }
 }

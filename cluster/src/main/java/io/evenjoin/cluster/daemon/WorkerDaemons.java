@@ -19,15 +19,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** Starts a worker's daemons. Its executors get all its cores and memory, and so run one at a time. */
+/**
+ * Configures and starts a worker's daemons: a Spark worker and a data node. An executor gets all
+ * the worker's cores and memory, so only one runs at a time.
+ */
 public final class WorkerDaemons {
-    /** How a client names the worker's own options for executors, which run in {@code scratch/jobs/JOB/EXECUTOR}. */
+    /**
+     * The worker's JVM options for executors, relative to their working directory {@code
+     * scratch/jobs/JOB/EXECUTOR}.
+     */
     public static final String EXECUTOR_OPTIONS = "@../../../../conf/executor-jvm.options";
 
     private static final String WITHOUT_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
 
-    /** The compiler gives way to whatever serves other workers. Not on loopback, where it would yield to any program. */
-    private static final List<String> SERVING_FIRST =
+    /**
+     * Lowers the JIT compiler's priority below the threads that serve other workers. Not used on
+     * loopback, where the compiler would yield to every other program too.
+     */
+    private static final List<String> LOW_COMPILER_PRIORITY =
             List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=10");
 
     private final Installation installation = Installation.current();
@@ -36,7 +45,7 @@ public final class WorkerDaemons {
     private final NodeFolder folder;
     private final NodeJvms jvms;
     private final WorkerSize size;
-    private final Membership membership;
+    private final WorkerMonitor monitor;
 
     public WorkerDaemons(Node node, NodeFolder folder, WorkerSize size) {
         this.node = node;
@@ -44,7 +53,7 @@ public final class WorkerDaemons {
         this.folder = folder;
         this.jvms = new NodeJvms(node, folder);
         this.size = size;
-        this.membership = new Membership(node, folder.scratch().resolve("jobs"));
+        this.monitor = new WorkerMonitor(node, folder.scratch().resolve("jobs"));
     }
 
     public List<Daemon> configure() throws IOException {
@@ -55,10 +64,10 @@ public final class WorkerDaemons {
                 "dfs.datanode.ipc.address", node.address(Port.DATA_NODE_CALLS),
                 "dfs.datanode.http.address", node.address(Port.DATA_NODE_WEB),
                 "dfs.datanode.http.internal-proxy.port", port(Port.DATA_NODE_LOCAL_WEB),
-                "hadoop.rpc.socket.factory.class.default", OwnAddressSockets.class.getName()));
+                "hadoop.rpc.socket.factory.class.default", BoundSocketFactory.class.getName()));
         jvms.writeConf("executor-jvm.options", executorOptions());
         return List.of(
-                new Daemon(WORKER, this::startWorker, membership::watch), new Daemon(DATA_NODE, this::startDataNode));
+                new Daemon(WORKER, this::startWorker, monitor::watch), new Daemon(DATA_NODE, this::startDataNode));
     }
 
     private String executorOptions() throws IOException {
@@ -68,7 +77,7 @@ public final class WorkerDaemons {
         options.add("-Dlog4j2.configurationFile=" + installation.conf("executor-log4j2.properties"));
         options.add("-XX:CompilerDirectivesFile=" + installation.conf("compiler-directives.json"));
         if (!node.isOnLoopback()) {
-            options.addAll(SERVING_FIRST);
+            options.addAll(LOW_COMPILER_PRIORITY);
         }
         options.add("--class-path=" + installation.jars());
         return Files.readString(installation.conf("executor-jvm.options"))
@@ -76,14 +85,14 @@ public final class WorkerDaemons {
     }
 
     private Process startWorker() throws IOException, InterruptedException {
-        membership.awaitStart();
-        Jvm jvm = jvms.spark(WORKER);
+        monitor.awaitStart();
+        DaemonJvm jvm = jvms.spark(WORKER);
         return jvm.withOptions("-Xmx256m", WITHOUT_OPTIMIZING_COMPILER)
                 .withVariable("JAVA_HOME", System.getProperty("java.home"))
                 .withVariable("SPARK_HOME", installation.home())
                 .withVariable("SPARK_SCALA_VERSION", "2.13")
                 .withVariable("SPARK_LOCAL_DIRS", jvm.temporaryFolder())
-                .withVariable("SPARK_WORKER_DIR", membership.jobs())
+                .withVariable("SPARK_WORKER_DIR", monitor.jobs())
                 .withVariable("SPARK_WORKER_PORT", port(Port.WORKER))
                 .withVariable("SPARK_WORKER_WEBUI_PORT", port(Port.WORKER_WEB))
                 .withVariable("SPARK_WORKER_CORES", size.cores())
@@ -92,16 +101,19 @@ public final class WorkerDaemons {
     }
 
     private Process startDataNode() throws IOException {
-        Jvm jvm = jvms.hdfs(DATA_NODE)
+        DaemonJvm jvm = jvms.hdfs(DATA_NODE)
                 .withOptions("-XX:MaxRAMPercentage=10")
-                .withProperty(OwnAddressSockets.HOST_PROPERTY, node.host());
+                .withProperty(BoundSocketFactory.HOST_PROPERTY, node.host());
         if (node.isOnLoopback()) {
             jvm.withProperty("jdk.net.hosts.file", writeOwnLocalhost());
         }
         return jvm.start("org.apache.hadoop.hdfs.server.datanode.DataNode");
     }
 
-    /** A data node insists on one port of "localhost". Nodes that share a machine each get a localhost of their own. */
+    /**
+     * Writes a hosts file that gives this node its own "localhost", because a data node always
+     * binds a port there and nodes may share a machine.
+     */
     private Path writeOwnLocalhost() throws IOException {
         StringBuilder hosts = new StringBuilder();
         hosts.append(

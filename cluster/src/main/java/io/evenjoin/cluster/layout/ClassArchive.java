@@ -16,21 +16,26 @@ import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 
 /**
- * The libraries' classes that a join loads, parsed and verified once instead of by every client and executor. An archive
- * fits only the JVM and the very files that it was made from, so each installation makes its own. It affects speed only.
+ * A class data sharing (CDS) archive of the library classes that a join loads, so that drivers and
+ * executors start sooner. An archive is valid only for the JVM and the jars that it was made from,
+ * so each installation makes its own.
  */
 public record ClassArchive(Installation installation) {
     public List<String> options() {
         return Files.exists(file()) ? List.of("-XX:SharedArchiveFile=" + file(), "-Xlog:cds=off") : List.of();
     }
 
-    /** Makes the archive unless it fits already. Of several processes, one does so and the others wait. */
+    /**
+     * Creates the archive unless a valid one exists. Of several processes, one does so and the
+     * others wait.
+     */
     public void ensure(Consumer<String> tell) throws InterruptedException {
         try (FileChannel lock = FileChannel.open(sibling(".lock"), CREATE, WRITE);
-                InputStream packed = new GZIPInputStream(Files.newInputStream(installation.conf("classes.txt.gz")))) {
-            byte[] names = packed.readAllBytes();
+                InputStream classList =
+                        new GZIPInputStream(Files.newInputStream(installation.conf("classes.txt.gz")))) {
+            byte[] names = classList.readAllBytes();
             lock.lock();
-            if (!fits(names)) {
+            if (!isValid(names)) {
                 tell.accept("Archiving classes, once for this installation, so that jobs start sooner.");
                 create(names);
             }
@@ -39,7 +44,7 @@ public record ClassArchive(Installation installation) {
         }
     }
 
-    private boolean fits(byte[] names) throws IOException, InterruptedException {
+    private boolean isValid(byte[] names) throws IOException, InterruptedException {
         return Files.exists(file())
                 && Files.exists(list())
                 && Arrays.equals(Files.readAllBytes(list()), names)
@@ -54,7 +59,7 @@ public record ClassArchive(Installation installation) {
             if (!java("-Xshare:dump", "-XX:SharedClassListFile=" + list(), "-XX:SharedArchiveFile=" + staged)) {
                 throw new IOException("this JVM could not write one");
             }
-            SafeFiles.publish(staged, file());
+            AtomicFiles.publish(staged, file());
         } finally {
             Files.deleteIfExists(staged);
         }

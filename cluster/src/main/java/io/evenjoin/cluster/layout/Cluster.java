@@ -11,7 +11,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** What all nodes of a cluster agree on. {@code secretFile} is null in a cluster on loopback that needs no secret. */
+/**
+ * The configuration that all nodes of a cluster share.
+ *
+ * @param copies the HDFS replication factor
+ * @param secretFile null in a cluster on loopback, which needs no secret
+ */
 public record Cluster(List<String> coordinators, int firstPort, int copies, String secretFile) {
     public static final int DEFAULT_FIRST_PORT = 7000;
     public static final int DEFAULT_COPIES = 3;
@@ -39,7 +44,7 @@ public record Cluster(List<String> coordinators, int firstPort, int copies, Stri
         return coordinators.size() > 1;
     }
 
-    /** The copies without which no file can be written. */
+    /** The fewest replicas with which a file can be written. */
     public int minCopies() {
         return Math.min(2, copies);
     }

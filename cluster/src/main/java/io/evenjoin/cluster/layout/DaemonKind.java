@@ -13,8 +13,9 @@ public enum DaemonKind {
     WORKER(Port.WORKER_WEB),
     DATA_NODE(Port.DATA_NODE_CALLS);
 
-    static final List<DaemonKind> OF_ONLY_COORDINATOR = List.of(MASTER, NAME_NODE);
-    static final List<DaemonKind> OF_ONE_OF_THREE = List.of(MASTER, NAME_NODE, ZOOKEEPER, JOURNAL_NODE, FAILOVER);
+    static final List<DaemonKind> OF_SINGLE_COORDINATOR = List.of(MASTER, NAME_NODE);
+    static final List<DaemonKind> OF_REPLICATED_COORDINATOR =
+            List.of(MASTER, NAME_NODE, ZOOKEEPER, JOURNAL_NODE, FAILOVER);
     static final List<DaemonKind> OF_WORKER = List.of(WORKER, DATA_NODE);
 
     private final Port port;

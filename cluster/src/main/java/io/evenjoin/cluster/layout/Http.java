@@ -8,7 +8,7 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.util.Optional;
 
-/** Asks a daemon that may be dead, frozen or cut off, and so never waits long. */
+/** HTTP requests with short timeouts, to daemons that may be dead, frozen or unreachable. */
 public final class Http {
     private static final int TIMEOUT_MILLIS = 3000;
 
@@ -24,7 +24,7 @@ public final class Http {
 
     public static Optional<JsonNode> json(String address, String path) {
         try (InputStream answer = open(address, path)) {
-            return Optional.of(SafeFiles.JSON.readTree(answer));
+            return Optional.of(AtomicFiles.JSON.readTree(answer));
         } catch (IOException noAnswer) {
             return Optional.empty();
         }

@@ -30,7 +30,10 @@ public record Installation(Path home) {
         return home.resolve("conf").resolve(file);
     }
 
-    /** In the launcher's order, on which the {@link ClassArchive} depends: the libraries, then our own jars. */
+    /**
+     * The class path in the launcher's order, on which the {@link ClassArchive} depends: the
+     * libraries, then our own jars.
+     */
     public String jars() throws IOException {
         return libraries() + File.pathSeparator + jars(OWN_JAR);
     }
@@ -43,7 +46,10 @@ public record Installation(Path home) {
         return home.resolve("hdfs") + "/*";
     }
 
-    /** As URIs, which a default file system of HDFS does not change. Only a client talks to a catalog's database. */
+    /**
+     * Iceberg's jars, as URIs so that they are not looked up in HDFS. The SQLite driver is left
+     * out, because only the Spark driver connects to a catalog.
+     */
     public List<String> icebergJars() throws IOException {
         try (Stream<Path> jars = Files.list(home.resolve("iceberg"))) {
             return jars.filter(jar -> !jar.getFileName().toString().startsWith("sqlite-"))

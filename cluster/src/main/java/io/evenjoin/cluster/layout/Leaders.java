@@ -14,23 +14,28 @@ import org.apache.commons.lang3.concurrent.BasicThreadFactory;
 
 /** Finds the active master and name node, and what they know of the workers. */
 public record Leaders(Cluster cluster) {
-    private static final Executor ASKERS = Executors.newCachedThreadPool(
+    private static final Executor REQUEST_THREADS = Executors.newCachedThreadPool(
             BasicThreadFactory.builder().daemon(true).namingPattern("ask-%d").build());
 
-    /** @param heardMillis when the master last heard from it, by the master's clock */
-    public record Worker(String host, int memoryMebibytes, long heardMillis) {}
+    /** A worker, with the time of its last heartbeat by the master's clock. */
+    public record Worker(String host, int memoryMebibytes, long lastHeartbeatMillis) {}
 
     public record Job(String id, int cores) {}
 
-    /** @param lost the workers that it has given up within the last hour */
+    /**
+     * The active master's state. {@code lost} are the workers declared dead within the last hour.
+     */
     public record Master(String host, List<Worker> workers, List<Worker> lost, List<Job> jobs) {
-        /** Counts those too that were lost less than {@code recently} ago. */
-        public int workersOfLate(Duration recently) {
-            long nowMillis =
-                    workers.stream().mapToLong(Worker::heardMillis).max().orElse(Long.MAX_VALUE);
+        /** Counts the live workers and those that were lost less than {@code recently} ago. */
+        public int recentWorkers(Duration recently) {
+            long nowMillis = workers.stream()
+                    .mapToLong(Worker::lastHeartbeatMillis)
+                    .max()
+                    .orElse(Long.MAX_VALUE);
             return (int) Stream.concat(
                             workers.stream(),
-                            lost.stream().filter(worker -> nowMillis - worker.heardMillis() < recently.toMillis()))
+                            lost.stream()
+                                    .filter(worker -> nowMillis - worker.lastHeartbeatMillis() < recently.toMillis()))
                     .map(Worker::host)
                     .distinct()
                     .count();
@@ -85,14 +90,17 @@ public record Leaders(Cluster cluster) {
         return StreamSupport.stream(array.spliterator(), false);
     }
 
-    /** Asks all at once, so that a frozen coordinator does not delay the answer of the active one. */
-    private <T> Optional<T> firstOfCoordinators(Function<String, Optional<T>> question) {
+    /**
+     * Returns the first answer. All are asked at once, so that a frozen coordinator does not delay
+     * the active one's answer.
+     */
+    private <T> Optional<T> firstOfCoordinators(Function<String, Optional<T>> request) {
         CompletableFuture<Optional<T>> first = new CompletableFuture<>();
-        CompletableFuture<?>[] askers = cluster.coordinators().stream()
-                .map(host -> CompletableFuture.supplyAsync(() -> question.apply(host), ASKERS)
+        CompletableFuture<?>[] requests = cluster.coordinators().stream()
+                .map(host -> CompletableFuture.supplyAsync(() -> request.apply(host), REQUEST_THREADS)
                         .thenAccept(answer -> answer.ifPresent(found -> first.complete(answer))))
                 .toArray(CompletableFuture[]::new);
-        CompletableFuture.anyOf(first, CompletableFuture.allOf(askers)).join();
+        CompletableFuture.anyOf(first, CompletableFuture.allOf(requests)).join();
         return first.getNow(Optional.empty());
     }
 }

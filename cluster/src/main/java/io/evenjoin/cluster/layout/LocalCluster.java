@@ -45,15 +45,15 @@ public record LocalCluster(
     public static Optional<LocalCluster> in(Path folder) throws IOException {
         Path file = folder.resolve(FILE);
         return Files.exists(file)
-                ? Optional.of(SafeFiles.JSON.readValue(file.toFile(), LocalCluster.class))
+                ? Optional.of(AtomicFiles.JSON.readValue(file.toFile(), LocalCluster.class))
                 : Optional.empty();
     }
 
     public void saveIn(Path folder) throws IOException {
-        SafeFiles.writeJson(folder.resolve(FILE), this);
+        AtomicFiles.writeJson(folder.resolve(FILE), this);
     }
 
-    /** By the name of each node's folder, coordinators first. */
+    /** The nodes by the name of their folders, coordinators first. */
     public Map<String, Node> nodes() {
         Cluster cluster = cluster();
         Map<String, Node> nodes = new LinkedHashMap<>();

@@ -15,7 +15,8 @@ public record Node(Role role, String host, Cluster cluster) {
 
     public List<DaemonKind> daemons() {
         return switch (role) {
-            case COORDINATOR -> cluster.hasStandbys() ? DaemonKind.OF_ONE_OF_THREE : DaemonKind.OF_ONLY_COORDINATOR;
+            case COORDINATOR ->
+                cluster.hasStandbys() ? DaemonKind.OF_REPLICATED_COORDINATOR : DaemonKind.OF_SINGLE_COORDINATOR;
             case WORKER -> DaemonKind.OF_WORKER;
             case CLIENT -> List.of();
         };

@@ -16,9 +16,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** Where a node keeps what. Only {@code store} matters: the rest is written again at each start. */
+/**
+ * The layout of a node's folder. Only {@code store} is durable: the rest is written again at each
+ * start.
+ */
 public record NodeFolder(Path root) {
-    // Two bytes of node.pid are locked, so that a look at whether the node runs can never make its start fail.
+    // Two bytes of node.pid are locked. One excludes a second node, and the other is what {@link
+    // #process} probes, so that a probe can never make a start fail.
     private static final long CLAIMED_BYTE = 0;
     private static final long RUNNING_BYTE = 1;
 
@@ -57,7 +61,7 @@ public record NodeFolder(Path root) {
         return store().resolve(daemon.toString());
     }
 
-    /** Makes this process the folder's only user, until it closes the claim or ends. */
+    /** Locks the folder for this process, until it closes the result or exits. */
     public Closeable claim() throws IOException {
         Files.createDirectories(root);
         FileChannel pidFile = FileChannel.open(pidFile(), CREATE, WRITE);
@@ -68,14 +72,17 @@ public record NodeFolder(Path root) {
                     "A node already runs in " + root + ".",
                     "Stop it with `evenjoin cluster down --dir " + root + "`, or choose another --dir.");
         }
-        // In place and at a fixed width, which works on a full disk too.
+        // The pid is written in place and at a fixed width, which works on a full disk too.
         pidFile.write(ByteBuffer.wrap(
                 "%-12d\n".formatted(ProcessHandle.current().pid()).getBytes(US_ASCII)));
         pidFile.lock(RUNNING_BYTE, 1, false);
         return pidFile;
     }
 
-    /** The process that has claimed the folder. The lock tells it from a stranger that got a dead node's pid. */
+    /**
+     * The process that has locked the folder. The lock tells it from an unrelated process that
+     * reuses a dead node's pid.
+     */
     public Optional<ProcessHandle> process() throws IOException {
         try (FileChannel pidFile = FileChannel.open(pidFile(), READ)) {
             return pidFile.tryLock(RUNNING_BYTE, 1, true) != null

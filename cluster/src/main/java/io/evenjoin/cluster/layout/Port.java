@@ -2,7 +2,10 @@ package io.evenjoin.cluster.layout;
 
 import java.time.Instant;
 
-/** Every port of a cluster, in order from its first. Nodes differ by address, so all use the same ports. */
+/**
+ * The ports of a cluster, as offsets from its first port. Nodes differ by address, so all use the
+ * same ports.
+ */
 public enum Port {
     MASTER,
     MASTER_WEB,
@@ -22,7 +25,10 @@ public enum Port {
     DATA_NODE_WEB,
     DATA_NODE_LOCAL_WEB;
 
-    /** Executors and clients, of which a machine may have several, take the first free ports from this offset on. */
+    /**
+     * Executors and drivers, of which a machine may have several, take the first free ports from
+     * this offset on.
+     */
     static final int FIRST_SHARED = 20;
 
     static final int COUNT = 200;

@@ -23,7 +23,10 @@ public record WorkerSize(int cores, long heapMebibytes) {
         }
     }
 
-    /** Leaves room for the daemons, the executor's memory outside its heap, and a page cache for the shuffle. */
+    /**
+     * The default size. It leaves memory for the daemons, the executor's off-heap use, and a page
+     * cache for the shuffle.
+     */
     public static WorkerSize ofThisMachine() {
         long mebibytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
@@ -31,7 +34,7 @@ public record WorkerSize(int cores, long heapMebibytes) {
                 ((mebibytes - DAEMONS_MEBIBYTES) * HEAP_SHARE)));
     }
 
-    /** Takes the options {@code --cores} and {@code --memory}, each of which may be null. */
+    /** Applies the options {@code --cores} and {@code --memory}, each of which may be null. */
     public WorkerSize overriddenBy(Integer coresOption, String memoryOption) {
         try {
             return new WorkerSize(

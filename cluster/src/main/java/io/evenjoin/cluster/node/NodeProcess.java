@@ -6,14 +6,14 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import io.evenjoin.cluster.daemon.CoordinatorDaemons;
 import io.evenjoin.cluster.daemon.WorkerDaemons;
+import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.ClassArchive;
 import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.cluster.layout.Node;
 import io.evenjoin.cluster.layout.NodeFolder;
-import io.evenjoin.cluster.layout.SafeFiles;
 import io.evenjoin.cluster.layout.WorkerSize;
 import io.evenjoin.cluster.store.CatchUp;
-import io.evenjoin.cluster.store.Store;
+import io.evenjoin.cluster.store.MetadataStore;
 import io.evenjoin.cluster.store.StoreServer;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.Closeable;
@@ -25,7 +25,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The one long-running process of a machine. It locks the node's folder, and keeps the node's daemons running.
+ * The one long-running process of a machine. It locks the node's folder and supervises the node's
+ * daemons.
  *
  * @param tell receives every line of the node's log
  */
@@ -38,7 +39,7 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
     public void runCoordinator(String lost) throws IOException, InterruptedException {
         List<String> peers = peers(lost);
         try (Closeable claim = folder.claim()) {
-            Store store = new Store(folder);
+            MetadataStore store = new MetadataStore(folder);
             store.checkUsableBy(node.cluster());
             prepare();
             store.setAsideTornCheckpoints(this::log);
@@ -46,7 +47,7 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
                 StoreServer.start(node, folder);
                 new CatchUp(node, folder, peers).await(this::log);
             }
-            new Keeper(this::log).run(new CoordinatorDaemons(node, folder).configure());
+            new DaemonSupervisor(this::log).run(new CoordinatorDaemons(node, folder).configure());
         }
     }
 
@@ -54,8 +55,8 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
     public void runWorker(WorkerSize size) throws IOException, InterruptedException {
         try (Closeable claim = folder.claim()) {
             prepare();
-            HungDisk.watchFor(folder, this::log);
-            new Keeper(this::log).run(new WorkerDaemons(node, folder, size).configure());
+            HungDiskMonitor.start(folder, this::log);
+            new DaemonSupervisor(this::log).run(new WorkerDaemons(node, folder, size).configure());
         }
     }
 
@@ -70,8 +71,8 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
     }
 
     private void prepare() throws IOException, InterruptedException {
-        OwnPorts.awaitFree(node);
-        SafeFiles.writeJson(folder.description(), node);
+        PortCheck.awaitFree(node);
+        AtomicFiles.writeJson(folder.description(), node);
         Files.createDirectories(folder.logs());
         new ClassArchive(Installation.current()).ensure(this::log);
     }

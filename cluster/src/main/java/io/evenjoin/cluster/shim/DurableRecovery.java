@@ -1,6 +1,6 @@
 package io.evenjoin.cluster.shim;
 
-import io.evenjoin.cluster.layout.SafeFiles;
+import io.evenjoin.cluster.layout.AtomicFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,8 +24,9 @@ import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.ClassTag;
 
 /**
- * Lets the only master remember its jobs and workers across a power loss. Spark's own two ways do not force what they
- * write, and a master that has forgotten a running job kills its executors and never starts others.
+ * A recovery mode with which a single master remembers its applications and workers across a power
+ * loss. Spark's FILESYSTEM and ROCKSDB modes do not fsync, and a master that has forgotten a
+ * running application kills its executors and never starts others.
  */
 public final class DurableRecovery extends StandaloneRecoveryModeFactory {
     private static final String SUFFIX = ".bin";
@@ -46,10 +47,10 @@ public final class DurableRecovery extends StandaloneRecoveryModeFactory {
 
     @Override
     public PersistenceEngine createPersistenceEngine() {
-        return new ForcedFiles();
+        return new SyncedFiles();
     }
 
-    private final class ForcedFiles extends PersistenceEngine {
+    private final class SyncedFiles extends PersistenceEngine {
         @Override
         public void persist(String name, Object value) {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -59,7 +60,7 @@ public final class DurableRecovery extends StandaloneRecoveryModeFactory {
                     .writeObject(value, ClassTag.Any())
                     .close();
             try {
-                SafeFiles.write(folder.resolve(name + SUFFIX), bytes.toByteArray());
+                AtomicFiles.write(folder.resolve(name + SUFFIX), bytes.toByteArray());
             } catch (IOException failure) {
                 LoggerFactory.getLogger(DurableRecovery.class).warn("A restart will forget {}", name, failure);
             }
@@ -70,7 +71,7 @@ public final class DurableRecovery extends StandaloneRecoveryModeFactory {
             FileUtils.deleteQuietly(folder.resolve(name + SUFFIX).toFile());
         }
 
-        /** In the order of their names, which for jobs is the order in which they came. */
+        /** Reads in order of file name, which for applications is the order of submission. */
         @Override
         public <T> Seq<T> read(String prefix, ClassTag<T> type) {
             List<T> values = new ArrayList<>();

@@ -14,11 +14,12 @@ import org.apache.spark.rpc.RpcEnv;
 import scala.reflect.ClassTag;
 
 /**
- * Spark's master, which also takes the workers from a silent client when other jobs wait. Spark's own notices only a
- * client whose connection closes, and keeps starting executors for one that is frozen or has lost power.
+ * Spark's standalone master, extended to remove an application whose driver does not answer while
+ * other applications wait. Spark notices only a closed connection, and keeps starting executors for
+ * a driver that is frozen or has lost power.
  */
 public final class EvictingMaster {
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
     private final RpcEnv rpc;
@@ -30,7 +31,7 @@ public final class EvictingMaster {
         this.master = rpc.setupEndpointRef(rpc.address(), Master.ENDPOINT_NAME());
     }
 
-    /** Takes the host, the port and the web page's port. */
+    /** The arguments are the host, the port and the web UI's port. */
     public static void main(String[] args) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             failure.printStackTrace(System.err);
@@ -56,7 +57,7 @@ public final class EvictingMaster {
             }
             long now = System.nanoTime();
             answers.put(job.id(), answers(job) ? now : lastAnswerNanos.getOrDefault(job.id(), now));
-            if (System.nanoTime() - answers.get(job.id()) > PATIENCE.toNanos()) {
+            if (System.nanoTime() - answers.get(job.id()) > TIMEOUT.toNanos()) {
                 master.send(new UnregisterApplication(job.id()));
             }
         }
@@ -67,7 +68,7 @@ public final class EvictingMaster {
         try {
             rpc.setupEndpointRef(job.driver().address(), job.driver().name());
             return true;
-        } catch (Exception silence) { // Scala throws checked exceptions without declaring them.
+        } catch (Exception noAnswer) { // Scala throws checked exceptions without declaring them.
             return false;
         }
     }

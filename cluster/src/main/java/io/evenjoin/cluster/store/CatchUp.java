@@ -1,10 +1,10 @@
 package io.evenjoin.cluster.store;
 
+import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.Http;
 import io.evenjoin.cluster.layout.Node;
 import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Port;
-import io.evenjoin.cluster.layout.SafeFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.LinkedHashMap;
@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Brings a coordinator's store up to date before any of its daemons may vote. A change is saved once two of three have
- * it, which holds only while no disk forgets:
+ * Brings a coordinator's metadata up to date before any of its daemons may vote. A change is
+ * committed once two of three coordinators have it, which is safe only while no disk loses data:
  *
  * <pre>
  *                                     A        B        C
@@ -24,10 +24,10 @@ import java.util.function.Consumer;
  *   B is away: A and C agree that     -      (away)     -      x never was
  * </pre>
  *
- * A cannot know that its disk is old, nor which of the others has x. So every start waits for both others, and takes
- * from them each part's copy that is furthest on, all sealed files, and the highest promise. That is at least what A
- * ever confirmed. The others go on meanwhile, which does no harm: what they send is only ever further on than what
- * they listed.
+ * <p>A cannot know that its disk is old, nor which of the others has x. So every start waits for
+ * both others, and takes the most recent replica of each directory, all sealed files, and the
+ * highest promised epoch. That covers all that A ever acknowledged. The others keep running
+ * meanwhile, which is harmless: what they send can only be more recent than what they listed.
  */
 public final class CatchUp {
     private static final long RETRY_MILLIS = 500;
@@ -36,7 +36,7 @@ public final class CatchUp {
     private final NodeFolder folder;
     private final List<String> peers;
 
-    /** {@code peers} are the other coordinators, but for one that the operator has declared lost. */
+    /** {@code peers} are the other coordinators, except one that the operator has declared lost. */
     public CatchUp(Node node, NodeFolder folder, List<String> peers) {
         this.node = node;
         this.folder = folder;
@@ -44,67 +44,67 @@ public final class CatchUp {
     }
 
     public void await(Consumer<String> log) throws InterruptedException {
-        Optional<String> told = Optional.empty();
-        for (Optional<String> obstacle = attempt(); obstacle.isPresent(); obstacle = attempt()) {
-            if (!obstacle.equals(told)) {
-                log.accept("Not catching up yet: " + obstacle.get());
-                told = obstacle;
+        Optional<String> logged = Optional.empty();
+        for (Optional<String> blocker = attempt(); blocker.isPresent(); blocker = attempt()) {
+            if (!blocker.equals(logged)) {
+                log.accept("Not catching up yet: " + blocker.get());
+                logged = blocker;
             }
             Thread.sleep(RETRY_MILLIS);
         }
         log.accept("Caught up with " + String.join(" and ", peers) + ".");
     }
 
-    /** Catches up, or says what is in the way. */
+    /** Tries once to catch up, and returns the reason if it cannot. */
     Optional<String> attempt() {
         try {
-            for (Part part : Part.values()) {
-                Merge.undoIfUnfinished(part.in(folder));
+            for (StoreDirectory directory : StoreDirectory.values()) {
+                DirectorySync.undoIfUnfinished(directory.in(folder));
             }
-            Map<String, Inventory> inventories = inventories();
-            Optional<String> obstacle = obstacle(inventories);
-            if (obstacle.isEmpty()) {
-                for (Part part : Part.values()) {
-                    Map<String, Listing> listings = new LinkedHashMap<>();
-                    inventories.forEach((host, inventory) ->
-                            listings.put(host, inventory.parts().get(part)));
-                    new Merge(node, folder, part, listings).apply();
+            Map<String, StoreState> states = states();
+            Optional<String> blocker = blocker(states);
+            if (blocker.isEmpty()) {
+                for (StoreDirectory directory : StoreDirectory.values()) {
+                    Map<String, DirectoryState> listings = new LinkedHashMap<>();
+                    states.forEach(
+                            (host, state) -> listings.put(host, state.parts().get(directory)));
+                    new DirectorySync(node, folder, directory, listings).apply();
                 }
             }
-            return obstacle;
+            return blocker;
         } catch (IOException failure) {
             return Optional.of(failure.getMessage());
         }
     }
 
-    /** Our own comes first, so that it wins a tie. */
-    private Map<String, Inventory> inventories() throws IOException {
-        Map<String, Inventory> inventories = new LinkedHashMap<>();
-        inventories.put(node.host(), Inventory.of(folder));
+    /** Each coordinator's state by host. Our own comes first, so that it wins a tie. */
+    private Map<String, StoreState> states() throws IOException {
+        Map<String, StoreState> states = new LinkedHashMap<>();
+        states.put(node.host(), StoreState.of(folder));
         for (String peer : peers) {
             try (InputStream json =
                     Http.open(node.cluster().address(peer, Port.CATCH_UP), StoreServer.INVENTORY_PATH)) {
-                inventories.put(peer, SafeFiles.JSON.readValue(json, Inventory.class));
-            } catch (IOException silence) {
+                states.put(peer, AtomicFiles.JSON.readValue(json, StoreState.class));
+            } catch (IOException noAnswer) {
                 throw new IOException(
                         peer + " does not answer. If it is lost for good, start its replacement, or start this"
                                 + " coordinator with --lost " + peer + ".",
-                        silence);
+                        noAnswer);
             }
         }
-        return inventories;
+        return states;
     }
 
-    private static Optional<String> obstacle(Map<String, Inventory> inventories) {
-        List<Inventory> stores =
-                inventories.values().stream().filter(Inventory::holdsStore).toList();
+    private static Optional<String> blocker(Map<String, StoreState> states) {
+        List<StoreState> stores =
+                states.values().stream().filter(StoreState::holdsStore).toList();
         if (stores.isEmpty()) {
             return Optional.of("no coordinator holds a store. If the cluster is new, run `evenjoin node init` on one.");
         }
-        if (stores.stream().map(Inventory::identity).distinct().count() > 1) {
+        if (stores.stream().map(StoreState::identity).distinct().count() > 1) {
             return Optional.of("the coordinators hold different clusters' stores. Empty the folder of the wrong one.");
         }
-        if (inventories.size() - stores.size() > 1 && stores.get(0).wasUsed()) {
+        if (states.size() - stores.size() > 1 && stores.get(0).wasUsed()) {
             return Optional.of("two disks are empty, and the third may lack the last changes. To go on from it anyway,"
                     + " copy its store folder to one of them.");
         }

@@ -2,10 +2,10 @@ package io.evenjoin.cluster.store;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.Node;
 import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Port;
-import io.evenjoin.cluster.layout.SafeFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
@@ -13,7 +13,10 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
 import org.apache.commons.io.function.IOConsumer;
 
-/** Lets the other coordinators read this one's store, also while its own daemons still wait to start. */
+/**
+ * Serves this coordinator's store to the others over HTTP, also while its own daemons still wait to
+ * start.
+ */
 public final class StoreServer {
     static final String INVENTORY_PATH = "/inventory";
 
@@ -23,12 +26,12 @@ public final class StoreServer {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(node.host(), node.cluster().port(Port.CATCH_UP)), 0);
         server.createContext(INVENTORY_PATH, exchange -> {
-            byte[] json = SafeFiles.JSON.writeValueAsBytes(Inventory.of(folder));
+            byte[] json = AtomicFiles.JSON.writeValueAsBytes(StoreState.of(folder));
             send(exchange, body -> body.write(json));
         });
-        for (Part part : Part.values()) {
-            server.createContext(path(part), exchange -> {
-                try (Snapshot snapshot = Snapshot.of(part, part.in(folder))) {
+        for (StoreDirectory directory : StoreDirectory.values()) {
+            server.createContext(path(directory), exchange -> {
+                try (DirectorySnapshot snapshot = DirectorySnapshot.of(directory, directory.in(folder))) {
                     send(exchange, snapshot::zipTo);
                 }
             });
@@ -38,12 +41,15 @@ public final class StoreServer {
         return server;
     }
 
-    /** Answers with a {@link Snapshot}, as a zip file. */
-    static String path(Part part) {
-        return "/" + part;
+    /** The URL path that serves a {@link DirectorySnapshot} as a zip file. */
+    static String path(StoreDirectory directory) {
+        return "/" + directory;
     }
 
-    /** In chunks, and with the last one only after success, so that a body that was cut short is never taken as whole. */
+    /**
+     * Sends a chunked response, whose last chunk follows only on success, so that a truncated body
+     * is never taken as complete.
+     */
     private static void send(HttpExchange exchange, IOConsumer<OutputStream> body) throws IOException {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, 0);
         body.accept(exchange.getResponseBody());

@@ -2,6 +2,7 @@ package io.evenjoin.cluster.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpServer;
 import io.evenjoin.cluster.layout.Cluster;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Coordinator A catches up from B and C, whose stores are made by hand. */
@@ -96,7 +98,7 @@ class CatchUpTest {
     }
 
     @Test
-    void keepsItsOwnCopyIfThatIsFurthestOnButTakesTheHighestPromise() throws IOException {
+    void keepsItsOwnReplicaIfMostRecentButTakesTheHighestPromise() throws IOException {
         a.promised(1).writing(1, 1, "wx");
         b.promised(5).writing(1, 1, "w");
         c.promised(1).writing(1, 1, "w");
@@ -112,8 +114,8 @@ class CatchUpTest {
         c.promised(1).holding(finished(5, 9), "second").writing(10, 1, "z").checkpointed(0);
 
         assertThat(catchUpFrom(b, c)).isEmpty();
-        assertThat(Part.JOURNAL.list(a.folder()).files()).contains(finished(1, 4), finished(5, 9), open(10));
-        assertThat(Part.NAMES.list(a.folder()).files()).containsExactly(checkpoint(4));
+        assertThat(StoreDirectory.JOURNAL.list(a.folder()).files()).contains(finished(1, 4), finished(5, 9), open(10));
+        assertThat(StoreDirectory.NAMES.list(a.folder()).files()).containsExactly(checkpoint(4));
     }
 
     @Test
@@ -121,13 +123,13 @@ class CatchUpTest {
         a.promised(1).writing(1, 1, "w").holding(finished(1, 4), "wxyz").writing(5, 1, "z");
         b.promised(1).writing(1, 1, "w").writing(5, 1, "z");
         assertThat(catchUpFrom(b)).isEmpty();
-        assertThat(Part.JOURNAL.list(a.folder()).files())
+        assertThat(StoreDirectory.JOURNAL.list(a.folder()).files())
                 .contains(finished(1, 4), open(5))
                 .doesNotContain(open(1));
 
         b.writing(5, 1, "zz");
         assertThat(attempt(b)).isEmpty();
-        assertThat(Part.JOURNAL.list(a.folder()).files())
+        assertThat(StoreDirectory.JOURNAL.list(a.folder()).files())
                 .contains(finished(1, 4), open(5))
                 .doesNotContain(open(1));
     }
@@ -146,7 +148,7 @@ class CatchUpTest {
             while (!done.get()) {
                 long finished = segment.getAndIncrement();
                 b.rolled(finished);
-                Files.delete(Part.JOURNAL.in(b.folder()).resolve(finished(finished - kept, finished - kept)));
+                Files.delete(StoreDirectory.JOURNAL.in(b.folder()).resolve(finished(finished - kept, finished - kept)));
                 Thread.sleep(ROLL_MILLIS);
             }
             return null;
@@ -159,7 +161,7 @@ class CatchUpTest {
             journal.get();
         }
 
-        long last = Part.JOURNAL.list(a.folder()).progress()[0];
+        long last = StoreDirectory.JOURNAL.list(a.folder()).progress()[0];
         assertThat(last).isGreaterThan(kept);
         for (long first = segment.get() - kept; first < last; first++) {
             assertThat(a.journal(finished(first, first))).startsWith(first + "\u00ff");
@@ -170,7 +172,8 @@ class CatchUpTest {
     void aSnapshotOutlastsTheRenamingOfItsFiles() throws IOException {
         b.promised(1).writing(1, 1, "w");
         ByteArrayOutputStream zip = new ByteArrayOutputStream();
-        try (Snapshot snapshot = Snapshot.of(Part.JOURNAL, Part.JOURNAL.in(b.folder()))) {
+        try (DirectorySnapshot snapshot =
+                DirectorySnapshot.of(StoreDirectory.JOURNAL, StoreDirectory.JOURNAL.in(b.folder()))) {
             b.rolled(1);
             snapshot.zipTo(zip);
         }
@@ -178,11 +181,24 @@ class CatchUpTest {
         assertThat(zip.toString(ISO_8859_1)).contains(open(1)).doesNotContain(open(2));
     }
 
+    /** A dangling link is listed but cannot be opened, like a file that was just renamed. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSnapshotOfFilesThatNeverSettleFails() throws IOException {
+        b.promised(1);
+        Path journal = StoreDirectory.JOURNAL.in(b.folder());
+        Files.createSymbolicLink(journal.resolve(open(1)), journal.resolve("missing"));
+
+        assertThatIOException()
+                .isThrownBy(() -> DirectorySnapshot.of(StoreDirectory.JOURNAL, journal))
+                .withMessageContaining("keep changing");
+    }
+
     @Test
     void aReplacementThatWasCutShortIsUndone() throws IOException {
         a.promised(1).writing(1, 1, "wx");
         b.promised(1).writing(1, 1, "w");
-        Path journal = Part.JOURNAL.in(a.folder());
+        Path journal = StoreDirectory.JOURNAL.in(a.folder());
         Files.move(journal, journal.resolveSibling("replaced"));
 
         assertThat(catchUpFrom(b)).isEmpty();
@@ -196,7 +212,7 @@ class CatchUpTest {
 
         b.promised(0).checkpointed(0);
         assertThat(attempt(b, c)).isEmpty();
-        assertThat(Part.NAMES.list(a.folder()).files()).containsExactly(checkpoint(0));
+        assertThat(StoreDirectory.NAMES.list(a.folder()).files()).containsExactly(checkpoint(0));
     }
 
     @Test
@@ -262,22 +278,22 @@ class CatchUpTest {
 
         /** Finishes a segment of one change, and opens the next. */
         void rolled(long first) throws IOException {
-            Path journal = Part.JOURNAL.in(folder);
+            Path journal = StoreDirectory.JOURNAL.in(folder);
             Files.move(journal.resolve(open(first)), journal.resolve(finished(first, first)));
             Path next = Files.writeString(journal.resolve("next"), first + 1 + FILLER, ISO_8859_1);
             Files.move(next, journal.resolve(open(first + 1)));
         }
 
         Coordinator holding(String file, String content) throws IOException {
-            return write(Part.JOURNAL.in(folder).resolve(file), content);
+            return write(StoreDirectory.JOURNAL.in(folder).resolve(file), content);
         }
 
         Coordinator checkpointed(long last) throws IOException {
-            return write(Part.NAMES.in(folder).resolve(checkpoint(last)), "names");
+            return write(StoreDirectory.NAMES.in(folder).resolve(checkpoint(last)), "names");
         }
 
         String journal(String file) throws IOException {
-            return Files.readString(Part.JOURNAL.in(folder).resolve(file), ISO_8859_1);
+            return Files.readString(StoreDirectory.JOURNAL.in(folder).resolve(file), ISO_8859_1);
         }
 
         private Coordinator write(Path file, String content) throws IOException {

@@ -14,14 +14,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class StoreTest {
-    private Store store;
+class MetadataStoreTest {
+    private MetadataStore store;
     private Path names;
 
     @BeforeEach
     void layOut(@TempDir Path root) throws IOException {
-        store = new Store(new NodeFolder(root));
-        names = Files.createDirectories(Part.NAMES.in(store.folder()));
+        store = new MetadataStore(new NodeFolder(root));
+        names = Files.createDirectories(StoreDirectory.NAMES.in(store.folder()));
         Files.writeString(names.resolve("VERSION"), "clusterID=one");
     }
 

@@ -13,21 +13,31 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps a Spark worker running only while it is of use, so that otherwise it starts anew. After a long silence or a
- * change of master, a worker can be forgotten without ever being told, and would send heartbeats in vain for ever. And
- * one that cannot make a folder for an executor is asked again by the master, hundreds of times a second.
+ * Kills a Spark worker that cannot be used, so that the supervisor restarts it. There are two
+ * cases. After a long outage or a failover, the master can forget a worker without telling it, and
+ * the worker would send heartbeats for ever. And a worker that cannot create an executor's folder
+ * is asked again by the master hundreds of times a second.
  *
- * @param jobs the folder of its executors' folders
+ * @param jobs the worker's work directory, which holds its executors' folders
  */
-record Membership(Node node, Path jobs) {
+record WorkerMonitor(Node node, Path jobs) {
     private static final long POLL_MILLIS = 500;
     private static final Duration MIN_INTERVAL = Duration.ofSeconds(10);
-    /** All workers together ask the master at most five times a second. */
+    /**
+     * Scales the polling interval, so that all workers together ask the master at most five times a
+     * second.
+     */
     private static final Duration INTERVAL_FOR_EACH_WORKER = Duration.ofMillis(200);
-    /** More time than a worker needs to start, or to register again by itself. */
+    /**
+     * How many polls in a row may miss the worker: more than it needs to start, or to register
+     * again by itself.
+     */
     private static final int MAX_ABSENCES = 4;
 
-    /** A worker that finds no active master would try again only after up to 15 s. */
+    /**
+     * Waits for an active master, because a worker that finds none would retry only after up to 15
+     * s.
+     */
     void awaitStart() throws IOException, InterruptedException {
         makeFolder();
         while (new Leaders(node.cluster()).master().isEmpty()) {
@@ -43,7 +53,7 @@ record Membership(Node node, Path jobs) {
                 && canHaveExecutor(worker)) {
             Optional<Master> master = new Leaders(node.cluster()).master();
             absences = master.isPresent() && !master.get().lists(node.host()) ? absences + 1 : 0;
-            if (absences > 0 && followsAnotherThan(master.get())) {
+            if (absences > 0 && isRegisteredElsewhere(master.get())) {
                 break;
             }
             int workers = master.map(active -> active.workers().size()).orElse(0);
@@ -55,12 +65,15 @@ record Membership(Node node, Path jobs) {
         }
     }
 
-    /** Such a worker calls only its old master again, and the new one calls only the workers that it has inherited. */
-    private boolean followsAnotherThan(Master active) {
+    /**
+     * Whether the worker is registered with a former master. It would retry only that one, and the
+     * new master contacts only the workers that it has recovered.
+     */
+    private boolean isRegisteredElsewhere(Master active) {
         String url = "spark://" + node.cluster().address(active.host(), Port.MASTER);
         return Http.json(node.address(Port.WORKER_WEB), "/json/")
                 .map(worker -> worker.path("masterurl").asText())
-                .filter(followed -> !followed.isEmpty() && !followed.equals(url))
+                .filter(registeredWith -> !registeredWith.isEmpty() && !registeredWith.equals(url))
                 .isPresent();
     }
 

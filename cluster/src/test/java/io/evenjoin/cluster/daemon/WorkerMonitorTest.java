@@ -19,11 +19,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
-class MembershipTest {
-    /** The first look comes after 10 s, and the fourth after 40. */
+class WorkerMonitorTest {
+    /** The first poll comes after 10 s, and the fourth after 40. */
     @Test
     @Timeout(30)
-    void aWorkerThatWaitsForADeposedMasterIsEndedAtTheFirstLook(@TempDir Path jobs) throws Exception {
+    void aWorkerRegisteredWithAFormerMasterIsKilledAtTheFirstPoll(@TempDir Path jobs) throws Exception {
         HttpServer master = serve("127.0.0.1", 0, "{\"status\": \"ALIVE\", \"workers\": []}");
         int firstPort = master.getAddress().getPort() - Port.MASTER_WEB.ordinal();
         Cluster cluster = new Cluster(List.of("127.0.0.1"), firstPort, 3, null);
@@ -31,7 +31,7 @@ class MembershipTest {
                 serve("127.0.7.7", cluster.port(Port.WORKER_WEB), "{\"masterurl\": \"spark://deposed:7000\"}");
         Process worker = new ProcessBuilder("sleep", "60").start();
         try {
-            new Membership(new Node(Role.WORKER, "127.0.7.7", cluster), jobs).watch(worker);
+            new WorkerMonitor(new Node(Role.WORKER, "127.0.7.7", cluster), jobs).watch(worker);
 
             assertThat(worker.waitFor(5, TimeUnit.SECONDS)).isTrue();
         } finally {

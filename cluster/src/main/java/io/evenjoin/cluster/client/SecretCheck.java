@@ -1,8 +1,8 @@
 package io.evenjoin.cluster.client;
 
 import io.evenjoin.cluster.layout.Cluster;
+import io.evenjoin.cluster.layout.ClusterSettings;
 import io.evenjoin.cluster.layout.Port;
-import io.evenjoin.cluster.layout.Settings;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
@@ -16,9 +16,12 @@ import org.apache.spark.network.server.NoOpRpcHandler;
 import org.apache.spark.network.util.MapConfigProvider;
 import org.apache.spark.network.util.TransportConf;
 
-/** Tries our secret on the master. Spark itself takes a refusal for silence, and fails obscurely two minutes later. */
-record Handshake(Cluster cluster) implements SecretKeyHolder {
-    private static final String SPARKS_USER = "sparkSaslUser";
+/**
+ * Checks that the master accepts our secret. Spark treats a refused secret like a master that does
+ * not answer, and fails two minutes later with an unrelated message.
+ */
+record SecretCheck(Cluster cluster) implements SecretKeyHolder {
+    private static final String SASL_USER = "sparkSaslUser";
 
     void requireAcceptedBy(String master) throws InterruptedException {
         if (cluster.secretFile() != null && isRefusedBy(master)) {
@@ -31,7 +34,7 @@ record Handshake(Cluster cluster) implements SecretKeyHolder {
 
     @Override
     public String getSaslUser(String application) {
-        return SPARKS_USER;
+        return SASL_USER;
     }
 
     @Override
@@ -40,12 +43,12 @@ record Handshake(Cluster cluster) implements SecretKeyHolder {
     }
 
     private boolean isRefusedBy(String master) throws InterruptedException {
-        Map<String, String> settings = Settings.ofSpark(cluster);
+        Map<String, String> settings = ClusterSettings.ofSpark(cluster);
         settings.putAll(Map.of("spark.network.timeout", "3s", "spark.rpc.io.clientThreads", "1"));
         TransportConf conf = new TransportConf("rpc", new MapConfigProvider(settings));
         try (TransportContext context = new TransportContext(conf, new NoOpRpcHandler());
                 TransportClientFactory clients =
-                        context.createClientFactory(List.of(new AuthClientBootstrap(conf, SPARKS_USER, this)))) {
+                        context.createClientFactory(List.of(new AuthClientBootstrap(conf, SASL_USER, this)))) {
             clients.createUnmanagedClient(master, cluster.port(Port.MASTER)).close();
             return false;
         } catch (IOException | RuntimeException failure) {

@@ -19,9 +19,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 
-/** The three parts of a store that coordinators copy from each other, and how to tell which copy is furthest on. */
-enum Part {
-    /** The name node's checkpoints. All that came after one is in the journal. */
+/**
+ * The three directories of a store that coordinators copy from each other, and how to tell which
+ * replica is the most recent.
+ */
+enum StoreDirectory {
+    /** The name node's checkpoints (fsimage files). Later changes are in the journal. */
     NAMES("VERSION|seen_txid|fsimage_\\d+(\\.md5)?", "", null) {
         @Override
         Path in(NodeFolder folder) {
@@ -29,12 +32,15 @@ enum Part {
         }
 
         @Override
-        long[] progress(Path copy, List<String> files) {
+        long[] progress(Path replica, List<String> files) {
             return new long[] {highest(files, "fsimage_(\\d+)", 10)};
         }
     },
 
-    /** Ordered as the journal's own recovery orders its nodes: by the last segment's start, state, epoch and length. */
+    /**
+     * The journal node's edit log. Replicas are ordered as in HDFS's own recovery: by the last
+     * segment's start, state, epoch and length.
+     */
     JOURNAL(
             "VERSION|last-writer-epoch|paxos/\\d+|edits_(inprogress_|\\d+-)\\d+",
             "edits_\\d+-\\d+",
@@ -45,18 +51,22 @@ enum Part {
         }
 
         @Override
-        long[] progress(Path copy, List<String> files) throws IOException {
+        long[] progress(Path replica, List<String> files) throws IOException {
             long finished = highest(files, FINISHED_SEGMENT, 10);
             long open = highest(files, OPEN_SEGMENT, 10);
             if (open <= finished) {
                 return new long[] {finished, 1};
             }
             long epoch = Math.max(
-                    number(copy.resolve("last-writer-epoch")), recoveryEpoch(copy.resolve(RECOVERIES + "/" + open)));
-            return new long[] {open, 0, epoch, writtenBytes(copy.resolve(openSegment(open)))};
+                    number(replica.resolve("last-writer-epoch")),
+                    recoveryEpoch(replica.resolve(RECOVERIES + "/" + open)));
+            return new long[] {open, 0, epoch, writtenBytes(replica.resolve(openSegment(open)))};
         }
 
-        /** Only the very last segment can be open. A journal node cannot serve one that it has both open and finished. */
+        /**
+         * Only the last segment can be open. A journal node cannot serve a segment that it has both
+         * open and finished.
+         */
         @Override
         Predicate<String> supersededAmong(Collection<String> files) {
             long open = highest(files, OPEN_SEGMENT, 10);
@@ -65,7 +75,10 @@ enum Part {
         }
     },
 
-    /** Ordered as ZooKeeper's own election orders its servers: by epoch and last transaction. */
+    /**
+     * ZooKeeper's data. Replicas are ordered as in its leader election: by epoch and last
+     * transaction.
+     */
     ELECTIONS("currentEpoch|(log|snapshot)\\.\\p{XDigit}+", "", "acceptedEpoch") {
         @Override
         Path in(NodeFolder folder) {
@@ -73,10 +86,10 @@ enum Part {
         }
 
         @Override
-        long[] progress(Path copy, List<String> files) throws IOException {
-            try (FileTxnLog log = new FileTxnLog(copy.toFile())) {
+        long[] progress(Path replica, List<String> files) throws IOException {
+            try (FileTxnLog log = new FileTxnLog(replica.toFile())) {
                 long last = Math.max(log.getLastLoggedZxid(), highest(files, "snapshot\\.(\\p{XDigit}+)", 16));
-                return new long[] {number(copy.resolve("currentEpoch")), last};
+                return new long[] {number(replica.resolve("currentEpoch")), last};
             }
         }
     };
@@ -93,7 +106,7 @@ enum Part {
     private final Pattern sealed;
     private final String promiseFile;
 
-    Part(String copied, String sealed, String promiseFile) {
+    StoreDirectory(String copied, String sealed, String promiseFile) {
         this.copied = Pattern.compile(copied);
         this.sealed = Pattern.compile(sealed);
         this.promiseFile = promiseFile;
@@ -101,7 +114,7 @@ enum Part {
 
     abstract Path in(NodeFolder folder);
 
-    abstract long[] progress(Path copy, List<String> files) throws IOException;
+    abstract long[] progress(Path replica, List<String> files) throws IOException;
 
     Predicate<String> supersededAmong(Collection<String> files) {
         return file -> false;
@@ -111,47 +124,57 @@ enum Part {
         return copied.matcher(file).matches() || file.equals(promiseFile);
     }
 
-    /** A sealed file never changes, and is the same wherever it is. Even the copy that is furthest on may lack some. */
+    /**
+     * A sealed file never changes, and is the same in every replica. Even the most recent replica
+     * may lack some.
+     */
     boolean isSealed(String file) {
         return sealed.matcher(file).matches();
     }
 
-    /** Holds the epoch below which this voter has promised to obey no leader. */
+    /** The file that holds the epoch below which this voter has promised to accept no leader. */
     Optional<String> promiseFile() {
         return Optional.ofNullable(promiseFile);
     }
 
-    long promise(Path copy) throws IOException {
-        return promiseFile == null ? 0 : number(copy.resolve(promiseFile));
+    long promise(Path replica) throws IOException {
+        return promiseFile == null ? 0 : number(replica.resolve(promiseFile));
     }
 
-    /** Looks again if a file came or went meanwhile: one that is being renamed may show under neither name. */
-    Listing list(NodeFolder folder) throws IOException {
-        Path copy = in(folder);
-        while (Files.exists(copy)) {
-            List<String> files = files(copy);
-            try {
-                Listing listing = new Listing(files, progress(copy, files), promise(copy));
-                if (files.equals(files(copy))) {
-                    return listing;
-                }
-            } catch (IOException failure) {
-                if (files.equals(files(copy))) {
-                    throw failure;
-                }
+    /**
+     * Describes our replica. It retries if the files change meanwhile, because a file that is being
+     * renamed may be listed under neither name.
+     */
+    DirectoryState list(NodeFolder folder) throws IOException {
+        Path replica = in(folder);
+        return StableRead.retry(
+                replica, () -> Files.exists(replica) ? tryList(replica) : Optional.of(DirectoryState.EMPTY));
+    }
+
+    private Optional<DirectoryState> tryList(Path replica) throws IOException {
+        List<String> files = files(replica);
+        try {
+            DirectoryState state = new DirectoryState(files, progress(replica, files), promise(replica));
+            return files.equals(files(replica)) ? Optional.of(state) : Optional.empty();
+        } catch (IOException failure) {
+            if (files.equals(files(replica))) {
+                throw failure;
             }
+            return Optional.empty();
         }
-        return Listing.EMPTY;
     }
 
-    /** The promise comes last, so that one read in this order is no older than what was done under it. */
-    List<String> files(Path copy) throws IOException {
-        try (Stream<Path> top = Files.list(copy);
-                Stream<Path> below = Files.isDirectory(copy.resolve(RECOVERIES))
-                        ? Files.list(copy.resolve(RECOVERIES))
+    /**
+     * The files to copy. The promised epoch comes last, so that it is at least as recent as the
+     * files read before it.
+     */
+    List<String> files(Path replica) throws IOException {
+        try (Stream<Path> top = Files.list(replica);
+                Stream<Path> below = Files.isDirectory(replica.resolve(RECOVERIES))
+                        ? Files.list(replica.resolve(RECOVERIES))
                         : Stream.empty()) {
             return Stream.concat(top, below)
-                    .map(path -> copy.relativize(path).toString())
+                    .map(path -> replica.relativize(path).toString())
                     .filter(this::isCopied)
                     .sorted(Comparator.comparing((String file) -> file.equals(promiseFile))
                             .thenComparing(Comparator.naturalOrder()))
@@ -184,7 +207,7 @@ enum Part {
         return epoch.find() ? Long.parseLong(epoch.group(1)) : 0;
     }
 
-    /** An open segment is filled ahead of its writer, so its size says nothing. */
+    /** The length of an open segment without its preallocated filler. */
     private static long writtenBytes(Path segment) throws IOException {
         byte[] bytes = Files.readAllBytes(segment);
         int length = bytes.length;

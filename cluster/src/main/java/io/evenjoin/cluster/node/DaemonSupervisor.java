@@ -7,26 +7,27 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Keeps daemons running until this process ends. There is no orderly shutdown: each daemon has to survive a power loss
- * anyway, so it is always stopped as if by one, and that path is the one in daily use.
+ * Starts daemons, and restarts each one that exits, until this process ends. The design is
+ * crash-only: a daemon has to survive a power loss anyway, so it is always stopped by a kill, and
+ * recovery is exercised at every start.
  */
-final class Keeper {
+final class DaemonSupervisor {
     private static final Duration PAUSE_BEFORE_RESTART = Duration.ofSeconds(1);
 
     private final Consumer<String> log;
 
-    Keeper(Consumer<String> log) {
+    DaemonSupervisor(Consumer<String> log) {
         this.log = log;
     }
 
     void run(List<Daemon> daemons) throws InterruptedException {
-        Runtime.getRuntime().addShutdownHook(new Thread(Keeper::killDescendants));
-        List<Thread> keepers = daemons.stream()
-                .map(daemon -> new Thread(() -> keepRunning(daemon), "keep " + daemon.kind()))
+        Runtime.getRuntime().addShutdownHook(new Thread(DaemonSupervisor::killDescendants));
+        List<Thread> supervisors = daemons.stream()
+                .map(daemon -> new Thread(() -> keepRunning(daemon), "supervise-" + daemon.kind()))
                 .toList();
-        keepers.forEach(Thread::start);
-        for (Thread keeper : keepers) {
-            keeper.join();
+        supervisors.forEach(Thread::start);
+        for (Thread supervisor : supervisors) {
+            supervisor.join();
         }
     }
 

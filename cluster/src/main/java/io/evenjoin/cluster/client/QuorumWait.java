@@ -2,7 +2,7 @@ package io.evenjoin.cluster.client;
 
 import io.evenjoin.cluster.layout.Leaders.Master;
 import io.evenjoin.cluster.layout.Leaders.NameNode;
-import io.evenjoin.cluster.layout.Patience;
+import io.evenjoin.cluster.layout.PollTimer;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.Quorum;
@@ -12,25 +12,29 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Keeps a command's {@link Quorum} from what the coordinators say, until its jobs' watchdogs take over. While a
- * coordinator is missing, no worker is of any use, so every wait here runs on that one clock, and throws once it is out.
+ * Checks a command's {@link Quorum} against what the coordinators report, until its job monitors
+ * take over. No worker is of use without an active master and name node, so all the waits share one
+ * timeout, and throw when it expires.
  */
-record Vigil(ClusterFolder folder, Quorum quorum, Duration patience) {
-    /** A command that comes this soon after a loss is owed the same answer as one that came just before. */
+record QuorumWait(ClusterFolder folder, Quorum quorum, Duration timeout) {
+    /**
+     * Workers lost this recently still count towards the cluster's size, so that a command fails
+     * alike just before and just after a loss.
+     */
     private static final Duration JUST_LOST = Duration.ofMinutes(1);
 
-    static Vigil over(ClusterFolder folder, Map<String, String> usersSettings) {
-        Duration patience = Duration.ofSeconds(Setting.TIMEOUT_SECONDS.number(usersSettings));
-        // A job that asks for only part of the cluster has no use for a majority of it.
+    static QuorumWait of(ClusterFolder folder, Map<String, String> usersSettings) {
+        Duration timeout = Duration.ofSeconds(Setting.TIMEOUT_SECONDS.number(usersSettings));
+        // A job that asks for only part of the cluster does not need a majority of the workers.
         long fewest = usersSettings.containsKey("spark.cores.max") ? 1 : 0;
         long asked = Quorum.minWorkers(Setting.MIN_WORKERS.given(usersSettings).orElse(Quorum.MAJORITY));
-        Quorum quorum = new Quorum(Math.max(fewest, asked), patience);
+        Quorum quorum = new Quorum(Math.max(fewest, asked), timeout);
         quorum.expect(folder.client().cluster().minCopies());
-        return new Vigil(folder, quorum, patience);
+        return new QuorumWait(folder, quorum, timeout);
     }
 
     void awaitNameNode() {
-        Patience pace = Patience.endless();
+        PollTimer pace = PollTimer.endless();
         while (folder.leaders().nameNode().filter(NameNode::takesWrites).isEmpty()) {
             if (quorum.check(0).isPresent()) {
                 throw unavailable("no active name node with enough data nodes");
@@ -42,7 +46,7 @@ record Vigil(ClusterFolder folder, Quorum quorum, Duration patience) {
     /** The active master, if it has enough workers. */
     Optional<Master> master() {
         Optional<Master> master = folder.leaders().master();
-        master.ifPresent(active -> quorum.expect(active.workersOfLate(JUST_LOST)));
+        master.ifPresent(active -> quorum.expect(active.recentWorkers(JUST_LOST)));
         int workers = master.map(active -> active.workers().size()).orElse(0);
         quorum.check(workers).ifPresent(tooFew -> {
             throw master.isPresent() ? tooFew : unavailable("no active master");
@@ -53,7 +57,7 @@ record Vigil(ClusterFolder folder, Quorum quorum, Duration patience) {
     private EvenJoinException unavailable(String lack) {
         return new EvenJoinException(
                 ErrorCode.TOO_FEW_MACHINES,
-                "The cluster of " + folder.path() + " has had " + lack + " for " + patience.toSeconds() + " s.",
+                "The cluster of " + folder.path() + " has had " + lack + " for " + timeout.toSeconds() + " s.",
                 "See `evenjoin cluster status --cluster " + folder.path() + "`, and start the nodes that are down.");
     }
 }

@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
  * The settings that a cluster's daemons and clients share. The constant ones, with their reasons, are in the
  * properties files beside this class.
  */
-public final class Settings {
-    private Settings() {}
+public final class ClusterSettings {
+    private ClusterSettings() {}
 
     public static Map<String, String> ofHdfs(Cluster cluster) {
         Map<String, String> settings = load("hdfs.properties");
@@ -35,7 +35,10 @@ public final class Settings {
         return settings;
     }
 
-    /** Never holds the secret: a process adds that in its own memory. */
+    /**
+     * The settings of Spark's daemons and drivers. They omit the secret, which each process adds in
+     * memory.
+     */
     public static Map<String, String> ofSpark(Cluster cluster) {
         Map<String, String> settings = load("spark.properties");
         if (cluster.secretFile() != null) {
@@ -67,7 +70,7 @@ public final class Settings {
         int count = cluster.coordinators().size();
         settings.put(
                 "dfs.ha.namenodes." + NAME_SERVICE,
-                IntStream.range(0, count).mapToObj(Settings::nameNodeId).collect(Collectors.joining(",")));
+                IntStream.range(0, count).mapToObj(ClusterSettings::nameNodeId).collect(Collectors.joining(",")));
         for (int index = 0; index < count; index++) {
             String host = cluster.coordinators().get(index);
             String suffix = "." + NAME_SERVICE + "." + nameNodeId(index);
@@ -78,7 +81,7 @@ public final class Settings {
     }
 
     private static Map<String, String> load(String resource) {
-        try (InputStream text = Settings.class.getResourceAsStream(resource)) {
+        try (InputStream text = ClusterSettings.class.getResourceAsStream(resource)) {
             Properties properties = new Properties();
             properties.load(text);
             Map<String, String> settings = new TreeMap<>();

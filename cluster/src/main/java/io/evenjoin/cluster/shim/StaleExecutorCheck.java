@@ -7,25 +7,26 @@ import java.util.UUID;
 import org.apache.spark.metrics.sink.Sink;
 
 /**
- * Ends an executor that was launched for an earlier application. A client's drivers all listen on one port, and Spark's
- * takes any executor that calls. So an order to launch that a partition had held up would add one to the next job.
+ * Stops an executor that was launched for an earlier application. A driver accepts any executor
+ * that registers at its port, so a launch that a network partition has delayed could add one to a
+ * later application on the same port.
  *
  * <pre>
  *   driver A --launch, "for A"--&gt; master ----- late -----&gt; executor: "for A" is not "I am B", so it ends
  *   driver B --settings, "I am B"--------------------------^
  * </pre>
  *
- * It poses as a sink of metrics, since those are made after an executor has the driver's settings and before it
- * registers. A plugin starts only once the driver has counted it.
+ * <p>The check is a metrics sink, because Spark creates those after an executor has fetched the
+ * driver's settings and before it registers. A plugin would start too late.
  */
-public final class StrayCheck implements Sink {
+public final class StaleExecutorCheck implements Sink {
     private static final String LAUNCHED_FOR = "EVENJOIN_APPLICATION";
-    private static final String SINK = "spark.metrics.conf.executor.sink.strayCheck.";
-    private static final String DRIVER_OF = "application";
+    private static final String SINK = "spark.metrics.conf.executor.sink.staleExecutorCheck.";
+    private static final String APPLICATION_KEY = "application";
 
     /** Spark calls this by reflection. */
-    public StrayCheck(Properties fromDriver, MetricRegistry unused) {
-        if (!fromDriver.getProperty(DRIVER_OF).equals(System.getenv(LAUNCHED_FOR))) {
+    public StaleExecutorCheck(Properties fromDriver, MetricRegistry unused) {
+        if (!fromDriver.getProperty(APPLICATION_KEY).equals(System.getenv(LAUNCHED_FOR))) {
             throw new IllegalStateException("This executor's application has ended, and another has its driver's port");
         }
     }
@@ -35,10 +36,10 @@ public final class StrayCheck implements Sink {
         return Map.of(
                 "spark.executorEnv." + LAUNCHED_FOR,
                 id,
-                SINK + DRIVER_OF,
+                SINK + APPLICATION_KEY,
                 id,
                 SINK + "class",
-                StrayCheck.class.getName());
+                StaleExecutorCheck.class.getName());
     }
 
     @Override

@@ -6,10 +6,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import io.evenjoin.cluster.daemon.CoordinatorDaemons;
-import io.evenjoin.cluster.daemon.Jvm;
+import io.evenjoin.cluster.daemon.DaemonJvm;
+import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.Cluster;
 import io.evenjoin.cluster.layout.NodeFolder;
-import io.evenjoin.cluster.layout.SafeFiles;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.io.IOException;
@@ -22,10 +22,11 @@ import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 
 /**
- * A coordinator's store. It is created on request, once in a cluster's life, and never by a node that starts: an empty
- * disk may be a lost one, and a name node that starts empty tells the data nodes to delete every block.
+ * A coordinator's durable metadata: the name node's checkpoints, the journal and ZooKeeper's data.
+ * It is formatted on request, once in a cluster's life, and never at a start: an empty disk may be
+ * a lost one, and a name node that starts empty tells the data nodes to delete every HDFS block.
  */
-public record Store(NodeFolder folder) {
+public record MetadataStore(NodeFolder folder) {
     public void create() throws IOException, InterruptedException {
         if (Files.exists(folder.store()) && !PathUtils.isEmptyDirectory(folder.store())) {
             throw new EvenJoinException(
@@ -36,26 +37,28 @@ public record Store(NodeFolder folder) {
         NodeFolder staged = new NodeFolder(folder.scratch().resolve("new"));
         FileUtils.deleteDirectory(staged.root().toFile());
         formatNameNode(staged);
-        // An empty journal is no more than the name node's identity. So the other coordinators need not be there yet:
-        // they start like any whose disk is empty, by catching up.
-        String identity = Files.readString(Part.NAMES.in(staged).resolve(Part.IDENTITY_FILE));
-        SafeFiles.write(
-                Part.JOURNAL.in(staged).resolve(Part.IDENTITY_FILE),
+        // An empty journal consists of the VERSION file alone. So the other coordinators need not
+        // be running yet: they catch up later, like any coordinator with an empty disk.
+        String identity = Files.readString(StoreDirectory.NAMES.in(staged).resolve(StoreDirectory.IDENTITY_FILE));
+        AtomicFiles.write(
+                StoreDirectory.JOURNAL.in(staged).resolve(StoreDirectory.IDENTITY_FILE),
                 identity.replace("storageType=NAME_NODE", "storageType=JOURNAL_NODE"));
-        SafeFiles.publish(staged.store(), folder.store());
+        AtomicFiles.publish(staged.store(), folder.store());
         FileUtils.deleteDirectory(staged.root().toFile());
     }
 
-    /** Refuses to go on where a name node would serve less than was saved. */
+    /** Fails if a name node that started from this store would have lost committed changes. */
     public void checkUsableBy(Cluster cluster) throws IOException {
-        if (!cluster.hasStandbys() && !Files.exists(Part.NAMES.in(folder).resolve(Part.IDENTITY_FILE))) {
+        if (!cluster.hasStandbys()
+                && !Files.exists(StoreDirectory.NAMES.in(folder).resolve(StoreDirectory.IDENTITY_FILE))) {
             throw new EvenJoinException(
                     BAD_OPTION,
                     folder.root() + " holds no store, and a coordinator never starts empty in place of one.",
                     "Restore its disk. Only if the cluster is new, run `evenjoin node init --dir " + folder.root()
                             + "` first.");
         }
-        // One coordinator logs its changes by itself and three in the journal, and neither reads the other's log.
+        // A single name node keeps its own edit log, three share the journal, and neither setup
+        // reads the other's log.
         Path record = folder.store().resolve("coordinators");
         String count = Integer.toString(cluster.coordinators().size());
         if (Files.exists(record) && !Files.readString(record).equals(count)) {
@@ -65,16 +68,16 @@ public record Store(NodeFolder folder) {
                             + " coordinators, not " + count + ".",
                     "Keep the number. To change it, start a new cluster and copy the files over.");
         }
-        SafeFiles.write(record, count);
+        AtomicFiles.write(record, count);
     }
 
     /**
-     * HDFS does not force a checkpoint to disk, and will not start while its newest is torn. The one before and the
-     * changes since are still there, and say the same.
+     * Moves partly written checkpoints away. HDFS does not fsync a checkpoint, and will not start
+     * while the newest is torn. The previous checkpoint and the edits since hold the same state.
      */
     public void setAsideTornCheckpoints(Consumer<String> log) throws IOException {
-        for (String file : Part.NAMES.list(folder).files()) {
-            Path checkpoint = Part.NAMES.in(folder).resolve(file);
+        for (String file : StoreDirectory.NAMES.list(folder).files()) {
+            Path checkpoint = StoreDirectory.NAMES.in(folder).resolve(file);
             if (file.matches("fsimage_\\d+") && !matchesItsDigest(checkpoint)) {
                 log.accept("Setting aside " + checkpoint + ", which is torn.");
                 Files.move(checkpoint, folder.store().resolve("torn-" + file), REPLACE_EXISTING);
@@ -92,7 +95,7 @@ public record Store(NodeFolder folder) {
     private static void formatNameNode(NodeFolder staged) throws IOException, InterruptedException {
         Files.createDirectories(staged.root());
         String nameFolder = "-Ddfs.namenode.name.dir=" + staged.store(NAME_NODE).toUri();
-        Process format = new Jvm(staged, "format")
+        Process format = new DaemonJvm(staged, "format")
                 .withHdfs()
                 .start(CoordinatorDaemons.NAME_NODE_CLASS, nameFolder, "-format", "-nonInteractive");
         if (format.waitFor() != 0) {

@@ -2,11 +2,11 @@ package io.evenjoin.cluster.store;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.Http;
 import io.evenjoin.cluster.layout.Node;
 import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Port;
-import io.evenjoin.cluster.layout.SafeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,12 +18,13 @@ import java.util.zip.ZipInputStream;
 import org.apache.commons.io.FileUtils;
 
 /**
- * Replaces our copy of one part by the one that is furthest on, with everyone's sealed files and the highest promise.
- * The listings say only whom to ask. No file is asked for by name, since it may have another by then.
+ * Replaces our replica of one directory by the most recent one, with everyone's sealed files and
+ * the highest promised epoch. The listings only decide whom to ask: no file is requested by name,
+ * because it may have been renamed since.
  *
  * @param listings by host, our own first, so that it wins a tie
  */
-record Merge(Node node, NodeFolder folder, Part part, Map<String, Listing> listings) {
+record DirectorySync(Node node, NodeFolder folder, StoreDirectory directory, Map<String, DirectoryState> listings) {
     private static final String REPLACED = "replaced";
 
     static void undoIfUnfinished(Path current) throws IOException {
@@ -38,44 +39,51 @@ record Merge(Node node, NodeFolder folder, Part part, Map<String, Listing> listi
         }
         FileUtils.deleteDirectory(staged().toFile());
         Files.createDirectories(staged());
-        take(furthest(), file -> true);
-        Predicate<String> lacking = file -> part.isSealed(file) && !Files.exists(staged().resolve(file));
+        take(mostRecent(), file -> true);
+        Predicate<String> lacking = file -> directory.isSealed(file) && !Files.exists(staged().resolve(file));
         for (String host : listings.keySet()) {
             if (listings.get(host).files().stream().anyMatch(lacking)) {
                 take(host, lacking);
             }
         }
-        List<String> files = part.files(staged());
-        for (String file : files.stream().filter(part.supersededAmong(files)).toList()) {
+        List<String> files = directory.files(staged());
+        for (String file :
+                files.stream().filter(directory.supersededAmong(files)).toList()) {
             Files.delete(staged().resolve(file));
         }
-        if (part.promiseFile().isPresent()) {
-            long promise = Math.max(highestPromise(), part.promise(staged()));
-            SafeFiles.write(staged().resolve(part.promiseFile().get()), promise + "\n");
+        if (directory.promiseFile().isPresent()) {
+            long promise = Math.max(highestPromise(), directory.promise(staged()));
+            AtomicFiles.write(staged().resolve(directory.promiseFile().get()), promise + "\n");
         }
-        replace(part.in(folder));
+        replace(directory.in(folder));
     }
 
-    /** Then nothing is written, so that a node can restart on a full disk. */
+    /**
+     * Whether our replica lacks nothing. Then nothing is written, so that a node can restart on a
+     * full disk.
+     */
     private boolean isOursComplete() {
-        Listing own = listings.get(node.host());
-        return furthest().equals(node.host())
+        DirectoryState own = listings.get(node.host());
+        return mostRecent().equals(node.host())
                 && own.promise() == highestPromise()
-                && own.files().stream().noneMatch(part.supersededAmong(own.files()))
+                && own.files().stream().noneMatch(directory.supersededAmong(own.files()))
                 && listings.values().stream()
                         .flatMap(listing -> listing.files().stream())
-                        .filter(part::isSealed)
+                        .filter(directory::isSealed)
                         .allMatch(own.files()::contains);
     }
 
-    private String furthest() {
+    private String mostRecent() {
         return listings.keySet().stream()
                 .reduce((best, host) -> listings.get(host).isAheadOf(listings.get(best)) ? host : best)
                 .orElseThrow();
     }
 
     private long highestPromise() {
-        return listings.values().stream().mapToLong(Listing::promise).max().orElseThrow();
+        return listings.values().stream()
+                .mapToLong(DirectoryState::promise)
+                .max()
+                .orElseThrow();
     }
 
     private void take(String host, Predicate<String> wanted) throws IOException {
@@ -84,15 +92,15 @@ record Merge(Node node, NodeFolder folder, Part part, Map<String, Listing> listi
             return;
         }
         for (String file : listings.get(host).files().stream().filter(wanted).toList()) {
-            Files.createLink(target(file), part.in(folder).resolve(file));
+            Files.createLink(target(file), directory.in(folder).resolve(file));
         }
     }
 
     private void download(String host, Predicate<String> wanted) throws IOException {
         String address = node.cluster().address(host, Port.CATCH_UP);
-        try (ZipInputStream zip = new ZipInputStream(Http.open(address, StoreServer.path(part)))) {
+        try (ZipInputStream zip = new ZipInputStream(Http.open(address, StoreServer.path(directory)))) {
             for (ZipEntry file = zip.getNextEntry(); file != null; file = zip.getNextEntry()) {
-                if (!part.isCopied(file.getName())) {
+                if (!directory.isCopied(file.getName())) {
                     throw new IOException(host + " offers " + file + ", which is no file of a store.");
                 }
                 if (wanted.test(file.getName())) {
@@ -108,7 +116,7 @@ record Merge(Node node, NodeFolder folder, Part part, Map<String, Listing> listi
         if (Files.exists(current)) {
             Files.move(current, replaced, ATOMIC_MOVE);
         }
-        SafeFiles.publish(staged(), current);
+        AtomicFiles.publish(staged(), current);
         FileUtils.deleteDirectory(replaced.toFile());
     }
 
@@ -119,6 +127,6 @@ record Merge(Node node, NodeFolder folder, Part part, Map<String, Listing> listi
     }
 
     private Path staged() {
-        return part.in(folder).resolveSibling("staged");
+        return directory.in(folder).resolveSibling("staged");
     }
 }

@@ -12,12 +12,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
-/** Changes to files that a power loss leaves either undone or whole. */
-public final class SafeFiles {
+/** File writes that are atomic and durable: after a power loss a file is either old or complete. */
+public final class AtomicFiles {
     public static final JsonMapper JSON =
             JsonMapper.builder().disable(MapperFeature.AUTO_DETECT_IS_GETTERS).build();
 
-    private SafeFiles() {}
+    private AtomicFiles() {}
 
     public static void writeJson(Path file, Object value) throws IOException {
         write(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
@@ -27,7 +27,10 @@ public final class SafeFiles {
         write(file, text.getBytes(UTF_8));
     }
 
-    /** Leaves a file alone that already holds the bytes, so that a node can restart on a full disk. */
+    /**
+     * Replaces a file. If it already holds the bytes, nothing is written, so that a node can
+     * restart on a full disk.
+     */
     public static void write(Path file, byte[] bytes) throws IOException {
         if (Files.exists(file) && Arrays.equals(Files.readAllBytes(file), bytes)) {
             return;
@@ -36,7 +39,7 @@ public final class SafeFiles {
         publish(Files.write(file.resolveSibling(file.getFileName() + ".new"), bytes), file);
     }
 
-    /** Forces a file or a whole folder to disk, and only then gives it its name. */
+    /** Fsyncs a file or a whole folder, and then renames it to {@code target}. */
     public static void publish(Path staged, Path target) throws IOException {
         try (Stream<Path> paths = Files.walk(staged)) {
             for (Path path : paths.toList()) {

@@ -11,11 +11,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Ends a worker's daemons while its disk hangs; they cannot start again until it answers. Their heartbeats need no disk,
- * so the name node would go on sending every writer there, to wait out a time-out for each file.
+ * Kills a worker's daemons while its disk hangs; they cannot restart until the disk responds.
+ * Heartbeats need no disk, so the name node would otherwise keep sending writers there, and each
+ * would wait for a timeout.
  */
-final class HungDisk {
-    /** Longer than an executor's own probe allows, because an exclusion is cheaper to take back than this. */
+final class HungDiskMonitor {
+    /**
+     * Longer than an executor's own disk probe allows, because excluding an executor is cheaper to
+     * undo than a kill.
+     */
     private static final int IDLE_SECONDS = 20;
 
     private final Idleness idleness = new Idleness();
@@ -23,24 +27,24 @@ final class HungDisk {
     private final Consumer<String> log;
     private boolean hung;
 
-    private HungDisk(NodeFolder folder, Consumer<String> log) {
+    private HungDiskMonitor(NodeFolder folder, Consumer<String> log) {
         this.disk = new DiskProbe(List.of(folder.store(), folder.scratch()), IDLE_SECONDS);
         this.log = log;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // It lasts as long as the node.
-    static void watchFor(NodeFolder folder, Consumer<String> log) {
+    @SuppressWarnings("FutureReturnValueIgnored") // The task runs as long as the node.
+    static void start(NodeFolder folder, Consumer<String> log) {
         Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("watch-disk"))
-                .scheduleWithFixedDelay(new HungDisk(folder, log)::look, 1, 1, TimeUnit.SECONDS);
+                .scheduleWithFixedDelay(new HungDiskMonitor(folder, log)::poll, 1, 1, TimeUnit.SECONDS);
     }
 
-    private void look() {
+    private void poll() {
         boolean before = hung;
         hung = disk.poll(idleness.sinceLastPoll(ProcessHandle.current().descendants())) == Health.HUNG;
         if (hung) {
-            Keeper.killDescendants();
+            DaemonSupervisor.killDescendants();
         } else if (before) {
-            // Not sooner, since the log is on that disk.
+            // Logged only now, because the log is on that disk.
             log.accept("The disk answers again. The daemons were ended because it hung.");
         }
     }

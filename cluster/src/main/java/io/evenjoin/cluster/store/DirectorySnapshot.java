@@ -10,40 +10,42 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.commons.io.IOUtils;
 
 /**
- * One {@link Part} as it was at one moment, while its daemon goes on. The journal renames its open segment every few
- * seconds, and old files are purged; but a file that we hold open stays readable, however long the copying takes.
+ * A consistent view of a {@link StoreDirectory} whose daemon keeps running. The journal renames its
+ * open segment every few seconds, and old files are purged; but a file that we hold open stays
+ * readable, however long the copying takes.
  */
-final class Snapshot implements Closeable {
-    private final Part part;
+final class DirectorySnapshot implements Closeable {
+    private final StoreDirectory directory;
     private final Path folder;
     private final List<String> files;
     private final Map<String, InputStream> held = new LinkedHashMap<>();
 
-    private Snapshot(Part part, Path folder) throws IOException {
-        this.part = part;
+    private DirectorySnapshot(StoreDirectory directory, Path folder) throws IOException {
+        this.directory = directory;
         this.folder = folder;
-        this.files = part.files(folder);
+        this.files = directory.files(folder);
     }
 
-    static Snapshot of(Part part, Path folder) throws IOException {
-        while (true) {
-            Snapshot snapshot = new Snapshot(part, folder);
-            boolean whole = false;
-            try {
-                whole = snapshot.hold();
-                if (whole) {
-                    return snapshot;
-                }
-            } finally {
-                if (!whole) {
-                    snapshot.close();
-                }
+    static DirectorySnapshot of(StoreDirectory directory, Path folder) throws IOException {
+        return StableRead.retry(folder, () -> attempt(directory, folder));
+    }
+
+    private static Optional<DirectorySnapshot> attempt(StoreDirectory directory, Path folder) throws IOException {
+        DirectorySnapshot snapshot = new DirectorySnapshot(directory, folder);
+        boolean stable = false;
+        try {
+            stable = snapshot.hold();
+            return stable ? Optional.of(snapshot) : Optional.empty();
+        } finally {
+            if (!stable) {
+                snapshot.close();
             }
         }
     }
@@ -56,7 +58,7 @@ final class Snapshot implements Closeable {
                 zip.putNextEntry(new ZipEntry(file));
                 bytes.transferTo(zip);
             } catch (NoSuchFileException purged) {
-                // A sealed file goes only once a checkpoint has taken its place.
+                // A sealed file is purged only once a checkpoint has replaced it.
             }
         }
         zip.finish();
@@ -67,18 +69,21 @@ final class Snapshot implements Closeable {
         IOUtils.close(held.values().toArray(Closeable[]::new));
     }
 
-    /** Returns false if a file came or went meanwhile. The sealed ones may be too many to hold, and need not be. */
+    /**
+     * Opens the files, and returns false if they changed meanwhile. Sealed files never change and
+     * may be too many to keep open, so they are opened later.
+     */
     private boolean hold() throws IOException {
         try {
             for (String file : files) {
-                if (!part.isSealed(file)) {
+                if (!directory.isSealed(file)) {
                     held.put(file, open(file));
                 }
             }
         } catch (NoSuchFileException gone) {
             return false;
         }
-        return files.equals(part.files(folder));
+        return files.equals(directory.files(folder));
     }
 
     private InputStream open(String file) throws IOException {

@@ -6,10 +6,11 @@ import java.net.Socket;
 import org.apache.hadoop.net.StandardSocketFactory;
 
 /**
- * Makes a data node call out from the address that it listens on. The name node sends clients to the address that a
- * data node calls from, which would otherwise be 127.0.0.1 for all nodes on loopback.
+ * Binds a data node's outgoing sockets to the address that it listens on. The name node sends
+ * clients to the address that a data node connects from, which would otherwise be 127.0.0.1 for all
+ * nodes on loopback.
  */
-public final class OwnAddressSockets extends StandardSocketFactory {
+public final class BoundSocketFactory extends StandardSocketFactory {
     static final String HOST_PROPERTY = "evenjoin.host";
 
     @Override

@@ -7,7 +7,7 @@ import io.evenjoin.cluster.layout.Cluster;
 import io.evenjoin.cluster.layout.Http;
 import io.evenjoin.cluster.layout.Leaders.Master;
 import io.evenjoin.cluster.layout.Leaders.Worker;
-import io.evenjoin.cluster.layout.Patience;
+import io.evenjoin.cluster.layout.PollTimer;
 import io.evenjoin.cluster.layout.Port;
 import io.evenjoin.spark.shim.ExecutorState;
 import java.time.Duration;
@@ -16,27 +16,28 @@ import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
 
 /**
- * Says when a job may begin: once those ahead of it have ended, and every worker that can has started an executor. A
- * slow one is worth waiting for, since the job spreads its load over those that it starts with.
+ * Decides when an application may start its job: once the applications ahead of it have ended, and
+ * every worker that can has started an executor. A slow executor is worth waiting for, because the
+ * job spreads its load over the executors that it starts with.
  */
-final class Turn {
+final class ResourceWait {
     private final Cluster cluster;
     private final Consumer<String> tell;
 
-    /** Longer than the master takes to give up a silent worker. */
-    private final Patience withAll = new Patience(Duration.ofSeconds(30));
-    /** Executors start together, so those that come within this of the first need not be asked what keeps them. */
-    private final Patience beforeAsking = new Patience(Duration.ofSeconds(3));
+    /** The wait for all executors: longer than the master takes to declare a silent worker dead. */
+    private final PollTimer allExecutorsTimer = new PollTimer(Duration.ofSeconds(30));
+    /** Executors start together, so a worker is asked about its executor only after this delay. */
+    private final PollTimer probeTimer = new PollTimer(Duration.ofSeconds(3));
 
     private long toldAhead;
     private boolean restAreFailing;
 
-    Turn(Cluster cluster, Consumer<String> tell) {
+    ResourceWait(Cluster cluster, Consumer<String> tell) {
         this.cluster = cluster;
         this.tell = tell;
     }
 
-    boolean hasCome(Master master, SparkContext spark) {
+    boolean isOver(Master master, SparkContext spark) {
         int executors = ExecutorState.registered(spark);
         if (executors >= master.workers().size()) {
             return true;
@@ -47,19 +48,22 @@ final class Turn {
         }
         toldAhead = ahead;
         if (ahead > 0) {
-            withAll.renew();
+            allExecutorsTimer.restart();
         }
         if (ahead > 0 || executors == 0) {
-            beforeAsking.renew();
+            probeTimer.restart();
         }
-        if (beforeAsking.isOut()) {
-            beforeAsking.renew();
+        if (probeTimer.isExpired()) {
+            probeTimer.restart();
             restAreFailing = !someAreStarting(master, spark);
         }
-        return restAreFailing || withAll.isOut();
+        return restAreFailing || allExecutorsTimer.isExpired();
     }
 
-    /** A job's id starts with the time at which it came. Of two that both hold workers, the later one waits. */
+    /**
+     * Counts the applications ahead of ours. Ids sort by time of submission. If two hold workers,
+     * the later one waits.
+     */
     private static long jobsAhead(Master master, String ownId) {
         boolean holdsWorkers = master.jobs().stream().anyMatch(job -> job.id().equals(ownId) && job.cores() > 0);
         return master.jobs().stream()
@@ -67,7 +71,10 @@ final class Turn {
                 .count();
     }
 
-    /** A worker that does not answer may be merely slow. If not, the master soon gives it up. */
+    /**
+     * Whether a worker is still starting its executor. One that does not answer may be slow; if it
+     * is dead, the master soon says so.
+     */
     private boolean someAreStarting(Master master, SparkContext spark) {
         Set<String> started = ExecutorState.started(spark).stream()
                 .map(executor -> executor.host())

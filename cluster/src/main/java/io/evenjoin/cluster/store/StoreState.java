@@ -7,14 +7,18 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** What one coordinator holds. {@code identity} tells one cluster's store from another's, and is "" on an empty disk. */
-record Inventory(String identity, Map<Part, Listing> parts) {
-    static Inventory of(NodeFolder folder) throws IOException {
-        Map<Part, Listing> parts = new EnumMap<>(Part.class);
-        for (Part part : Part.values()) {
-            parts.put(part, part.list(folder));
+/**
+ * The state of one coordinator's store, as it is sent to the others.
+ *
+ * @param identity the HDFS cluster id, or "" on an empty disk
+ */
+record StoreState(String identity, Map<StoreDirectory, DirectoryState> parts) {
+    static StoreState of(NodeFolder folder) throws IOException {
+        Map<StoreDirectory, DirectoryState> parts = new EnumMap<>(StoreDirectory.class);
+        for (StoreDirectory directory : StoreDirectory.values()) {
+            parts.put(directory, directory.list(folder));
         }
-        return new Inventory(identity(Part.JOURNAL.in(folder).resolve(Part.IDENTITY_FILE)), parts);
+        return new StoreState(identity(StoreDirectory.JOURNAL.in(folder).resolve(StoreDirectory.IDENTITY_FILE)), parts);
     }
 
     boolean holdsStore() {
@@ -23,7 +27,7 @@ record Inventory(String identity, Map<Part, Listing> parts) {
 
     /** Whether any name node has ever been active on this store. */
     boolean wasUsed() {
-        return parts.get(Part.JOURNAL).promise() > 0;
+        return parts.get(StoreDirectory.JOURNAL).promise() > 0;
     }
 
     private static String identity(Path file) throws IOException {

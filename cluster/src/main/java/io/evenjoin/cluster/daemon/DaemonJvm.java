@@ -16,8 +16,11 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 
-/** A JVM that a node starts: tethered to it, and with its logs and temporary files in its folder. */
-public final class Jvm {
+/**
+ * Builds and starts a daemon's JVM. It exits with the node's process (see {@link DaemonMain}), and
+ * keeps its logs and temporary files in the node's folder.
+ */
+public final class DaemonJvm {
     private static final String NAME_OPTION = "-Devenjoin.daemon=";
 
     private final Installation installation = Installation.current();
@@ -27,12 +30,12 @@ public final class Jvm {
     private String moreClassPath = "";
     private final Map<String, String> environment = new HashMap<>();
 
-    public Jvm(NodeFolder folder, String name) {
+    public DaemonJvm(NodeFolder folder, String name) {
         this.folder = folder;
         this.name = name;
     }
 
-    /** The name that a running process was started under, if it is one of these. */
+    /** The daemon name of a running process, if this class started it. */
     public static Optional<String> nameOf(ProcessHandle process) {
         return process.info().arguments().stream()
                 .flatMap(Arrays::stream)
@@ -41,27 +44,27 @@ public final class Jvm {
                 .findFirst();
     }
 
-    Jvm withOptions(String... jvmOptions) {
+    DaemonJvm withOptions(String... jvmOptions) {
         options.addAll(List.of(jvmOptions));
         return this;
     }
 
-    Jvm withProperty(String key, Object value) {
+    DaemonJvm withProperty(String key, Object value) {
         return withOptions("-D" + key + "=" + value);
     }
 
-    Jvm withVariable(String key, Object value) {
+    DaemonJvm withVariable(String key, Object value) {
         environment.put(key, value.toString());
         return this;
     }
 
     /** Adds the HDFS daemons' classes, and the folder in which they look for hdfs-site.xml. */
-    public Jvm withHdfs() {
+    public DaemonJvm withHdfs() {
         moreClassPath = File.pathSeparator + installation.hdfsJars() + File.pathSeparator + folder.conf();
         return this;
     }
 
-    /** Emptied at each start. */
+    /** The daemon's {@code java.io.tmpdir}, which is emptied at each start. */
     Path temporaryFolder() {
         return folder.scratch().resolve(name);
     }
@@ -93,7 +96,7 @@ public final class Jvm {
                 "-Dlog4j2.configurationFile=" + installation.conf("daemon-log4j2.properties")));
         command.addAll(options);
         command.addAll(new ClassArchive(installation).options());
-        command.add(Tether.class.getName());
+        command.add(DaemonMain.class.getName());
         return command;
     }
 }

@@ -8,18 +8,19 @@ import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
- * The main class of every daemon: runs the class that its first argument names, for as long as the node's process
- * lives. That process holds the other end of our stdin, which so closes even when it is killed.
+ * The main class of every daemon. It runs the class that its first argument names, and halts when
+ * its parent, the node's process, exits. The parent holds the other end of stdin, so stdin closes
+ * even if the parent is killed.
  */
-public final class Tether {
+public final class DaemonMain {
     static final String SECRET_FILE_PROPERTY = "evenjoin.secretFile";
 
-    private Tether() {}
+    private DaemonMain() {}
 
     public static void main(String[] args) throws IOException, ReflectiveOperationException {
-        Thread tether = new Thread(Tether::haltWithNode, "tether");
-        tether.setDaemon(true);
-        tether.start();
+        Thread parentWatch = new Thread(DaemonMain::haltWhenParentExits, "watch-parent");
+        parentWatch.setDaemon(true);
+        parentWatch.start();
         String secretFile = System.getProperty(SECRET_FILE_PROPERTY);
         if (secretFile != null) {
             System.setProperty(
@@ -39,7 +40,7 @@ public final class Tether {
         }
     }
 
-    private static void haltWithNode() {
+    private static void haltWhenParentExits() {
         try {
             System.in.transferTo(OutputStream.nullOutputStream());
         } catch (IOException closed) {

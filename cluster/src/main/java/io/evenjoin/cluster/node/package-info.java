@@ -1,0 +1,5 @@
+/**
+ * The long-running process of one machine, which supervises its daemons. Start at {@link
+ * NodeProcess}.
+ */
+package io.evenjoin.cluster.node;
