@@ -1,8 +1,8 @@
 package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, AggregatingJoinStrategy}
-import io.evenjoin.spark.operator.{EarlyStops, RandomSplits}
-import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinFirst, ResolveHints, VersionInputs}
+import io.evenjoin.spark.operator.{TagLimitedPlans, TagRandomSplits}
+import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ResolveHints}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
 import org.apache.spark.sql.SparkSessionExtensions
@@ -11,14 +11,15 @@ import org.apache.spark.sql.SparkSessionExtensions
 class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolveHints)
-    extensions.injectPreCBORule(_ => RandomSplits)
-    extensions.injectPreCBORule(_ => EarlyStops)
+    extensions.injectPreCBORule(_ => TagRandomSplits)
+    extensions.injectPreCBORule(_ => TagLimitedPlans)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
-    extensions.injectPreCBORule(_ => VersionInputs)
+    extensions.injectPreCBORule(_ => PinInputVersions)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => AggregatingJoinStrategy)
-    extensions.injectColumnar(_ => JoinFirst)
-    // Spark spends seconds on one core before a session's first join. On a cluster, the tasks run elsewhere.
+    extensions.injectColumnar(_ => JoinBeforeOverwrite)
+    // Warm up while Spark spends seconds on one core before a session's first join. On a cluster,
+    // the tasks run elsewhere.
     if (Option(SparkEnv.get).exists(_.conf.get("spark.master", "").matches("local\\[.*"))) WarmUp.begin()
   }
 }

@@ -5,14 +5,17 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import org.apache.spark.sql.types.Decimal;
 
-/** Integers of two longs, high and low, that wrap around. Called from Spark's generated code. */
+/**
+ * Arithmetic on 128-bit integers, held as a high and a low long, that wraps on overflow. Called
+ * from Spark's generated code.
+ */
 public final class Int128 {
     /** Above any decimal, and safely below 2^127. */
     private static final double MAX_MAGNITUDE = 1.5e38;
 
     private Int128() {}
 
-    /** The high half of {@code sum + term * weight}, for a weight that is not negative. */
+    /** The high half of {@code sum + each * weight}, for a weight that is not negative. */
     public static long highOfSum(long sumHigh, long sumLow, long termHigh, long termLow, long weight) {
         long productHigh = termHigh * weight + Math.multiplyHigh(termLow, weight) + (termLow >> 63 & weight);
         long carry = Long.compareUnsigned(sumLow + termLow * weight, sumLow) < 0 ? 1 : 0;
@@ -27,17 +30,20 @@ public final class Int128 {
         return value.toJavaBigDecimal().unscaledValue().longValue();
     }
 
-    /** @param rough the same sum in floating point, which tells whether it has wrapped around */
-    public static boolean isLong(long high, long low, double rough) {
-        return high == low >> 63 && Math.abs(rough) < MAX_MAGNITUDE;
+    /**
+     * Whether the sum fits a long. {@code approximate} is the same sum as a double, which shows whether
+     * it has wrapped.
+     */
+    public static boolean isLong(long high, long low, double approximate) {
+        return high == low >> 63 && Math.abs(approximate) < MAX_MAGNITUDE;
     }
 
-    /** Null if it does not fit. */
-    public static Decimal toDecimal(long high, long low, double rough, int precision, int scale) {
+    /** The sum as a decimal, or null if it does not fit. */
+    public static Decimal toDecimal(long high, long low, double approximate, int precision, int scale) {
         byte[] bytes =
                 ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
         BigDecimal value = new BigDecimal(new BigInteger(bytes), scale);
-        boolean fits = Math.abs(rough) < MAX_MAGNITUDE && value.precision() <= precision;
+        boolean fits = Math.abs(approximate) < MAX_MAGNITUDE && value.precision() <= precision;
         return fits ? Decimal.apply(value, precision, scale) : null;
     }
 }

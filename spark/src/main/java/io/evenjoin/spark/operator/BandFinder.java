@@ -28,12 +28,15 @@ public final class BandFinder {
             ValueEncoding.BYTE, ValueEncoding.SHORT, ValueEncoding.INT, ValueEncoding.LONG, ValueEncoding.DECIMAL);
     private static final Set<ValueEncoding> FLOATING = EnumSet.of(ValueEncoding.FLOAT, ValueEncoding.DOUBLE);
 
-    /** @param values expressions whose order as longs is that of the conjunct's operands */
+    /**
+     * A conjunct {@code lesser < greater}, or {@code <=}. Its {@code values} order as longs just as
+     * its operands do.
+     */
     record Inequality(Expression conjunct, Side lesser, Both<Expression> values, boolean strict) {}
 
     private BandFinder() {}
 
-    /** Two bounds that close a window on the same columns if there are such; otherwise the first bound alone. */
+    /** Finds a lower and an upper bound on the same columns, or else the first inequality alone. */
     static List<Inequality> in(List<Expression> conjuncts, Function<Expression, Optional<Side>> sideOf) {
         List<Inequality> all = conjuncts.stream()
                 .flatMap(each -> inequality(each, sideOf).stream())
@@ -41,11 +44,11 @@ public final class BandFinder {
         List<List<Inequality>> windows = new ArrayList<>();
         for (Inequality first : all) {
             all.stream()
-                    .filter(second -> second.lesser() != first.lesser() && kinship(first, second) > 0)
+                    .filter(second -> second.lesser() != first.lesser() && affinity(first, second) > 0)
                     .forEach(second -> windows.add(List.of(first, second)));
         }
         return windows.stream()
-                .max(Comparator.comparingLong(window -> kinship(window.get(0), window.get(1))))
+                .max(Comparator.comparingLong(window -> affinity(window.get(0), window.get(1))))
                 .orElse(all.stream().limit(1).toList());
     }
 
@@ -73,8 +76,8 @@ public final class BandFinder {
                         conjunct, side, Both.of(each -> ranked(each == side ? lesser : greater)), strict));
     }
 
-    /** How surely two bounds lie along the same axis. */
-    private static long kinship(Inequality a, Inequality b) {
+    /** Scores how likely two bounds are to delimit the same range. */
+    private static long affinity(Inequality a, Inequality b) {
         long sharedColumns = Stream.of(Side.values())
                 .filter(side -> a.values()
                         .on(side)

@@ -27,12 +27,14 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.util.LongAccumulator;
 
 /**
- * Sorts the conjuncts of an ON clause into keys, conditions on one side, the band, and the rest.
+ * Splits the conjuncts of a join condition into equi-join keys, one-sided predicates, the band, and
+ * the residual condition.
  *
- * <p>The conditions on one side become one more key part: true where they hold, and null where they do not. A row that
- * fails them thus goes the way of any null key, to padding or to nowhere, before any pairing. So does a row
- * on which they or the band's operands throw, and {@link ErrorCheck} later decides whether that error counts. A UDF is
- * called only on pairs, as in Spark: it may fail once and not the next time, so its errors cannot wait.
+ * <p>The one-sided predicates become one more key column: true where they hold, and null where they
+ * do not. A row that fails them is thus padded or dropped like any null key, before any pairing. So
+ * is a row on which they or the band's operands throw, and {@link ErrorCheck} later decides whether
+ * Spark would have raised that error. A UDF is called only on pairs, as in Spark: it may fail once
+ * and not the next time, so its errors cannot be checked later.
  */
 public final class OnClause {
     private static final Literal TRUE = Literal.TrueLiteral();
@@ -43,7 +45,7 @@ public final class OnClause {
     private final Both<List<Expression>> oneSided = Both.of(side -> new ArrayList<>());
 
     /** Every conjunct that is not a key, in the order written. */
-    private final List<Expression> tests = new ArrayList<>();
+    private final List<Expression> predicates = new ArrayList<>();
 
     public OnClause(Expression condition, Both<List<Attribute>> inputs) {
         this.inputs = inputs;
@@ -60,21 +62,24 @@ public final class OnClause {
 
     /** Whether a conjunct other than the keys can throw. */
     boolean canFail() {
-        return !tests.stream().allMatch(Infallible::apply);
+        return !predicates.stream().allMatch(Infallible::apply);
     }
 
-    /** Whether a conjunct other than the keys does. */
+    /** Whether a conjunct other than the keys calls a UDF. */
     boolean callsUdf() {
-        return tests.stream().anyMatch(OnClause::hasUdf);
+        return predicates.stream().anyMatch(OnClause::hasUdf);
     }
 
-    /** @param errors count each side's rows that throw; the left one also counts the pairs of a semi or anti join */
+    /**
+     * The join's operands. {@code errors} count each side's rows that throw; the left one also
+     * counts the pairs of a semi or anti join.
+     */
     Operands operands(JoinType type, Both<LongAccumulator> errors) {
-        List<Expression> residual = new ArrayList<>(tests);
-        residual.removeIf(
-                test -> oneSided.left().contains(test) || oneSided.right().contains(test));
-        List<Inequality> band =
-                BandFinder.in(residual.stream().filter(test -> !hasUdf(test)).toList(), this::sideOf);
+        List<Expression> residual = new ArrayList<>(predicates);
+        residual.removeIf(predicate ->
+                oneSided.left().contains(predicate) || oneSided.right().contains(predicate));
+        List<Inequality> band = BandFinder.in(
+                residual.stream().filter(predicate -> !hasUdf(predicate)).toList(), this::sideOf);
         band.forEach(bound -> residual.remove(bound.conjunct()));
         Both<List<Expression>> values = Both.of(side -> band.stream()
                 .map(bound -> bound.values().on(side))
@@ -95,13 +100,18 @@ public final class OnClause {
     /** An inner join that evaluates what Spark's does: the keys on rows, and all else on pairs, in the clause's order. */
     Operands asWritten(LongAccumulator errors) {
         return new Operands(
-                JoinType.INNER, Both.of(side -> layout(side, Optional.empty(), List.of())), Band.NONE, tests, errors);
+                JoinType.INNER,
+                Both.of(side -> layout(side, Optional.empty(), List.of())),
+                Band.NONE,
+                predicates,
+                errors);
     }
 
     private SideLayout layout(Side side, Optional<Expression> extraPart, List<Expression> required) {
         List<Expression> parts = new ArrayList<>(keyParts.on(side));
         List<Boolean> partNullsEqual = new ArrayList<>(nullsEqual);
-        // The optimizer may fold every equality away, as in ON a = b AND false; one constant key then stands in.
+        // The optimizer may remove every equality, as in ON a = b AND false. The key is then a
+        // constant.
         if (extraPart.isPresent() || !hasKeys()) {
             parts.add(extraPart.orElse(TRUE));
             partNullsEqual.add(false);
@@ -109,7 +119,10 @@ public final class OnClause {
         return SideLayout.of(inputs.on(side), parts, partNullsEqual, nullsEqual.size(), required);
     }
 
-    /** The value where the side's own conditions hold, and null where they do not or where anything throws. */
+    /**
+     * The value where the side's own predicates hold, and null where they do not or where anything
+     * throws.
+     */
     private Expression guarded(Expression value, Side side, Both<LongAccumulator> errors) {
         Expression guarded = oneSided.on(side).stream()
                 .reduce(And::new)
@@ -123,7 +136,7 @@ public final class OnClause {
             add(and.left());
             add(and.right());
         } else if (!addKey(conjunct)) {
-            tests.add(conjunct);
+            predicates.add(conjunct);
             sideOf(conjunct)
                     .filter(side -> !hasUdf(conjunct))
                     .ifPresent(side -> oneSided.on(side).add(conjunct));
@@ -160,7 +173,10 @@ public final class OnClause {
         return Optional.empty();
     }
 
-    /** All NaNs are equal in SQL, as are the two zeros, and strings that their collation says are. */
+    /**
+     * Normalises a key so that equal values have equal bits: all NaNs, the two zeros, and strings
+     * that their collation calls equal.
+     */
     private static Expression comparableByBits(Expression key) {
         return CollationKey.injectCollationKey(CatalystRules.normalizeFloats(key));
     }

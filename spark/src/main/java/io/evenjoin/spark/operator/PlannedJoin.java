@@ -21,7 +21,9 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.StructType;
 
-/** A DataFrame's join on our operator, for a caller that takes the result in pieces rather than in rows. */
+/**
+ * A DataFrame's join on our operator, for a caller that consumes output batches rather than rows.
+ */
 public final class PlannedJoin {
     private final StructType schema;
     private final ForcedJoin join;
@@ -33,17 +35,20 @@ public final class PlannedJoin {
         this.packing = packing;
     }
 
-    /** @param joined a join with an equality between its sides, perhaps under a selection of plain or renamed columns */
+    /**
+     * Plans a join with an equality between its sides, perhaps under a projection of plain or
+     * renamed columns.
+     */
     public static PlannedJoin of(Dataset<Row> joined) {
         return new PlannedJoin(joined.schema(), ForcedJoin.of(joined.queryExecution()), Packing.NONE);
     }
 
-    /** @param schema has a field for each of the join's columns */
+    /** Wraps a join that is already planned. {@code schema} has a field for each of its columns. */
     public static PlannedJoin of(StructType schema, ForcedJoin join) {
         return new PlannedJoin(schema, join, Packing.NONE);
     }
 
-    /** The same join, giving its large products to its sinks as chunks. */
+    /** The same join with a packed result: a large product is emitted as its two sides. */
     public PlannedJoin packed() {
         return new PlannedJoin(
                 schema,
@@ -65,25 +70,27 @@ public final class PlannedJoin {
         return join.columns();
     }
 
-    /** Of the batches that its pieces point into. */
+    /** The layouts of the sides' batches, which the output batches point into. */
     public Both<SideLayout> layouts() {
         return join.operator().operands().layouts();
     }
 
-    /** For each left column that shows a right one where the left side is padding, that right column. */
-    public Map<Integer, Integer> mergedKeys() {
-        return join.mergedKeys();
+    /** For each left key that is written as {@code coalesce(left, right)}, the right key. */
+    public Map<Integer, Integer> coalescedKeys() {
+        return join.coalescedKeys();
     }
 
-    /** Counts the frequent keys, and joins and weighs a sample of the rows. */
+    /**
+     * Forecasts the result's size, by counting the frequent keys and joining a sample of the rows.
+     */
     public SizeForecast predict(JoinProgress progress) {
         try (JoinRun run = newRun(progress)) {
-            return run.predict(run.profile(), scale());
+            return run.predict(run.profile(), sizeEstimator());
         }
     }
 
-    /** Weighs tiles as Parquet. */
-    public TileSizeEstimator scale() {
+    /** Estimates the size of tiles as Parquet. */
+    public TileSizeEstimator sizeEstimator() {
         return new ParquetSizeEstimator(ParquetLayouts.of(schema, columns()));
     }
 
@@ -97,7 +104,10 @@ public final class PlannedJoin {
         }
     }
 
-    /** Trusts the given profile instead of taking one. A wrong one, or one of another seed, changes no result. */
+    /**
+     * Runs with the given profile instead of sampling. A wrong profile, or one of another seed,
+     * changes no result.
+     */
     public <R extends Serializable> JoinOutcome<R> run(Profile profile, SinkFactory<R> sinks, JoinProgress progress) {
         try (JoinRun run = newRun(progress)) {
             return run.join(profile, sinks);

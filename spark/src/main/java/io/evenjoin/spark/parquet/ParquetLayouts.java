@@ -24,7 +24,10 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.UserDefinedType;
 import org.apache.spark.sql.types.YearMonthIntervalType;
 
-/** Lays a result out as Spark itself would: its Parquet types, and its schema and version in the footer. */
+/**
+ * Maps a result's schema to Parquet as Spark's writer would: the same types, and Spark's schema and
+ * version in the footer.
+ */
 public final class ParquetLayouts {
     private static final Set<DataType> FLAT_TYPES = Set.of(
             DataTypes.BooleanType,
@@ -41,7 +44,7 @@ public final class ParquetLayouts {
 
     private ParquetLayouts() {}
 
-    /** Takes one of {@code columns} for each field of the schema. */
+    /** The layout of a plain result. {@code columns} has one entry for each field of the schema. */
     public static ResultLayout of(StructType schema, List<ResultColumn> columns) {
         StructField[] nullable = CatalystRules.asNullable(schema).fields();
         List<ResultField> fields = new ArrayList<>();

@@ -12,7 +12,10 @@ import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.Platform;
 
-/** Has Spark take a field's values apart, each as an {@link UnsafeRow} with that one field. */
+/**
+ * Shreds a nested field with Spark's Parquet write support. Each value is an {@link UnsafeRow} with
+ * that one field.
+ */
 record SparkShredder(StructField field) implements Shredder {
     @Override
     public ObjIntConsumer<Column> writingTo(RecordConsumer consumer) {

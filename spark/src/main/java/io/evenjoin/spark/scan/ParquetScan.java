@@ -9,7 +9,7 @@ import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.spark.scan.Eligibility.Checked;
+import io.evenjoin.spark.scan.ScanEligibility.Checked;
 import io.evenjoin.storage.scan.DictionaryRows;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
@@ -44,23 +44,27 @@ import scala.collection.immutable.Seq;
 import scala.reflect.ClassTag;
 
 /**
- * A Parquet table that we read ourselves, straight into batches and in tasks of equal size. It stands in for
- * Spark's scan only where the two are sure to give the same rows, and leaves it any column that is in doubt.
+ * A Parquet table that we read ourselves, straight into batches and in tasks of equal size. It
+ * replaces Spark's scan only where both give the same rows, and falls back to Spark's reader for
+ * single columns.
  */
 public final class ParquetScan {
-    /** They mostly wait for the store. */
+    /** Threads that read footers mostly wait for the file system. */
     private static final int FOOTER_THREADS = 64;
 
     private static final int MIN_TASKS_PER_CORE = 2;
-    /** Every bucket fetches a block from every task, so beyond this a second task for each core costs more than it evens out. */
+    /**
+     * Every bucket fetches a shuffle block from every task, so with more cores a second task for
+     * each costs more than it saves.
+     */
     private static final int FEW_CORES = 64;
     /** Bounds what a failure repeats, and how long the last task keeps the others waiting. */
     private static final long MAX_TASK_ROWS = 16_000_000;
 
-    /** A smaller column chunk has too few pages to tell anything. */
-    private static final long MIN_WEIGHED_BYTES = 4 << 20;
+    /** A smaller column chunk has too few pages to be worth measuring. */
+    private static final long MIN_MEASURED_BYTES = 4 << 20;
 
-    /** About a second's work for the driver. */
+    /** The most bytes of pages to measure: about a second's work for the driver. */
     private static final long MAX_MEASURED_BYTES = 512 << 20;
 
     private final FileSourceScanExec scan;
@@ -69,10 +73,10 @@ public final class ParquetScan {
     private final Map<String, ScanColumn> flatByName = new HashMap<>();
     private final Broadcast<SerializableConfiguration> hadoop;
     private final List<FileRows> readableFiles;
-    /** The same, with their largest row groups divided at their pages. */
-    private final List<FileRows> weighedFiles;
+    /** The same files, with the sizes of their largest row groups refined by page. */
+    private final List<FileRows> measuredFiles;
 
-    private ParquetScan(FileSourceScanExec scan, Eligibility eligibility) {
+    private ParquetScan(FileSourceScanExec scan, ScanEligibility eligibility) {
         this.scan = scan;
 
         context = JavaSparkContext.fromSparkContext(scan.session().sparkContext());
@@ -90,51 +94,54 @@ public final class ParquetScan {
         long bytes = readableFiles.stream()
                 .flatMapToLong(file -> Arrays.stream(file.rowGroupBytes()))
                 .sum();
-        long large = Math.max(MIN_WEIGHED_BYTES, bytes / context.defaultParallelism());
+        long large = Math.max(MIN_MEASURED_BYTES, bytes / context.defaultParallelism());
         DictionaryRows dictionaries = new DictionaryRows(
                 Math.min(MAX_MEASURED_BYTES, Runtime.getRuntime().maxMemory() / 3), settings);
-        weighedFiles = inParallel(
+        measuredFiles = inParallel(
                 readableFiles, file -> PageSizes.refine(file, eligibility.fields(), large, dictionaries, settings));
         eligibility.columns().forEach(column -> flatByName.put(column.name(), column));
-        checked.forEach(file -> file.declined().forEach(flatByName::remove));
+        checked.forEach(file -> file.unsupported().forEach(flatByName::remove));
     }
 
     /** Reads every footer, and is empty if the whole table needs Spark's scan. */
     public static Optional<ParquetScan> of(FileSourceScanExec scan) {
-        return Eligibility.of(scan)
+        return ScanEligibility.of(scan)
                 .map(eligibility -> new ParquetScan(scan, eligibility))
                 .filter(ours ->
                         ours.readableFiles.size() == ours.listing.files().size());
     }
 
-    /** Some of the scan's columns. Which task reads which rows does not depend on them. */
+    /**
+     * Reads some of the scan's columns. Which task reads which rows does not depend on the columns.
+     */
     public RDD<Batch> batches(List<Attribute> columns, Tuning tuning, Coverage coverage) {
         TaskReader reader = reader(columns, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
-        List<Tuple2<JavaSerialized<List<ScanListing.Part>>, Seq<String>>> tasks =
-                Splits.even(weighedFiles, tasks(tuning)).stream()
+        List<Tuple2<JavaSerialized<List<ScanListing.FileRange>>, Seq<String>>> tasks =
+                Splits.even(measuredFiles, tasks(tuning)).stream()
                         .map(split -> coverage == Coverage.SAMPLE ? RowGroupSampler.of(split, rowGroups::get) : split)
                         .map(split -> new Tuple2<>(
                                 new JavaSerialized<>(
-                                        split.stream().map(listing::part).toList()),
+                                        split.stream().map(listing::fileRange).toList()),
                                 Expressions.seq(listing.hosts(split))))
                         .toList();
         return context.sc()
                 .makeRDD(Expressions.seq(tasks), ClassTag.apply(JavaSerialized.class))
                 .toJavaRDD()
-                .flatMap(parts -> reader.read(parts.deserialize()))
+                .flatMap(ranges -> reader.read(ranges.deserialize()))
                 .rdd();
     }
 
-    /** The rows are exact, and the bytes are what the footers suggest. */
+    /** What each task reads. The rows are exact, and the bytes are estimated from the footers. */
     public List<Volume> sizesByTask(Tuning tuning) {
         Map<InputFile, FileRows> byFile = new HashMap<>();
-        weighedFiles.forEach(file -> byFile.put(file.file(), file));
-        return Splits.even(weighedFiles, tasks(tuning)).stream()
+        measuredFiles.forEach(file -> byFile.put(file.file(), file));
+        return Splits.even(measuredFiles, tasks(tuning)).stream()
                 .map(split -> split.stream()
-                        .map(slice -> new Volume(
-                                (double) slice.rows(), byFile.get(slice.file()).bytes(slice)))
+                        .map(rowRange -> new Volume(
+                                (double) rowRange.rows(),
+                                byFile.get(rowRange.file()).bytes(rowRange)))
                         .reduce(Volume.NONE, Volume::plus))
                 .toList();
     }
@@ -162,7 +169,7 @@ public final class ParquetScan {
                 isFlat.get(true).stream()
                         .map(index -> flatByName.get(stored.get(index).name()))
                         .toList(),
-                others.isEmpty() ? null : SparkColumns.of(scan, others),
+                others.isEmpty() ? null : FallbackReader.of(scan, others),
                 scan.relation().partitionSchema(),
                 wanted.stream().map(sideBySide::indexOf).toList(),
                 tuning.batchRows(),
@@ -182,18 +189,21 @@ public final class ParquetScan {
         return (int) Math.min(perCore * tuning.cores(), 1 + rows / tuning.minTaskRows());
     }
 
-    /** On the driver: a job would run without our placement, and so also on workers that are cut off. */
-    private static <F, T> List<T> inParallel(List<F> files, Function<F, T> question) {
+    /**
+     * Maps the files on driver threads. A Spark job would run without our placement, and so also on
+     * excluded workers.
+     */
+    private static <F, T> List<T> inParallel(List<F> files, Function<F, T> function) {
         ExecutorService threads = Executors.newFixedThreadPool(FOOTER_THREADS, DaemonThreads.named("evenjoin-footers"));
         try {
-            List<Future<T>> asked = files.stream()
-                    .map(file -> threads.submit(() -> question.apply(file)))
+            List<Future<T>> futures = files.stream()
+                    .map(file -> threads.submit(() -> function.apply(file)))
                     .toList();
-            List<T> answers = new ArrayList<>();
-            for (Future<T> answer : asked) {
-                answers.add(answer.get());
+            List<T> results = new ArrayList<>();
+            for (Future<T> future : futures) {
+                results.add(future.get());
             }
-            return answers;
+            return results;
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e.getCause());
         } catch (InterruptedException e) {

@@ -27,8 +27,8 @@ final class ScanListing {
 
     private record Listed(FileStatusWithMetadata status, InternalRow partitionValues) {}
 
-    /** Rows to read, with the values that their folder's name gives them. */
-    record Part(RowRange slice, InternalRow partitionValues) implements Serializable {}
+    /** Some rows of a file, with the file's partition values. */
+    record FileRange(RowRange rowRange, InternalRow partitionValues) implements Serializable {}
 
     ScanListing(FileSourceScanExec scan, Configuration hadoop) {
         List<Listed> selected = new ArrayList<>();
@@ -55,27 +55,33 @@ final class ScanListing {
         return files;
     }
 
-    Part part(RowRange slice) {
-        return new Part(slice, listed.get(slice.file()).partitionValues());
+    FileRange fileRange(RowRange rowRange) {
+        return new FileRange(rowRange, listed.get(rowRange.file()).partitionValues());
     }
 
-    /** The machines that hold most of the largest slice, if its file's rows are of about one size. */
+    /**
+     * The preferred hosts of a split: those that hold most of its largest range, assuming rows of
+     * equal size.
+     */
     List<String> hosts(List<RowRange> split) {
-        RowRange slice = Collections.max(split, Comparator.comparingLong(RowRange::rows));
-        Listed file = listed.get(slice.file());
-        double rowBytes = (double) slice.file().lengthBytes() / slice.fileRows();
+        RowRange rowRange = Collections.max(split, Comparator.comparingLong(RowRange::rows));
+        Listed file = listed.get(rowRange.file());
+        double rowBytes = (double) rowRange.file().lengthBytes() / rowRange.fileRows();
         return Stream.of(PartitionedFileUtil.getPartitionedFile(
                                 file.status(),
                                 file.status().getPath(),
                                 file.partitionValues(),
-                                (long) (slice.fromRow() * rowBytes),
-                                (long) (slice.rows() * rowBytes))
+                                (long) (rowRange.fromRow() * rowBytes),
+                                (long) (rowRange.rows() * rowBytes))
                         .locations())
                 .filter(host -> !host.equals("localhost"))
                 .toList();
     }
 
-    /** Those that a write has taken, or else those of now: the profile, the routing and any rerun read the same ones. */
+    /**
+     * The file versions that a write has pinned, or else the current ones. The profile, the routing
+     * and any rerun read the same.
+     */
     private static FileVersions versions(HadoopFsRelation table, List<Listed> files, Configuration hadoop) {
         if (table.fileFormat() instanceof VersionedParquet format) {
             return format.versions();

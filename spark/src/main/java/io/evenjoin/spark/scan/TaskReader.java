@@ -3,7 +3,7 @@ package io.evenjoin.spark.scan;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.spark.rows.RowBatcher;
-import io.evenjoin.spark.scan.ScanListing.Part;
+import io.evenjoin.spark.scan.ScanListing.FileRange;
 import io.evenjoin.spark.shim.TaskCounters;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.scan.ScanColumn;
@@ -22,7 +22,7 @@ import org.apache.spark.util.SerializableConfiguration;
 import org.apache.spark.util.TaskCompletionListener;
 
 /**
- * Reads one task's parts. A batch's columns have up to three sources, which keep in step.
+ * Reads one task's row ranges. A batch's columns have up to three sources, which advance in step.
  *
  * <pre>
  *   our reader:  flat columns ---------+
@@ -35,14 +35,14 @@ import org.apache.spark.util.TaskCompletionListener;
  */
 record TaskReader(
         List<ScanColumn> flat,
-        SparkColumns others,
+        FallbackReader others,
         StructType partitionSchema,
         List<Integer> wanted,
         int batchRows,
         Broadcast<SerializableConfiguration> hadoop)
         implements Serializable {
-    Iterator<Batch> read(List<Part> parts) {
-        Batches batches = new Batches(parts);
+    Iterator<Batch> read(List<FileRange> ranges) {
+        Batches batches = new Batches(ranges);
         TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> batches.close());
         return batches;
     }
@@ -56,19 +56,19 @@ record TaskReader(
     }
 
     private final class Batches implements Iterator<Batch> {
-        private final Iterator<Part> parts;
+        private final Iterator<FileRange> ranges;
         private final SplitReader reader;
         private final RowBatcher constants = batcher(partitionSchema);
         private final RowBatcher converted = batcher(others == null ? new StructType() : others.schema());
         private final LongConsumer rowsRead = TaskCounters.inputCounter(TaskContext.get());
         private final TaskMemory memory = TaskMemory.reserve(TaskContext.get(), 0);
-        private SparkColumns.Rows otherRows;
-        private long leftInPart;
+        private FallbackReader.Rows otherRows;
+        private long leftInRange;
 
-        Batches(List<Part> parts) {
-            this.parts = parts.iterator();
+        Batches(List<FileRange> ranges) {
+            this.ranges = ranges.iterator();
             reader = new SplitReader(
-                    parts.stream().map(Part::slice).toList(),
+                    ranges.stream().map(FileRange::rowRange).toList(),
                     flat,
                     new SplitReader.Limits(batchRows, RowBatcher.MAX_BATCH_BYTES),
                     hadoop.value().value());
@@ -82,30 +82,30 @@ record TaskReader(
         @Override
         public Batch next() {
             int rows = reader.nextRows();
-            if (leftInPart == 0) {
-                open(parts.next());
+            if (leftInRange == 0) {
+                open(ranges.next());
             }
-            // Fat values on Spark's side make the batch shorter.
+            // Large values from Spark's reader make the batch shorter.
             Batch fromSpark = others == null ? new Batch(rows, List.of()) : converted.take(otherRows, rows);
             List<Column> columns = new ArrayList<>(reader.next(fromSpark.rows()).columns());
             columns.addAll(fromSpark.columns());
             columns.addAll(constants.build().columns());
-            leftInPart -= fromSpark.rows();
+            leftInRange -= fromSpark.rows();
             memory.growTo(reader.heldBytes() + fromSpark.sizeBytes(0, fromSpark.rows()));
             rowsRead.accept(fromSpark.rows());
             return new Batch(fromSpark.rows(), wanted.stream().map(columns::get).toList());
         }
 
-        /** No batch spans two parts, so one batch of a part's values serves all of its batches. */
-        private void open(Part part) {
-            leftInPart = part.slice().rows();
+        /** No batch spans two ranges, so one batch of partition values serves the whole range. */
+        private void open(FileRange fileRange) {
+            leftInRange = fileRange.rowRange().rows();
             constants.begin();
-            for (long row = Math.min(batchRows, leftInPart); row > 0 && !partitionSchema.isEmpty(); row--) {
-                constants.append(part.partitionValues());
+            for (long row = Math.min(batchRows, leftInRange); row > 0 && !partitionSchema.isEmpty(); row--) {
+                constants.append(fileRange.partitionValues());
             }
             if (others != null) {
                 closeOtherRows();
-                otherRows = others.open(part.slice(), hadoop.value().value());
+                otherRows = others.open(fileRange.rowRange(), hadoop.value().value());
             }
         }
 

@@ -29,7 +29,10 @@ import org.apache.spark.sql.SparkSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The main job: a join whose result is durably committed, or else an error and no result. */
+/**
+ * Runs a join, writes its result and commits it. It ends with a durable result, or with an error
+ * and no result.
+ */
 public final class CommittedJoin {
     private static final double DONE_BEFORE_COMMIT = 0.97;
     private static final Logger LOG = LoggerFactory.getLogger(CommittedJoin.class);
@@ -43,7 +46,7 @@ public final class CommittedJoin {
     /**
      * Refuses an output that overlaps an input.
      *
-     * @param output a folder or a table, which the request only names
+     * @param output the folder or table that the request names
      */
     public CommittedJoin(SparkSession spark, InputFiles inputs, Output output, WriteRequest request) {
         this.spark = spark;
@@ -58,7 +61,7 @@ public final class CommittedJoin {
         this.job = inputs.describe(request);
     }
 
-    /** @param joined as {@link PlannedJoin#of} takes it */
+    /** Prepares the write of a join that {@link PlannedJoin#of} accepts. */
     public static CommittedJoin of(Dataset<Row> joined, Output output, WriteRequest request) {
         return new CommittedJoin(joined.sparkSession(), InputFiles.of(joined), output, request);
     }
@@ -78,7 +81,9 @@ public final class CommittedJoin {
         output.preview(job, ifExists());
     }
 
-    /** Whether the output holds this very join's result now, even if the request would overwrite it. */
+    /**
+     * Whether the output already holds this join's result, even if the request would overwrite it.
+     */
     public boolean isCommitted() {
         try {
             return output.preview(job, IfExists.KEEP)
@@ -93,10 +98,12 @@ public final class CommittedJoin {
     }
 
     /**
-     * Stops early if the thread is interrupted or Spark is stopped, unless the commit is under way.
+     * Runs the job. It stops early if the thread is interrupted or Spark is stopped, unless the
+     * commit is under way.
      *
-     * @param planner is asked only if there is work to do
-     * @throws io.evenjoin.core.error.EvenJoinException for every failure; only COMMIT_UNKNOWN may leave a result
+     * @param planner is called only if there is work to do
+     * @throws io.evenjoin.core.error.EvenJoinException for every failure; only COMMIT_UNKNOWN may
+     *     leave a result
      */
     public Committed run(Supplier<PlannedJoin> planner, JoinProgress progress) {
         return run(planner, new JobMonitor(spark), progress);
@@ -121,7 +128,10 @@ public final class CommittedJoin {
         return requireCurrent(committed);
     }
 
-    /** It also settles an unknown outcome: the earlier run did commit. */
+    /**
+     * Fails if an earlier run's condition had other constants. The error also tells the user that
+     * the earlier run did commit.
+     */
     private Committed requireCurrent(Committed found) {
         Manifest result = found.manifest();
         if (job.conditionDiffersFrom(result.job())) {
@@ -146,36 +156,46 @@ public final class CommittedJoin {
     private Committed attempt(
             Supplier<PlannedJoin> planner,
             List<ScannedFiles> scans,
-            JobMonitor watchdog,
-            CommitLatch<Committed> gate,
+            JobMonitor monitor,
+            CommitLatch<Committed> latch,
             JoinProgress progress) {
 
-        BeginResult admission = output.begin(job, ifExists());
-        if (admission instanceof Committed earlier) {
+        BeginResult begun = output.begin(job, ifExists());
+        if (begun instanceof Committed earlier) {
             scans.forEach(ScannedFiles::requireUnchanged);
             return earlier;
         }
-        try (PendingCommit commit = (PendingCommit) admission) {
+        try (PendingCommit commit = (PendingCommit) begun) {
             PlannedJoin flat = planner.get();
             PlannedJoin join = job.options().containsKey(WriteRequest.PACKED) ? flat.packed() : flat;
-            StagedSinks sinks = new StagedSinks(commit.staging(), ResultFormat.of(join, request, commit::adaptLayout));
-            watchdog.awaitWorkers();
+            StagingSinks sinks =
+                    new StagingSinks(commit.staging(), ResultFormat.of(join, request, commit::adaptLayout));
+            monitor.awaitWorkers();
             SizeLimit limit = request.limit();
-            FreeSpaceCheck room = new FreeSpaceCheck(output::freeBytes, commit.staging()::writtenBytes);
+            FreeSpaceCheck freeSpace = new FreeSpaceCheck(output::freeBytes, commit.staging()::writtenBytes);
             BoundedJoin bounded = new BoundedJoin(
-                    spark.sparkContext(), join, sinks.format().scale(join), limit.at(output), room, limit.refusal());
+                    spark.sparkContext(),
+                    join,
+                    sinks.format().sizeEstimator(join),
+                    limit.at(output),
+                    freeSpace,
+                    limit.refusal());
             JoinOutcome<? extends List<DataFile>> outcome =
-                    ofOneVersion(scans, () -> bounded.run(MergedKeys.before(sinks, join), progress));
+                    withUnchangedInputs(scans, () -> bounded.run(CoalescedKeysSink.before(sinks, join), progress));
             progress.update("commit", DONE_BEFORE_COMMIT);
             List<DataFile> written =
                     outcome.taskResults().stream().flatMap(List::stream).toList();
             List<DataFile> files = sinks.complete(written);
-            return gate.guard(() -> commit.publish(files, outcome.report(), step -> reach(step, gate, progress)));
+            return latch.guard(
+                    () -> commit.publish(files, outcome.report(), step -> reportStep(step, latch, progress)));
         }
     }
 
-    /** A changed input may break a job in any way, so it is looked for after a failure too. */
-    private static <T> T ofOneVersion(List<ScannedFiles> scans, Supplier<T> join) {
+    /**
+     * Runs the join and checks that no input has changed. A change can cause any failure, so
+     * failures are checked too.
+     */
+    private static <T> T withUnchangedInputs(List<ScannedFiles> scans, Supplier<T> join) {
         T outcome;
         try {
             outcome = join.get();
@@ -189,10 +209,10 @@ public final class CommittedJoin {
         return outcome;
     }
 
-    private static void reach(CommitStep step, CommitLatch<?> gate, JoinProgress progress) {
+    private static void reportStep(CommitStep step, CommitLatch<?> latch, JoinProgress progress) {
         progress.update("commit: " + step.label(), step == CommitStep.PUBLISHED ? 1 : DONE_BEFORE_COMMIT);
         if (step == CommitStep.CHECKED) {
-            gate.pass();
+            latch.pass();
         }
     }
 }

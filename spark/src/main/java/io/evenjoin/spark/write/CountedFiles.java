@@ -8,8 +8,8 @@ import java.io.IOException;
 import org.apache.spark.TaskContext;
 
 /**
- * Files whose rows and bytes are added to a task's output metrics as they are written. A killed task stops there too,
- * since one tile can fill any number of row groups.
+ * Adds written rows and bytes to a task's output metrics. It also stops a killed task, since one
+ * tile can fill any number of row groups.
  */
 record CountedFiles(FileSource files, TaskContext task) implements FileSource {
     @Override

@@ -20,8 +20,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Adds pandas' indicator as one more left column, so that a tile stays unexpanded. Pieces are parted by their rows'
- * origin, and each part gets a constant column. Where the left side is padding, a row of nulls stands in to carry it.
+ * Adds pandas' indicator as one more left column, so that a tile stays unexpanded. An output batch
+ * is divided by its rows' origin, and each part gets a constant column. Where the left side is
+ * padding, a row of nulls carries it.
  */
 final class IndicatorSink<R> implements OutputSink<R> {
     private enum Origin {
@@ -41,22 +42,22 @@ final class IndicatorSink<R> implements OutputSink<R> {
     private final Batch nullRow;
     private final Map<Origin, BytesColumn> constants = new EnumMap<>(Origin.class);
 
-    /** @param leftShapes of the left columns that come before the indicator */
-    IndicatorSink(OutputSink<R> sink, List<ColumnType> leftShapes) {
+    /** {@code leftTypes} are the left columns that come before the indicator. */
+    IndicatorSink(OutputSink<R> sink, List<ColumnType> leftTypes) {
         this.sink = sink;
-        this.nullRow = Batch.ofNulls(leftShapes, 1);
+        this.nullRow = Batch.ofNulls(leftTypes, 1);
     }
 
     @Override
-    public void accept(OutputBatch piece) {
-        if (piece instanceof Tile tile) {
+    public void accept(OutputBatch batch) {
+        if (batch instanceof Tile tile) {
             Tile.Chunk left = tile.left();
             sink.accept(new Tile(
                     new Tile.Chunk(marked(left.batch(), Origin.BOTH), left.positions(), left.from(), left.to()),
                     tile.right()));
         } else {
             for (Origin origin : Origin.values()) {
-                accept((RowPairs) piece, origin);
+                accept((RowPairs) batch, origin);
             }
         }
     }

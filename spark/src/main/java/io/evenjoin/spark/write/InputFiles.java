@@ -22,8 +22,8 @@ import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
 
 /**
- * The files that a join reads, from the listing that its scans use. A listing of our own could hold a file that came a
- * moment later, and a repeat would then take the result for complete.
+ * The files that a join reads, from the listing that its scans use. A second listing could include
+ * a file that arrived a moment later, and a repeated job would then take the result for complete.
  */
 public record InputFiles(Join join) {
     static InputFiles of(Dataset<Row> joined) {
@@ -46,7 +46,7 @@ public record InputFiles(Join join) {
                 describe(request.left(), join.left()), describe(request.right(), join.right()), request.options());
     }
 
-    /** Those of subqueries too. */
+    /** The files of each scan, including those in subqueries. */
     List<ScannedFiles> scans(SparkSession spark) {
         return ScannedFiles.of(spark, join);
     }

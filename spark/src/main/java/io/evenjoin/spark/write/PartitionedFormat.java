@@ -28,8 +28,8 @@ import org.apache.spark.sql.types.StructType;
  *
  * @param layout of the other columns
  */
-@SuppressWarnings("NonApiType") // A receipt must be serialisable.
-record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implements ResultFormat {
+@SuppressWarnings("NonApiType") // A task result must be serialisable.
+record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders) implements ResultFormat {
     static PartitionedFormat of(PlannedJoin join, Partitioning partitioning) {
         List<Integer> stored = IntStream.range(0, join.columns().size())
                 .filter(field -> !partitioning.takes(field))
@@ -40,7 +40,7 @@ record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implem
         return new PartitionedFormat(
                 ParquetLayouts.of(
                         schema, stored.stream().map(join.columns()::get).toList()),
-                HiveFolders.Recipe.of(join, partitioning));
+                HivePartitionIndex.Spec.of(join, partitioning));
     }
 
     @Override
@@ -51,22 +51,25 @@ record PartitionedFormat(ResultLayout layout, HiveFolders.Recipe folders) implem
     @Override
     public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
         FileSource files = sources.apply(FileKind.PLAIN);
-        FolderBuffers spool =
+        FolderBuffers buffers =
                 new FolderBuffers(folders.layouts().map(SideLayout::columnTypes), memoryBytes, new ExecutorDisk());
         return new PartitionedWriter(
-                new HiveFolders(folders),
-                spool,
-                () -> new ResultWriter(layout, files, memoryBytes - spool.replayBytes()),
+                new HivePartitionIndex(folders),
+                buffers,
+                () -> new ResultWriter(layout, files, memoryBytes - buffers.replayBytes()),
                 () -> TaskKill.throwIfKilled(TaskContext.get()));
     }
 
-    /** As if all rows went into one folder. Cutting them into several makes them larger, by a factor that is not known. */
+    /**
+     * Estimates as if all rows went into one folder. Several folders make the files larger, by an
+     * unknown factor.
+     */
     @Override
-    public TileSizeEstimator scale(PlannedJoin join) {
+    public TileSizeEstimator sizeEstimator(PlannedJoin join) {
         return new ParquetSizeEstimator(layout);
     }
 
-    /** As in Spark, an empty result has no file: there is no folder that it could lie in. */
+    /** As in Spark, an empty partitioned result has no file. */
     @Override
     public List<DataFile> complete(List<DataFile> written, Function<FileKind, FileSource> sources) {
         return written;

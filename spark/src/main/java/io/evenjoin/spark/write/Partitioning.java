@@ -4,15 +4,18 @@ import java.io.Serializable;
 import java.util.List;
 
 /**
- * The fields of a result whose values name its folders, and are left out of its files.
+ * The partition columns of a result: their values name its folders, and are left out of its files.
  *
  * @param fields the outermost folder's first
- * @param timeZone in which a timestamp is spelt
+ * @param timeZone in which a timestamp is formatted
  */
 public record Partitioning(List<Field> fields, String timeZone) implements Serializable {
     public static final Partitioning NONE = new Partitioning(List.of(), "UTC");
 
-    /** @param name as the folders spell it, which may differ from the schema in its case */
+    /**
+     * A partition column. {@code name} is as in the folders, and may differ from the schema in
+     * case.
+     */
     public record Field(int ordinal, String name) implements Serializable {}
 
     public Partitioning {

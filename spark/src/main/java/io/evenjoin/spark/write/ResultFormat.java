@@ -24,10 +24,12 @@ import java.util.function.UnaryOperator;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.types.DataTypes;
 
-/** How a result's pieces become files. */
-@SuppressWarnings("NonApiType") // A receipt must be serialisable.
+/**
+ * How a join's output batches become files: plain, with an indicator column, packed or partitioned.
+ */
+@SuppressWarnings("NonApiType") // A task result must be serialisable.
 interface ResultFormat extends Serializable {
-    /** @param adopt has the last word on a plain result's layout */
+    /** Chooses the format. {@code adopt} lets the output adjust a plain result's layout. */
     static ResultFormat of(PlannedJoin join, WriteRequest request, UnaryOperator<ResultLayout> adopt) {
         Map<String, String> options = request.options();
         if (request.partitioning().exists()) {
@@ -43,12 +45,12 @@ interface ResultFormat extends Serializable {
 
     long writerMemoryBytes();
 
-    /** Weighs the columns that its files store. */
-    default TileSizeEstimator scale(PlannedJoin join) {
-        return join.scale();
+    /** Estimates the size of the columns that the files store. */
+    default TileSizeEstimator sizeEstimator(PlannedJoin join) {
+        return join.sizeEstimator();
     }
 
-    /** For one attempt of a task. */
+    /** Opens the writer of one task attempt. */
     OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes);
 
     /** The tasks' files, and any more that readers need. */
@@ -66,7 +68,7 @@ interface ResultFormat extends Serializable {
             return new ResultWriter(layout, sources.apply(FileKind.PLAIN), memoryBytes);
         }
 
-        /** Readers take the columns of an empty result from one file without rows. */
+        /** An empty result gets one file without rows, from which readers take its schema. */
         @Override
         public List<DataFile> complete(List<DataFile> written, Function<FileKind, FileSource> sources) {
             return written.isEmpty()
@@ -75,8 +77,10 @@ interface ResultFormat extends Serializable {
         }
     }
 
-    /** @param leftShapes of the left batches' columns, after which the indicator comes */
-    record Indicated(Plain plain, List<ColumnType> leftShapes) implements ResultFormat {
+    /**
+     * A plain result with an indicator column, which follows the left columns {@code leftTypes}.
+     */
+    record Indicated(Plain plain, List<ColumnType> leftTypes) implements ResultFormat {
         static Indicated of(PlannedJoin join, String name, UnaryOperator<ResultLayout> adopt) {
             List<ResultColumn> columns = new ArrayList<>(join.columns());
             List<ColumnType> shapes = join.layouts().left().columnTypes();
@@ -93,7 +97,7 @@ interface ResultFormat extends Serializable {
 
         @Override
         public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
-            return new IndicatorSink<>(plain.writer(sources, memoryBytes), leftShapes);
+            return new IndicatorSink<>(plain.writer(sources, memoryBytes), leftTypes);
         }
 
         @Override

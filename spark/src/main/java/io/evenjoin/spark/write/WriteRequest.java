@@ -7,9 +7,10 @@ import java.util.Map;
 /**
  * Where a join's result goes, and how its manifest describes the job.
  *
- * @param out a local or HDFS folder; a bare path is on Hadoop's default file system
+ * @param out a local or HDFS folder; a path without a scheme is on Hadoop's default file system
  * @param left the left table's path, as {@code verify} should find it later
- * @param options all that decides the result besides the inputs: a repeat with equal options does no work
+ * @param options all that decides the result besides the inputs: a repeat with equal options does
+ *     no work
  */
 public record WriteRequest(
         String out,

@@ -2,78 +2,90 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.aggregate.AggregateCall
 import io.evenjoin.core.batch.{ColumnType, Side}
-import io.evenjoin.spark.aggregate.PartialResult.Term
+import io.evenjoin.spark.aggregate.PartialResult.WeightedBuffer
 import io.evenjoin.spark.rows.ValueEncoding
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.Project
 import org.apache.spark.sql.types.{DoubleType, LongType}
 
 /**
- * Answers a question about a join by having the operator fold it. The operator knows only plain columns and a few
- * totals. Anything else is computed before it where that is safe, or else after it, from columns that it groups by:
+ * Plans a partial aggregate inside the join operator. The operator aggregates only plain columns,
+ * with a few functions. Any other expression is computed before the join where that is safe, or
+ * else after it, from extra grouping columns:
  *
  * {{{
  *   SELECT day(at), sum(cost), max(name), sum(100 / n)
  *
- *   before   day(at)
- *   fold     by day(at), name, n:  rows, sum(cost)
- *   after    by day(at):  sum(sum(cost)), max(name), sum(100 / n x rows)
+ *   before     day(at)
+ *   operator   by day(at), name, n:  rows, sum(cost)
+ *   after      by day(at):  sum(sum(cost)), max(name), sum(100 / n x rows)
  * }}}
  */
-private final class AggregateInOperator(asked: AggregateOverJoin) {
-  import asked.{join, joinType, question, sides}
+private final class AggregateInOperator(query: AggregateOverJoin) {
+  import query.{join, joinType, spec, sides}
 
-  private val totals = question.measures.flatMap(measure => totalOf(measure).map(measure -> _))
+  private val calls = spec.aggregates.flatMap(aggregate => callFor(aggregate).map(aggregate -> _))
 
   private val groups = {
-    val others = question.measures.filter(totalOf(_).isEmpty).map(_.argument)
-    val all = (question.groups ++ question.filters ++ others).flatMap(columnsOf).distinctBy(_.canonicalized)
+    val others = spec.aggregates.filter(callFor(_).isEmpty).map(_.argument)
+    val all = (spec.groups ++ spec.filters ++ others).flatMap(columnsOf).distinctBy(_.canonicalized)
     sides.flatMap(side => all.filter(side.computes))
   }
 
-  /** None if a key's rows fall into several groups on both sides, since each tile would then make their product. */
-  def parts: Option[PartialResult] =
-    sides.findLast(side => groups.filter(side.computes).forall(side.isSameForKey)).map(narrow => partsWith(narrow.side))
+  /**
+   * None if a key's rows fall into several groups on both sides, since each tile would then emit
+   * the product of those groups.
+   */
+  def partialResult: Option[PartialResult] =
+    sides
+      .findLast(side => groups.filter(side.computes).forall(side.isDeterminedByKey))
+      .map(found => partialResultFor(found.side))
 
-  private def partsWith(narrow: Side): PartialResult = {
+  private def partialResultFor(singleGroupSide: Side): PartialResult = {
     val grouped = groups.map(group => AttributeReference("grouped", group.dataType)())
     val rows = AttributeReference("rows", LongType)()
-    val states = totals.map { case (measure, total) => measure -> stateColumns(measure, total) }
-    def afterFold(expression: Expression): Expression =
-      grouped.lift(groups.indexWhere(_.semanticEquals(expression))).getOrElse(expression.mapChildren(afterFold))
-    val terms = question.measures.map { measure =>
-      states.toMap.get(measure).fold(Term(measure.map(afterFold).ofOneRow, rows))(termOf(measure, _))
+    val buffers = calls.map { case (aggregate, call) => aggregate -> bufferColumns(aggregate, call) }
+    def afterOperator(expression: Expression): Expression =
+      grouped.lift(groups.indexWhere(_.semanticEquals(expression))).getOrElse(expression.mapChildren(afterOperator))
+    val weighted = spec.aggregates.map { aggregate =>
+      buffers.toMap.get(aggregate) match {
+        case Some(buffer) => weightedBufferOf(aggregate, buffer)
+        case None => WeightedBuffer(aggregate.map(afterOperator).initialBuffer, rows)
+      }
     }
-    val rest = question.copy(measures = Nil).map(afterFold)
-    PartialResult.of(rest.filtered(foldedJoin(narrow, (grouped :+ rows) ++ states.flatMap(_._2))), rest.groups, terms)
+    val rest = spec.copy(aggregates = Nil).map(afterOperator)
+    val joined = aggregatingJoin(singleGroupSide, (grouped :+ rows) ++ buffers.flatMap(_._2))
+    PartialResult.of(rest.filtered(joined), rest.groups, weighted)
   }
 
-  private def foldedJoin(narrow: Side, output: Seq[Attribute]): AggregatingJoin = {
-    val columns = (join.condition.get.references.toSeq ++ groups ++ totals.map(_._2.child)).distinctBy(_.canonicalized)
+  private def aggregatingJoin(singleGroupSide: Side, output: Seq[Attribute]): AggregatingJoin = {
+    val columns = (join.condition.get.references.toSeq ++ groups ++ calls.map(_._2.child)).distinctBy(_.canonicalized)
     val named = columns.map {
       case plain: Attribute => plain
       case computed => Alias(computed, "early")()
     }
     def column(value: Expression) = named(columns.indexWhere(_.semanticEquals(value))).toAttribute
     val inputs = sides.map(side => Project(named.filter(side.computes), side.plan))
-    val ofColumns = totals.map { case (_, total) => total.copy(child = column(total.child)) }
-    AggregatingJoin(joinType, join.condition.get, groups.map(column), ofColumns, narrow, output, inputs(0), inputs(1))
+    val ofColumns = calls.map { case (_, call) => call.copy(child = column(call.child)) }
+    AggregatingJoin(joinType, join.condition.get, groups.map(column), ofColumns, singleGroupSide, output, inputs(0), inputs(1))
   }
 
-  private def totalOf(measure: Measure): Option[TotalOf] = {
-    // A batch holds a short decimal as its digits already.
-    val column = measure.argument match {
+  private def callFor(aggregate: BasicAggregate): Option[OperatorAggregate] = {
+    // A batch already holds a short decimal as its unscaled value.
+    val column = aggregate.argument match {
       case UnscaledValue(decimal) => decimal
       case other => other
     }
     val encoding = ValueEncoding.of(column.dataType)
     val isNumber = encoding.columnType == ColumnType.LONG && encoding != ValueEncoding.FLOAT
-    Option.when(isColumn(column) && (isNumber || measure.kind == Measure.Present))(TotalOf(measure.kind.folded, column))
+    Option.when(isColumn(column) && (isNumber || aggregate.kind == BasicAggregate.NonNullCount)) {
+      OperatorAggregate(aggregate.kind.inOperator, column)
+    }
   }
 
-  private def stateColumns(measure: Measure, total: TotalOf): Seq[Attribute] = {
-    val valueType = total.kind match {
-      case AggregateCall.Kind.MINIMUM | AggregateCall.Kind.MAXIMUM => measure.argument.dataType
+  private def bufferColumns(aggregate: BasicAggregate, call: OperatorAggregate): Seq[Attribute] = {
+    val valueType = call.kind match {
+      case AggregateCall.Kind.MINIMUM | AggregateCall.Kind.MAXIMUM => aggregate.argument.dataType
       case AggregateCall.Kind.REAL_SUM => DoubleType
       case _ => LongType
     }
@@ -82,8 +94,8 @@ private final class AggregateInOperator(asked: AggregateOverJoin) {
     }
   }
 
-  private def termOf(measure: Measure, state: Seq[Attribute]): Term =
-    Term(measure.kind.ofFolded(state(0), state(1), state(2)), Literal(1L))
+  private def weightedBufferOf(aggregate: BasicAggregate, buffer: Seq[Attribute]): WeightedBuffer =
+    WeightedBuffer(aggregate.kind.ofOperator(buffer(0), buffer(1), buffer(2)), Literal(1L))
 
   private def isColumn(expression: Expression): Boolean = sides.exists(_.canBeColumn(expression))
 

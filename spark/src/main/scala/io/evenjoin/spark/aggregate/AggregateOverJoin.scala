@@ -7,42 +7,47 @@ import org.apache.spark.sql.catalyst.expressions.{Expression, PredicateHelper}
 import org.apache.spark.sql.catalyst.plans.logical.Join
 
 /**
- * A question about a join, and the choice between the two ways to answer it without the pairs.
+ * An aggregate over a join, and the choice between the two ways to compute it without the joined
+ * rows.
  *
  * {{{
- *   Folding           in our operator, a column at a time. Only one side may tell a key's rows apart.
- *   JoinOfSummaries   in Spark's aggregates, a row at a time. For groups on both sides, for a join of joins, and for a
- *                     join that stays Spark's.
+ *   AggregateInOperator   in our operator, a column at a time. Needs a side on which each key has one group.
+ *   PreAggregatedJoin     in Spark's aggregates, a row at a time. For groups on both sides, for a join of joins, and
+ *                         for a join that falls back to Spark.
  * }}}
  */
-private final class AggregateOverJoin(val question: AggregateSpec, val join: Join, val joinType: JoinType, condition: Expression)
+private final class AggregateOverJoin(val spec: AggregateSpec, val join: Join, val joinType: JoinType, condition: Expression)
     extends PredicateHelper {
 
   private val conjuncts = splitConjunctivePredicates(condition)
 
   val sides: Seq[JoinSide] = Side.values.toSeq.map { side =>
-    new JoinSide(side, side.of(join.left, join.right), joinType.keepsUnmatched(side.other), conjuncts, question)
+    new JoinSide(side, side.of(join.left, join.right), joinType.keepsUnmatched(side.other), conjuncts, spec)
   }
 
-  def isOurs: Boolean = JoinPolicy.objection(join).isEmpty
+  def isOurs: Boolean = JoinPolicy.fallbackReason(join).isEmpty
 
-  private def parts: Option[PartialResult] =
-    if (readsEachSideAlone) folded.orElse(PreAggregatedJoin.parts(this)) else None
+  private def partialResult: Option[PartialResult] =
+    if (readsEachSideAlone) inOperator.orElse(PreAggregatedJoin.partialResult(this)) else None
 
-  private def folded: Option[PartialResult] = if (isOurs && !sides.exists(_.hidesProduct)) new AggregateInOperator(this).parts else None
+  private def inOperator: Option[PartialResult] =
+    if (isOurs && !sides.exists(_.canPushFurther)) new AggregateInOperator(this).partialResult else None
 
-  /** Rows that a test or a measure takes in pairs seldom agree, so grouping them would only cost time. */
+  /**
+   * Whether each predicate and argument reads only one side. If not, pre-aggregation would seldom
+   * reduce the rows.
+   */
   private def readsEachSideAlone: Boolean = {
-    val (keys, tests) = conjuncts.partition(conjunct => sides.forall(_.keyIn(conjunct).nonEmpty))
-    keys.nonEmpty && (tests ++ question.filters ++ question.measures.map(_.argument))
+    val (keys, predicates) = conjuncts.partition(conjunct => sides.forall(_.keyIn(conjunct).nonEmpty))
+    keys.nonEmpty && (predicates ++ spec.filters ++ spec.aggregates.map(_.argument))
       .forall(expression => sides.exists(_.computes(expression)))
   }
 }
 
 private object AggregateOverJoin {
-  def parts(question: AggregateSpec, join: Join): Option[PartialResult] = for {
+  def partialResult(spec: AggregateSpec, join: Join): Option[PartialResult] = for {
     joinType <- EvenJoinNode.typeOf(join.joinType).filter(_.emitsPairs)
     condition <- join.condition
-    parts <- new AggregateOverJoin(question, join, joinType, condition).parts
-  } yield parts
+    partialResult <- new AggregateOverJoin(spec, join, joinType, condition).partialResult
+  } yield partialResult
 }

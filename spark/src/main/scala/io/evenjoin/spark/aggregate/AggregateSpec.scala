@@ -6,28 +6,36 @@ import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, P
 import org.apache.spark.sql.execution.datasources.LogicalRelation
 
 /**
- * Some measures of each group, among those of a plan's rows that pass the filters.
+ * An aggregation to compute over some plan: its grouping expressions, its aggregates, and the
+ * filters that come before them.
  *
- * @param isOfSide whether it is about one side of a join, on the way to the user's question
+ * @param isOfSide whether it pre-aggregates one side of a join, as a step towards the user's
+ *   aggregate
  */
 private final case class AggregateSpec(
     groups: Seq[Expression],
-    measures: Seq[Measure],
+    aggregates: Seq[BasicAggregate],
     filters: Seq[Expression] = Nil,
     isOfSide: Boolean = false)
     extends PredicateHelper {
 
-  /** The ordinary way: a part for each row. */
+  /** The partial result without any pushdown: one buffer for each row. */
   def rowByRow(plan: LogicalPlan): PartialResult =
-    PartialResult.of(filtered(plan), groups, measures.map(measure => PartialResult.Term(measure.ofOneRow, Literal(1L))))
+    PartialResult.of(
+      filtered(plan),
+      groups,
+      aggregates.map(aggregate => PartialResult.WeightedBuffer(aggregate.initialBuffer, Literal(1L))))
 
-  /** Parts for which no product is expanded, if the plan has one that can be avoided. */
-  def withoutProducts(plan: LogicalPlan): Option[PartialResult] = plan match {
+  /**
+   * Pushes the aggregation through projections and filters into a join or a packed result, or
+   * returns None if it cannot.
+   */
+  def pushedDown(plan: LogicalPlan): Option[PartialResult] = plan match {
     case _ if !plan.expressions.forall(AggregateSpec.canMove) => None
-    case project: Project => map(replaceAlias(_, getAliasMap(project))).withoutProducts(project.child)
+    case project: Project => map(replaceAlias(_, getAliasMap(project))).pushedDown(project.child)
     case Filter(condition, child) =>
-      copy(filters = splitConjunctivePredicates(condition) ++ filters).withoutProducts(child)
-    case join: Join => AggregateOverJoin.parts(this, join)
+      copy(filters = splitConjunctivePredicates(condition) ++ filters).pushedDown(child)
+    case join: Join => AggregateOverJoin.partialResult(this, join)
     case table: LogicalRelation => ofPacked(table)
     case _ => None
   }
@@ -35,20 +43,20 @@ private final case class AggregateSpec(
   def filtered(plan: LogicalPlan): LogicalPlan = filters.reduceOption(And).fold(plan)(Filter(_, plan))
 
   def map(change: Expression => Expression): AggregateSpec =
-    copy(groups.map(change), measures.map(_.map(change)), filters.map(change))
+    copy(groups.map(change), aggregates.map(_.map(change)), filters.map(change))
 
   private def ofPacked(table: LogicalRelation): Option[PartialResult] = table.relation match {
     case packed: PackedRelation =>
       val unfiltered = copy(filters = Nil)
       val flat = unfiltered.rowByRow(packed.flatRows(table.output, filters))
-      unfiltered.withoutProducts(packed.products(table.output, filters)).map(flat.union)
+      unfiltered.pushedDown(packed.products(table.output, filters)).map(flat.union)
     case _ => None
   }
 }
 
 private object AggregateSpec {
 
-  /** Whether it means the same wherever, and however often, it is evaluated. */
+  /** Whether the expression has the same value wherever, and however often, it is evaluated. */
   def canMove(expression: Expression): Boolean = expression.deterministic && !expression.exists {
     case _: PlanExpression[_] | _: OuterReference => true
     case _ => false

@@ -14,17 +14,18 @@ import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
 import org.apache.spark.sql.types.{DataType, NullType}
 
 /**
- * A join whose rows leave the operator summed up by group, as a [[PartialAggregate]] says.
+ * A logical join that emits a [[PartialAggregate]] of its rows in place of the rows.
  *
- * @param groups those of the left side first
- * @param output a column for each of the fold's
+ * @param groups the grouping columns, those of the left side first
+ * @param singleGroupSide a side on which all the rows of one key are in one group
+ * @param output the groups, the row count, and three buffer columns for each call
  */
 final case class AggregatingJoin(
     joinType: JoinType,
     condition: Expression,
     groups: Seq[Attribute],
-    totals: Seq[TotalOf],
-    narrow: Side,
+    calls: Seq[OperatorAggregate],
+    singleGroupSide: Side,
     output: Seq[Attribute],
     left: LogicalPlan,
     right: LogicalPlan)
@@ -36,50 +37,54 @@ final case class AggregatingJoin(
     copy(left = newLeft, right = newRight)
 }
 
-/** A [[AggregateCall]] as an expression, so that Spark's rules see its column. */
-final case class TotalOf(kind: AggregateCall.Kind, child: Expression) extends UnaryExpression with Unevaluable {
+/** An [[AggregateCall]] as an expression, so that Spark's rules see its column. */
+final case class OperatorAggregate(kind: AggregateCall.Kind, child: Expression) extends UnaryExpression with Unevaluable {
   def isReal: Boolean = ValueEncoding.of(child.dataType) == ValueEncoding.DOUBLE
 
   override def dataType: DataType = NullType
   override def toString: String = s"$kind($child)"
-  override protected def withNewChildInternal(newChild: Expression): TotalOf = copy(child = newChild)
+  override protected def withNewChildInternal(newChild: Expression): OperatorAggregate = copy(child = newChild)
 }
 
 object AggregatingJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case AggregatingJoin(joinType, condition, groups, totals, narrow, output, left, right) =>
+    case AggregatingJoin(joinType, condition, groups, calls, singleGroupSide, output, left, right) =>
       val roundedSums = Repeatability.roundedSums(plan.children, condition)
       val operator = EvenJoinExec(joinType, condition, planLater(left), planLater(right), roundedSums)
-      Seq(EvenJoinAggregateExec(groups, totals, narrow, output, operator))
+      Seq(EvenJoinAggregateExec(groups, calls, singleGroupSide, output, operator))
     case _ => Nil
   }
 }
 
-/** Runs the [[EvenJoinExec]] under it, and takes its pieces in place of its rows. */
+/**
+ * Runs the [[EvenJoinExec]] under it with a partial aggregate, which consumes its tiles without
+ * expanding them.
+ */
 final case class EvenJoinAggregateExec(
     groups: Seq[Attribute],
-    totals: Seq[TotalOf],
-    narrow: Side,
+    calls: Seq[OperatorAggregate],
+    singleGroupSide: Side,
     output: Seq[Attribute],
     child: SparkPlan)
     extends UnaryExecNode {
 
   override def producedAttributes: AttributeSet = outputSet
 
-  override protected def stringArgs: Iterator[Any] = Iterator(groups, totals)
+  override protected def stringArgs: Iterator[Any] = Iterator(groups, calls)
 
   override protected def doExecute(): RDD[InternalRow] = operator.whenReady {
-    operator.newRun(Packing.AGGREGATED, JoinProgress.NONE).aggregated(fold, Expressions.list(output), operator.show)
+    operator.newRun(Packing.AGGREGATED, JoinProgress.NONE)
+      .aggregated(partialAggregate, Expressions.list(output), operator.postMetrics)
   }
 
   private def operator = child.asInstanceOf[EvenJoinExec]
 
-  private def fold: PartialAggregate = {
+  private def partialAggregate: PartialAggregate = {
     val columns = groups.map(operator.locate)
     new PartialAggregate(
       Both.of(side => Expressions.list(columns.filter(_.side == side).map(column => Int.box(column.index)))),
-      Expressions.list(totals.map(total => new AggregateCall(total.kind, operator.locate(total.references.head), total.isReal))),
-      narrow)
+      Expressions.list(calls.map(call => new AggregateCall(call.kind, operator.locate(call.references.head), call.isReal))),
+      singleGroupSide)
   }
 
   override protected def withNewChildInternal(newChild: SparkPlan): EvenJoinAggregateExec = copy(child = newChild)

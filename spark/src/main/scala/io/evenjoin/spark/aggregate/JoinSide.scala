@@ -7,32 +7,38 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.types._
 
-/** One side of a join, and what a summary of it must keep so that a question can still be answered. */
+/**
+ * One side of a join, and the grouping columns that its pre-aggregation must keep for the join and
+ * the aggregate above it.
+ */
 private final class JoinSide(
     val side: Side,
     val plan: LogicalPlan,
     isPadded: Boolean,
     conjuncts: Seq[Expression],
-    question: AggregateSpec) {
+    spec: AggregateSpec) {
 
   private val keys = conjuncts.flatMap(keyIn)
-  private val (measured, unmeasured) = question.measures.partition(measure => canComputeEarly(measure.argument))
+  private val (aggregated, remaining) = spec.aggregates.partition(aggregate => canComputeEarly(aggregate.argument))
 
-  /** The conditions on this side alone. One that can fail must wait for the join, which knows if a row has a partner. */
-  private val (earlyTests, lateTests) = conjuncts.filter(computes).partition(canComputeEarly)
+  /**
+   * The predicates on this side alone. One that can throw must wait for the join, which knows
+   * whether a row has a match.
+   */
+  private val (earlyPredicates, latePredicates) = conjuncts.filter(computes).partition(canComputeEarly)
 
-  /** What expressions in and after the join are computed from. */
-  private val ingredients =
-    (lateTests ++ question.groups.filterNot(canComputeEarly) ++ question.filters ++ unmeasured.map(_.argument))
-      .flatMap(earlyParts)
+  /** The inputs of the expressions that are evaluated in or after the join. */
+  private val lateInputs =
+    (latePredicates ++ spec.groups.filterNot(canComputeEarly) ++ spec.filters ++ remaining.map(_.argument))
+      .flatMap(earlyInputs)
 
-  private val kept = (keys ++ earlyTests ++ question.groups.filter(canComputeEarly) ++ ingredients).distinctBy(_.canonicalized)
-  private val own = AggregateSpec(kept, (measured :+ Measure.Rows).distinct, isOfSide = true)
-  private lazy val deepParts = if (canBeSummarised) own.withoutProducts(plan) else None
+  private val kept = (keys ++ earlyPredicates ++ spec.groups.filter(canComputeEarly) ++ lateInputs).distinctBy(_.canonicalized)
+  private val own = AggregateSpec(kept, (aggregated :+ BasicAggregate.Rows).distinct, isOfSide = true)
+  private lazy val pushedFurther = if (canPreAggregate) own.pushedDown(plan) else None
 
   def computes(expression: Expression): Boolean = expression.references.subsetOf(plan.outputSet)
 
-  /** This side's half of an equality between the sides. */
+  /** This side's operand, if the conjunct is an equality between the sides. */
   def keyIn(conjunct: Expression): Option[Expression] = conjunct match {
     case Equality(a, b) if a.references.nonEmpty && b.references.nonEmpty && !computes(conjunct) =>
       Seq(a -> b, b -> a).collectFirst {
@@ -41,36 +47,45 @@ private final class JoinSide(
     case _ => None
   }
 
-  /** Whether it can be computed before the join, and then be padded like any column. */
+  /**
+   * Whether the expression can be computed before the join, and then be padded with null like any
+   * column.
+   */
   def canBeColumn(expression: Expression): Boolean =
     canComputeEarly(expression) && (!isPadded || PreAggregatedSide.ofNulls(expression).eval() == null)
 
-  def isSameForKey(value: Expression): Boolean = keys.exists(_.semanticEquals(value)) && survivesGrouping(value)
+  def isDeterminedByKey(value: Expression): Boolean = keys.exists(_.semanticEquals(value)) && survivesGrouping(value)
 
-  def canBeSummarised: Boolean =
-    kept.forall(value => RowOrdering.isOrderable(value.dataType)) && ingredients.forall(survivesGrouping)
+  def canPreAggregate: Boolean =
+    kept.forall(value => RowOrdering.isOrderable(value.dataType)) && lateInputs.forall(survivesGrouping)
 
   def hasUniqueKeys: Boolean = plan.distinctKeys.exists(_.subsetOf(ExpressionSet(keys)))
 
-  /** Whether its summary has only a few rows a key. */
+  /** Whether pre-aggregation leaves only a few rows for each key. */
   def shrinksToItsKeys: Boolean =
-    canBeSummarised && kept.forall(value => value.dataType == BooleanType || keys.exists(_.semanticEquals(value)))
+    canPreAggregate && kept.forall(value => value.dataType == BooleanType || keys.exists(_.semanticEquals(value)))
 
-  def hidesProduct: Boolean = deepParts.nonEmpty
+  def canPushFurther: Boolean = pushedFurther.nonEmpty
 
-  def summarised: PreAggregatedSide = {
-    val summary = deepParts.getOrElse(own.rowByRow(plan)).total(own.measures)
-    new PreAggregatedSide(plan, summary, kept.zip(summary.groups), measured, isPadded)
+  def preAggregated: PreAggregatedSide = {
+    val merged = pushedFurther.getOrElse(own.rowByRow(plan)).merge(own.aggregates)
+    new PreAggregatedSide(plan, merged, kept.zip(merged.groups), aggregated, isPadded)
   }
 
-  /** Before the join, it would also be computed for rows that the join drops. */
+  /**
+   * Below the join, an expression is also evaluated on rows that the join drops, so it must not
+   * throw.
+   */
   private def canComputeEarly(expression: Expression): Boolean =
     expression.references.nonEmpty && computes(expression) && Infallible(expression)
 
-  private def earlyParts(expression: Expression): Seq[Expression] =
-    if (canComputeEarly(expression)) Seq(expression) else expression.children.flatMap(earlyParts)
+  private def earlyInputs(expression: Expression): Seq[Expression] =
+    if (canComputeEarly(expression)) Seq(expression) else expression.children.flatMap(earlyInputs)
 
-  /** A group keeps one of its equal values, and a later expression could tell -0.0 from 0.0, or 'a' from 'A'. */
+  /**
+   * Whether equal values are identical. A group keeps just one, and a later expression could tell
+   * -0.0 from 0.0, or 'a' from 'A'.
+   */
   private def survivesGrouping(value: Expression): Boolean = value.dataType match {
     case FloatType | DoubleType | _: StructType | _: ArrayType | _: UserDefinedType[_] => false
     case other => UnsafeRowUtils.isBinaryStable(other)

@@ -1,40 +1,46 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.aggregate.PartialResult.Term
+import io.evenjoin.spark.aggregate.PartialResult.WeightedBuffer
 import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Expression}
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project, Union}
 
-/** A plan whose every row stands for some rows of one group, with a term for each measure of a [[AggregateSpec]]. */
-private final case class PartialResult(plan: LogicalPlan, groups: Seq[Attribute], terms: Seq[Term]) {
-  def union(other: PartialResult): PartialResult = PartialResult.reading(Union(plan, other.plan), groups, terms)
+/**
+ * The output of a partial aggregate: a plan whose rows hold grouping columns, and a weighted buffer
+ * for each aggregate of an [[AggregateSpec]].
+ */
+private final case class PartialResult(plan: LogicalPlan, groups: Seq[Attribute], weighted: Seq[WeightedBuffer]) {
+  def union(other: PartialResult): PartialResult = PartialResult.reading(Union(plan, other.plan), groups, weighted)
 
-  def total(measures: Seq[Measure]): Summary = {
-    val states = measures.zip(terms).map { case (measure, term) =>
-      measure.kind.total(term.state, term.weight).map(Alias(_, measure.kind.toString)())
+  def merge(aggregates: Seq[BasicAggregate]): MergedResult = {
+    val merged = aggregates.zip(weighted).map { case (aggregate, each) =>
+      aggregate.kind.merge(each.buffer, each.weight).map(Alias(_, aggregate.kind.toString)())
     }
-    val columns = states.map(_.map(_.toAttribute))
-    Summary(Aggregate(groups, groups ++ states.flatten, plan), groups, measures.zip(columns).toMap)
+    val columns = merged.map(_.map(_.toAttribute))
+    MergedResult(Aggregate(groups, groups ++ merged.flatten, plan), groups, aggregates.zip(columns).toMap)
   }
 }
 
 private object PartialResult {
 
-  /** A measure's state, and how many times over it counts. */
-  final case class Term(state: Seq[Expression], weight: Expression)
+  /**
+   * An aggregation buffer, and how many times it counts: the number of matching rows on the join's
+   * other side.
+   */
+  final case class WeightedBuffer(buffer: Seq[Expression], weight: Expression)
 
-  def of(plan: LogicalPlan, groups: Seq[Expression], terms: Seq[Term]): PartialResult = {
+  def of(plan: LogicalPlan, groups: Seq[Expression], weighted: Seq[WeightedBuffer]): PartialResult = {
     val columns = groups.map(Alias(_, "group")()) ++
-      terms.flatMap(term => term.state.map(Alias(_, "state")()) :+ Alias(term.weight, "weight")())
-    reading(Project(columns, plan), groups, terms)
+      weighted.flatMap(each => each.buffer.map(Alias(_, "buffer")()) :+ Alias(each.weight, "weight")())
+    reading(Project(columns, plan), groups, weighted)
   }
 
-  /** The plan's columns are these, in this order. */
-  private def reading(plan: LogicalPlan, groups: Seq[Expression], terms: Seq[Term]): PartialResult = {
+  /** Binds the groups and buffers to the plan's output, which has them in this order. */
+  private def reading(plan: LogicalPlan, groups: Seq[Expression], weighted: Seq[WeightedBuffer]): PartialResult = {
     val columns = plan.output.iterator
     def next(like: Seq[Expression]) = like.toList.map(_ => columns.next())
-    PartialResult(plan, next(groups), terms.toList.map(term => Term(next(term.state), columns.next())))
+    PartialResult(plan, next(groups), weighted.toList.map(each => WeightedBuffer(next(each.buffer), columns.next())))
   }
 }
 
-/** A plan with one row for each group: the answer to a [[AggregateSpec]]. */
-private final case class Summary(plan: LogicalPlan, groups: Seq[Attribute], states: Map[Measure, Seq[Attribute]])
+/** A plan with one row for each group, and the columns that hold each aggregate's merged buffer. */
+private final case class MergedResult(plan: LogicalPlan, groups: Seq[Attribute], buffers: Map[BasicAggregate, Seq[Attribute]])

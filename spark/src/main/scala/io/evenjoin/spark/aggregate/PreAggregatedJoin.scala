@@ -5,8 +5,9 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 
 /**
- * Answers a question about a join by summarising its sides first. Rows of a side that agree on the key and on their
- * groups have the same partners and end up in the same groups, so one row can stand for them all.
+ * Computes an aggregate over a join by aggregating its sides first (Yan and Larson's eager
+ * aggregation). Rows of a side with the same key and grouping columns have the same matches and end
+ * up in the same groups, so one row with a count can replace them.
  *
  * {{{
  *   SELECT campaign, sum(cost), sum(bid) ... GROUP BY campaign
@@ -16,46 +17,54 @@ import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
  *   a       8         5                                         8         5 x 3         9
  * }}}
  *
- * A side that no group reads shrinks to a row a key. Then there is no product left, and the other side stays as it is.
+ * A side without grouping columns shrinks to one row for each key. The join then multiplies no
+ * rows, and the other side stays as it is.
  */
 private object PreAggregatedJoin {
   /** Two tables of this size can make a product that takes minutes, however little there is to shuffle. */
   private val MinTableBytes = 4L << 20
 
-  def parts(asked: AggregateOverJoin): Option[PartialResult] =
-    Some(worthSummarising(asked.sides, mayBeLarge(asked)))
-      .filter(sides => sides.nonEmpty && sides.forall(_.canBeSummarised))
-      .map(sides => partsOf(asked.question, asked.join, sides.map(_.summarised)))
+  def partialResult(query: AggregateOverJoin): Option[PartialResult] =
+    Some(worthPreAggregating(query.sides, mayBeLarge(query)))
+      .filter(sides => sides.nonEmpty && sides.forall(_.canPreAggregate))
+      .map(sides => joinPreAggregated(query.spec, query.join, sides.map(_.preAggregated)))
 
-  /** A join that we take, or a report over just two tables. The many small joins of a star query pay nothing. */
-  private def mayBeLarge(asked: AggregateOverJoin): Boolean = {
+  /**
+   * True for a join that we take, or a query over just two sizeable tables. The many small joins of
+   * a star query are left alone.
+   */
+  private def mayBeLarge(query: AggregateOverJoin): Boolean = {
     def isSizeableTable(side: LogicalPlan) = side.collectLeaves() match {
       case Seq(table) => table.stats.sizeInBytes >= MinTableBytes
       case _ => false
     }
-    asked.isOurs ||
-      !asked.question.isOfSide && JoinPolicy.permits(asked.join) && asked.join.children.forall(isSizeableTable)
+    query.isOurs ||
+      !query.spec.isOfSide && JoinPolicy.permits(query.join) && query.join.children.forall(isSizeableTable)
   }
 
-  /** A side that has a product further down always is. */
-  private def worthSummarising(sides: Seq[JoinSide], mayBeLarge: Boolean): Seq[JoinSide] = {
-    val (deep, plain) = sides.partition(_.hidesProduct)
+  /**
+   * The sides to pre-aggregate. A side in which the aggregate can be pushed into a further join is
+   * always among them.
+   */
+  private def worthPreAggregating(sides: Seq[JoinSide], mayBeLarge: Boolean): Seq[JoinSide] = {
+    val (deep, plain) = sides.partition(_.canPushFurther)
     if (!mayBeLarge || sides.exists(_.hasUniqueKeys) || deep.exists(_.shrinksToItsKeys)) deep
     else plain.filter(_.shrinksToItsKeys).minByOption(_.plan.stats.sizeInBytes).fold(sides)(deep :+ _)
   }
 
-  private def partsOf(question: AggregateSpec, join: Join, sides: Seq[PreAggregatedSide]): PartialResult = {
+  private def joinPreAggregated(spec: AggregateSpec, join: Join, sides: Seq[PreAggregatedSide]): PartialResult = {
     def afterJoin(expression: Expression) = sides.foldLeft(expression)((changed, side) => side.afterJoin(changed))
     def weight(of: Seq[PreAggregatedSide]) =
       of.map(_.rows).reduceOption(Multiply(_, _, EvalMode.ANSI)).getOrElse(Literal(1L))
     val children = join.children.map(child => sides.find(_.original eq child).fold(child)(_.plan))
     val condition = sides.foldLeft(join.condition.get)((changed, side) => side.inCondition(changed))
     val joined = join.copy(left = children(0), right = children(1), condition = Some(condition))
-    val terms = question.measures.map { measure =>
-      val (owners, others) = sides.partition(_.has(measure))
-      PartialResult.Term(owners.headOption.fold(measure.map(afterJoin).ofOneRow)(_.stateOf(measure)), weight(others))
+    val weighted = spec.aggregates.map { aggregate =>
+      val (owners, others) = sides.partition(_.has(aggregate))
+      val buffer = owners.headOption.fold(aggregate.map(afterJoin).initialBuffer)(_.bufferOf(aggregate))
+      PartialResult.WeightedBuffer(buffer, weight(others))
     }
-    val rest = question.copy(measures = Nil).map(afterJoin)
-    PartialResult.of(rest.filtered(joined), rest.groups, terms)
+    val rest = spec.copy(aggregates = Nil).map(afterJoin)
+    PartialResult.of(rest.filtered(joined), rest.groups, weighted)
   }
 }

@@ -5,31 +5,33 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
 /**
- * A side's summary, as the join and what follows see it. Padding stands for one row of nulls, of which an expression
- * such as `coalesce(bid, 0)` is not null; so wherever the summary is padded, that is computed anew.
+ * A pre-aggregated side, as the join and the operators above see it. An outer join's padding counts
+ * as one row of nulls, on which an expression such as `coalesce(bid, 0)` is not null; so such
+ * expressions are computed again for padded rows.
  *
- * @param kept each expression of the original side that the summary is grouped by, and its column there
+ * @param kept each expression of the original side that it is grouped by, and its column in the
+ *   result
  */
 private final class PreAggregatedSide(
     val original: LogicalPlan,
-    summary: Summary,
+    merged: MergedResult,
     kept: Seq[(Expression, Attribute)],
-    measured: Seq[Measure],
+    aggregated: Seq[BasicAggregate],
     isPadded: Boolean) {
 
   import PreAggregatedSide.ofNulls
 
-  private val count = summary.states(Measure.Rows).head
+  private val count = merged.buffers(BasicAggregate.Rows).head
 
-  def plan: LogicalPlan = summary.plan
+  def plan: LogicalPlan = merged.plan
 
-  /** How many rows one of its rows stands for. */
+  /** How many original rows one of its rows represents. */
   def rows: Expression = unlessPadded(count, Literal(1L))
 
-  def has(measure: Measure): Boolean = measured.contains(measure)
+  def has(aggregate: BasicAggregate): Boolean = aggregated.contains(aggregate)
 
-  def stateOf(measure: Measure): Seq[Expression] =
-    summary.states(measure).zip(measure.map(ofNulls).ofOneRow).map((unlessPadded _).tupled)
+  def bufferOf(aggregate: BasicAggregate): Seq[Expression] =
+    merged.buffers(aggregate).zip(aggregate.map(ofNulls).initialBuffer).map((unlessPadded _).tupled)
 
   def inCondition(condition: Expression): Expression = replace(condition, kept)((_, column) => column)
 

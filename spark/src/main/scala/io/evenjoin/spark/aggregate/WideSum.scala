@@ -7,7 +7,10 @@ import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.catalyst.trees.TernaryLike
 import org.apache.spark.sql.types.{DataType, LongType}
 
-/** The sum of [[Int128]] terms times their weights, as a struct of its halves. It never fails, and allocates nothing. */
+/**
+ * An aggregate function: the sum of [[Int128]] values times their weights, as a struct of its
+ * halves. It never throws or allocates.
+ */
 final case class WideSum(first: Expression, second: Expression, third: Expression)
     extends DeclarativeAggregate
     with OrderInsensitive

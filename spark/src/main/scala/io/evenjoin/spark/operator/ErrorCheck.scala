@@ -14,11 +14,13 @@ import org.apache.spark.sql.execution.{FilterExec, RDDScanExec, SparkPlan}
 import org.apache.spark.util.LongAccumulator
 
 /**
- * Raises the error of an ON clause if Spark's own join would have, before any of the result is released.
+ * Raises the error of a join condition if Spark's own join would have, before any of the result is
+ * released.
  *
- * Spark evaluates a clause on pairs with equal keys, from left to right. We evaluate parts of it on every row, and a
- * semi or anti join tries a row's partners in another order than Spark. So an error is at first only counted, and its
- * row or pair matches nothing. That result is right unless Spark would reach the error, which a second join finds out.
+ * Spark evaluates a condition on pairs with equal keys, from left to right. We evaluate parts of it
+ * on every row, and a semi or anti join tries a row's matches in another order than Spark. So an
+ * error is at first only counted, and its row or pair matches nothing. That result is right unless
+ * Spark would reach the error, which a second join finds out.
  *
  * {{{
  *   join --- no error counted ------------------------------------------------------------------> result
@@ -31,7 +33,7 @@ import org.apache.spark.util.LongAccumulator
 private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Runnable {
   private val errors: Both[LongAccumulator] = Both.of(_ => join.session.sparkContext.longAccumulator)
 
-  /** The join's own, which count their errors here. */
+  /** The join's operands, which count their errors in this check's accumulators. */
   val operands: Operands = clause.operands(join.joinType, errors)
 
   override def run(): Unit = join.session.withActive {
@@ -52,8 +54,8 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
     RDDScanExec(join.left.output, rows(clause.operands(JoinType.ANTI, errors), join.sides, join.left.output), "unmatched")
 
   private def rows(of: Operands, sides: Both[SparkPlan], output: Seq[Attribute]): RDD[InternalRow] = {
-    val tables = sides.map[JoinInput](new PlanInput(_, droppedIfNull = Nil))
-    new JoinRun(join.session.sparkContext, join.conf, of, tables, Packing.NONE, JoinProgress.NONE, () => ())
+    val inputs = sides.map[JoinInput](new PlanInput(_, droppedIfNull = Nil))
+    new JoinRun(join.session.sparkContext, join.conf, of, inputs, Packing.NONE, JoinProgress.NONE, () => ())
       .rows(Expressions.list(output), _ => ())
   }
 }

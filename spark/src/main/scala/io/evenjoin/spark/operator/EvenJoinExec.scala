@@ -16,10 +16,11 @@ import org.apache.spark.sql.execution.{BinaryExecNode, SparkPlan}
 import org.apache.spark.sql.execution.metric.SQLMetric
 
 /**
- * The operator. It asks Spark for no distribution and promises none: it shuffles by itself, and a hot key's rows end up
- * in many partitions.
+ * The physical join operator. It requires no distribution of its children and has no output
+ * partitioning: it shuffles by itself, and a hot key's rows end up in many partitions.
  *
- * @param roundedSums columns of its sides that may round otherwise after a lost executor; see [[Repeatability.roundedSums]]
+ * @param roundedSums columns of its sides that may round differently when recomputed; see
+ *   [[Repeatability.roundedSums]]
  */
 case class EvenJoinExec(
     joinType: JoinType,
@@ -34,8 +35,8 @@ case class EvenJoinExec(
   private lazy val counts = JoinMetrics.create(sparkContext)
   @volatile private var hotKeys = Map.empty[String, SQLMetric]
 
-  /** Those of the latest run. */
-  @transient @volatile private var tables: Both[PlanInput] = _
+  /** The inputs of the latest run. */
+  @transient @volatile private var inputs: Both[PlanInput] = _
 
   override def metrics: Map[String, SQLMetric] = counts ++ hotKeys
 
@@ -47,8 +48,8 @@ case class EvenJoinExec(
   def operands: Operands = errorCheck.operands.withExact(sides.map(side => !roundedSums.exists(side.outputSet.contains)))
 
   def newRun(packing: Packing, progress: JoinProgress): JoinRun = {
-    tables = Both.of(side => table(sides.on(side), side))
-    new JoinRun(sparkContext, conf, operands, tables.map[JoinInput](table => table), packing, progress, errorCheck)
+    inputs = Both.of(side => input(sides.on(side), side))
+    new JoinRun(sparkContext, conf, operands, inputs.map[JoinInput](input => input), packing, progress, errorCheck)
   }
 
   /** Where one of its columns is in the sides' batches. */
@@ -57,25 +58,33 @@ case class EvenJoinExec(
     case index => new ResultColumn(Side.LEFT, index)
   }
 
-  /** For a caller that runs it without asking for rows: waits for the subqueries of its condition. */
+  /**
+   * Runs `run` once the condition's subqueries have finished, for a caller that bypasses `execute`.
+   */
   def whenReady[T](run: => T): T = executeQuery(run)
 
-  /** Puts what a run did in Spark's SQL tab. Never fails, since the result may already be committed. */
-  def show(report: JoinReport): Unit =
+  /**
+   * Posts a run's metrics to Spark's SQL tab. Never fails, since the result may already be
+   * committed.
+   */
+  def postMetrics(report: JoinReport): Unit =
     try {
       hotKeys = JoinMetrics.ofKeys(sparkContext, conf, report)
       JoinMetrics.post(sparkContext, metrics, report)
-      tables.left.show(report.counts.left)
-      tables.right.show(report.counts.right)
+      inputs.left.postMetrics(report.counts.left)
+      inputs.right.postMetrics(report.counts.right)
     } catch {
       case NonFatal(failure) => logWarning("The SQL tab will lack this join's figures", failure)
     }
 
   override protected def doExecute(): RDD[InternalRow] =
-    newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output), show)
+    newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output), postMetrics)
 
-  /** A key that can fail needs Spark's filter of nulls, which keeps some rows from it. */
-  private def table(child: SparkPlan, side: Side): PlanInput = {
+  /**
+   * Wraps a child. Its IsNotNull filters on keys can be skipped, unless a key can throw on the rows
+   * that they remove.
+   */
+  private def input(child: SparkPlan, side: Side): PlanInput = {
     val layout = operands.layouts.on(side)
     val droppedIfNull =
       if (joinType.keepsUnmatched(side) || clause.keyCanFail(side)) Nil

@@ -2,7 +2,10 @@ package io.evenjoin.spark.operator
 
 import org.apache.spark.sql.catalyst.plans.logical.{HintErrorHandler, HintInfo}
 
-/** A hint for or against our operator. As a join hint that names no strategy, it follows its join through the optimizer. */
+/**
+ * A hint for or against our operator. As a join hint without a strategy, it stays with its join
+ * through the optimizer.
+ */
 final class EvenJoinHint private (val name: String) extends HintInfo(strategy = None) {
   override def merge(other: HintInfo, errors: HintErrorHandler): HintInfo = if (other.strategy.isEmpty) this else other
 
@@ -10,6 +13,6 @@ final class EvenJoinHint private (val name: String) extends HintInfo(strategy = 
 }
 
 object EvenJoinHint {
-  val Ours = new EvenJoinHint("evenjoin")
-  val Sparks = new EvenJoinHint("no_evenjoin")
+  val Enable = new EvenJoinHint("evenjoin")
+  val Disable = new EvenJoinHint("no_evenjoin")
 }

@@ -6,7 +6,10 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.plans
 import org.apache.spark.sql.catalyst.plans.logical.{BinaryNode, LogicalPlan}
 
-/** A join that the optimizer does not know for one: it simplifies the condition and the inputs, and leaves it be. */
+/**
+ * A logical join that the optimizer's join rules do not match: its condition and children are
+ * optimised, and it stays in place.
+ */
 case class EvenJoinNode(joinType: JoinType, condition: Expression, left: LogicalPlan, right: LogicalPlan)
     extends BinaryNode {
 

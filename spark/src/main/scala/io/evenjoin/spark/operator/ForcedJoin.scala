@@ -12,11 +12,14 @@ import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, AttributeSet
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, SubqueryAlias}
 import org.apache.spark.sql.execution.QueryExecution
 
-/** The operator for a query that is one join, and where each of the query's columns comes from. */
+/**
+ * Our operator for a query that is one join, whatever [[JoinPolicy]] says, and where each of the
+ * query's columns comes from.
+ */
 final class ForcedJoin private (
     val operator: EvenJoinExec,
     val columns: java.util.List[ResultColumn],
-    val mergedKeys: java.util.Map[Integer, Integer]) {
+    val coalescedKeys: java.util.Map[Integer, Integer]) {
 
   /** The query's rows. */
   def rows(): RDD[InternalRow] = {
@@ -30,7 +33,7 @@ final class ForcedJoin private (
 
 object ForcedJoin {
   def of(query: QueryExecution): ForcedJoin = query.sparkSession.withActive {
-    val (join, selected) = peel(query.analyzed, query.analyzed.output)
+    val (join, selected) = findJoin(query.analyzed, query.analyzed.output)
     val needed = AttributeSet(selected) ++ join.references
     def pruned(side: LogicalPlan) = Project(side.output.filter(needed.contains), side)
     val node = EvenJoinNode(EvenJoinNode.typeOf(join.joinType).get, join.condition.get, pruned(join.left), pruned(join.right))
@@ -41,20 +44,20 @@ object ForcedJoin {
     val EvenJoinNode(joinType, condition, left, right) = optimized.collectFirst { case found: EvenJoinNode => found }.get
     def physical(side: LogicalPlan) = QueryExecution.prepareExecutedPlan(query.sparkSession, side)
     val operator = EvenJoinExec(joinType, condition, physical(left), physical(right))
-    of(operator, WrittenColumns(selected.map(column => renamed(column.exprId)), mergedKeys = Nil))
+    of(operator, WrittenColumns(selected.map(column => renamed(column.exprId)), coalescedKeys = Nil))
   }
 
   def of(operator: EvenJoinExec, selection: WrittenColumns): ForcedJoin = {
     def index(column: Attribute) = Int.box(operator.locate(column).index)
-    val mergedKeys = selection.mergedKeys.map { case (left, right) => index(left) -> index(right) }.toMap
-    new ForcedJoin(operator, Expressions.list(selection.columns.map(operator.locate)), java.util.Map.copyOf(mergedKeys.asJava))
+    val coalescedKeys = selection.coalescedKeys.map { case (left, right) => index(left) -> index(right) }.toMap
+    new ForcedJoin(operator, Expressions.list(selection.columns.map(operator.locate)), java.util.Map.copyOf(coalescedKeys.asJava))
   }
 
   @tailrec
-  private def peel(plan: LogicalPlan, selected: Seq[Attribute]): (Join, Seq[Attribute]) = plan match {
+  private def findJoin(plan: LogicalPlan, selected: Seq[Attribute]): (Join, Seq[Attribute]) = plan match {
     case join: Join if join.condition.nonEmpty && EvenJoinNode.typeOf(join.joinType).nonEmpty => (join, selected)
-    case SubqueryAlias(_, child) => peel(child, selected)
-    case Project(list, child) => peel(child, selected.map(column => source(list.find(_.exprId == column.exprId).get)))
+    case SubqueryAlias(_, child) => findJoin(child, selected)
+    case Project(list, child) => findJoin(child, selected.map(column => source(list.find(_.exprId == column.exprId).get)))
     case other => throw new IllegalArgumentException(s"Expected a join with a condition, found ${other.nodeName}")
   }
 

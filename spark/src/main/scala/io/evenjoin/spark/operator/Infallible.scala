@@ -3,7 +3,10 @@ package io.evenjoin.spark.operator
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.types._
 
-/** The common expressions that give a value for any row. Spark does not say which can fail, so the rest are assumed to. */
+/**
+ * Whether an expression can never throw. Spark does not say which expressions can, so all but the
+ * common safe ones are assumed to.
+ */
 object Infallible {
   def apply(expression: Expression): Boolean = isInfallibleItself(expression) && expression.children.forall(apply)
 
@@ -24,7 +27,10 @@ object Infallible {
     case _ => false
   }
 
-  /** Spark widens a decimal result until any operands fit, unless that would take it past the widest. */
+  /**
+   * Spark widens a decimal result until any operands fit, unless that would exceed the maximum
+   * precision.
+   */
   private def cannotOverflow(result: DataType): Boolean = result match {
     case decimal: DecimalType => decimal.precision < DecimalType.MAX_PRECISION
     case other => other == FloatType || other == DoubleType

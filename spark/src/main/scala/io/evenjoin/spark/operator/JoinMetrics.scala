@@ -9,7 +9,10 @@ import org.apache.spark.sql.execution.metric.{SQLMetric, SQLMetrics}
 import org.apache.spark.sql.internal.SQLConf
 import scala.jdk.CollectionConverters._
 
-/** What Spark's SQL tab shows of a join. It all comes from the report, so a task that ran twice counts once. */
+/**
+ * The join's metrics in Spark's SQL tab. They all come from the join's report, so a task that ran
+ * twice counts once.
+ */
 object JoinMetrics {
   private final case class Metric(
       key: String,
@@ -18,7 +21,7 @@ object JoinMetrics {
       create: (SparkContext, String) => SQLMetric = SQLMetrics.createMetric)
 
   private val all = Seq(
-    // A fold may stand for more rows than a metric holds.
+    // A partial aggregate may represent more rows than a long holds.
     Metric("numOutputRows", "number of output rows", report => BigInt(report.counts.result).min(Long.MaxValue).toLong),
     Metric("keysHotInBoth", "keys hot in both", _.keysOn(KeyPath.HOT_IN_BOTH)),
     Metric("keysHotInOne", "keys hot in one", _.keysOn(KeyPath.HOT_IN_ONE)),
@@ -35,14 +38,14 @@ object JoinMetrics {
   def create(spark: SparkContext): Map[String, SQLMetric] =
     all.map(metric => metric.key -> metric.create(spark, metric.label)).toMap
 
-  /** Those for the heaviest keys. A metric holds only a number, so the key is in its label. */
+  /** The metrics of the heaviest keys. A metric holds only a number, so the key is in its label. */
   def ofKeys(spark: SparkContext, conf: SQLConf, report: JoinReport): Map[String, SQLMetric] = {
     val shown = report.hotKeys.asScala.take(Setting.SHOWN_KEYS.number(conf).min(Int.MaxValue).toInt)
     val metrics = for {
       (key, rank) <- shown.zip(LazyList.from(1))
       (side, rows) <- Seq("left" -> key.leftRows, "right" -> key.rightRows)
     } yield {
-      val metric = SQLMetrics.createMetric(spark, s"hot key $rank [${harmless(key.value, conf)}], $side rows")
+      val metric = SQLMetrics.createMetric(spark, s"hot key $rank [${sanitized(key.value, conf)}], $side rows")
       metric.set(rows)
       s"hotKey$rank$side" -> metric
     }
@@ -61,7 +64,10 @@ object JoinMetrics {
 
   private def execution(spark: SparkContext): String = spark.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)
 
-  /** A key comes from the data, and Spark's page takes a label for markup. */
-  private def harmless(key: String, conf: SQLConf): String =
+  /**
+   * Redacts and escapes a key, because it comes from the data and Spark's UI renders a label as
+   * markup.
+   */
+  private def sanitized(key: String, conf: SQLConf): String =
     conf.stringRedactionPattern.fold(key)(_.replaceAllIn(key, "(redacted)")).replaceAll("[^\\p{L}\\p{N} _.,:/@+()-]", "?")
 }

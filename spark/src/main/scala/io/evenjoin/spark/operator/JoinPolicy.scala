@@ -14,22 +14,32 @@ import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, Logical
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
 
-/** Decides whose join it is. Ours is any that Spark would shuffle both sides of, and that is large. */
+/**
+ * Decides whether a join runs on our operator or falls back to Spark. We take the large joins of
+ * which Spark would shuffle both sides.
+ */
 object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
-  /** A side that has been joined or aggregated is taken to be this many times smaller than what it read. */
+  /**
+   * A side that has been joined or aggregated is assumed to be this many times smaller than what it
+   * read.
+   */
   private val Shrinkage = 16
 
-  /** Why the join stays Spark's, if it does. */
-  def objection(join: Join): Option[String] = objectionUnderOurWrite(join).orElse(unrepeatable(join))
+  /** Why the join falls back to Spark, if it does. */
+  def fallbackReason(join: Join): Option[String] = fallbackReasonUnderOurWrite(join).orElse(unrepeatable(join))
 
-  /** The same, for a join that our write runs. That can start over, so its sides need not be repeatable. */
-  def objectionUnderOurWrite(join: Join): Option[String] = impossible(join).orElse(unwanted(join)).orElse(underWay(join))
+  /**
+   * The same, for a join that our write runs. The write can start over, so the sides need not be
+   * repeatable.
+   */
+  def fallbackReasonUnderOurWrite(join: Join): Option[String] =
+    unsupported(join).orElse(disabled(join)).orElse(alreadyExchanged(join))
 
-  /** Whether nothing but our own judgement of its sides stands against it. */
-  def permits(join: Join): Boolean = objectionUnderOurWrite(join).forall(sparkDoesBetter(join).contains)
+  /** Whether the join would be ours but for the size or the bucketing of its sides. */
+  def permits(join: Join): Boolean = fallbackReasonUnderOurWrite(join).forall(sparkDoesBetter(join).contains)
 
-  private def impossible(join: Join): Option[String] = {
+  private def unsupported(join: Join): Option[String] = {
     if (join.isStreaming) Some("it is a streaming join")
     else if (EvenJoinNode.typeOf(join.joinType).isEmpty) Some("evenjoin has no such type of join")
     else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
@@ -37,14 +47,17 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
     else if (mustKeepMatchesTogether(join)) Some("a row's matches must stay in one task")
     else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin would read it twice")
-    else if (RandomSplits.lieAbove(join)) Some("randomSplit needs the same partitions from each run")
+    else if (TagRandomSplits.isTagged(join)) Some("randomSplit needs the same partitions from each run")
     else None
   }
 
   private def clauseOf(join: Join): Option[OnClause] =
     join.condition.map(new OnClause(_, new Both(Expressions.list(join.left.output), Expressions.list(join.right.output))))
 
-  /** We try a row's partners in another order than Spark, and cannot defer the errors of a UDF. */
+  /**
+   * We try a row's matches in another order than Spark, and [[ErrorCheck]] cannot replay the errors
+   * of a UDF.
+   */
   private def callsUdfUntilFirstMatch(join: Join): Boolean =
     EvenJoinNode.typeOf(join.joinType).exists(!_.emitsPairs) && clauseOf(join).exists(_.callsUdf)
 
@@ -52,19 +65,22 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private def mustKeepMatchesTogether(join: Join): Boolean =
     (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.contains(NO_BROADCAST_AND_REPLICATION))
 
-  /** One process loses no executor. With the hint, the user accepts that losing one may fail the query. */
+  /**
+   * A side that may differ when recomputed. Local mode loses no executor, and with the hint the
+   * user accepts that a loss may fail the query.
+   */
   private def unrepeatable(join: Join): Option[String] =
-    if (SparkSession.active.sparkContext.isLocal || hints(join).contains(EvenJoinHint.Ours.name)) None
+    if (SparkSession.active.sparkContext.isLocal || hints(join).contains(EvenJoinHint.Enable.name)) None
     else
-      join.condition.flatMap(Repeatability.doubt(join.children, _)).map { part =>
+      join.condition.flatMap(Repeatability.unrepeatablePart(join.children, _)).map { part =>
         s"a side may have other rows if a lost executor's work is done again, because of $part; the hint EVENJOIN takes that risk"
       }
 
-  /** A hint outranks the setting, and the setting outranks our own judgement. */
-  private def unwanted(join: Join): Option[String] = hints(join) match {
-    case names if names.contains(EvenJoinHint.Ours.name) => None
+  /** A hint overrides the mode setting, which overrides our cost rules. */
+  private def disabled(join: Join): Option[String] = hints(join) match {
+    case names if names.contains(EvenJoinHint.Enable.name) => None
     case name +: _ => Some(s"it has the hint $name")
-    case _ if EarlyStops.lieAbove(join) && clauseOf(join).exists(_.canFail) =>
+    case _ if TagLimitedPlans.isTagged(join) && clauseOf(join).exists(_.canFail) =>
       Some("its condition may fail on rows that a limit above it does not need")
     case _ =>
       Setting.MODE.choice(conf, "auto", "always", "never") match {
@@ -74,10 +90,13 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
       }
   }
 
-  /** The user's. Those that adaptive execution leaves itself cannot be written in a query, and have no alias. */
+  /**
+   * The user's hints. Those that adaptive execution adds cannot be written in a query, and have no
+   * alias.
+   */
   private def hints(join: Join): Seq[String] = (join.hint.leftHint ++ join.hint.rightHint).toSeq.flatMap {
-    case preference: EvenJoinHint => Some(preference.name)
-    case sparks => sparks.strategy.filter(_.hintAliases.nonEmpty).map(_.displayName)
+    case ours: EvenJoinHint => Some(ours.name)
+    case other => other.strategy.filter(_.hintAliases.nonEmpty).map(_.displayName)
   }
 
   private def sparkDoesBetter(join: Join): Option[String] = {
@@ -95,7 +114,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private def likelyBytes(side: LogicalPlan): BigInt =
     if (side.containsAnyPattern(JOIN, AGGREGATE)) bytesRead(side) / Shrinkage else bytesRead(side)
 
-  /** Without column statistics Spark takes a join to be as large as its sides multiplied. */
+  /** Caps Spark's estimate, which without column statistics is the product of a join's sides. */
   private def bytesRead(plan: LogicalPlan): BigInt =
     if (plan.children.isEmpty) plan.stats.sizeInBytes else plan.stats.sizeInBytes.min(plan.children.map(bytesRead).sum)
 
@@ -114,8 +133,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     case _ => false
   }
 
-  /** Adaptive execution plans a join again after it has begun to move its sides. */
-  private def underWay(join: Join): Option[String] = join.children.collectFirst {
+  /** Adaptive execution plans a join again after Spark has begun to exchange its sides. */
+  private def alreadyExchanged(join: Join): Option[String] = join.children.collectFirst {
     case LogicalQueryStage(_, _: BroadcastQueryStageExec) => "Spark has already broadcast a side"
     case LogicalQueryStage(_, stage: ShuffleQueryStageExec) if stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS =>
       "Spark has already shuffled a side"

@@ -8,8 +8,8 @@ import org.apache.spark.sql.types.DataType
 import org.apache.spark.util.LongAccumulator
 
 /**
- * The child's value, or null if it throws, which is counted for the [[ErrorCheck]]. It is declared conditional so that
- * Spark does not move a common subexpression out of the `try`.
+ * The child's value, or null if it throws; errors are counted for [[ErrorCheck]]. It is a
+ * conditional expression so that subexpression elimination does not move anything out of the `try`.
  */
 final case class NullOnError(child: Expression, errors: LongAccumulator) extends UnaryExpression with ConditionalExpression {
   override def dataType: DataType = child.dataType

@@ -18,7 +18,8 @@ import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.types.StructType
 
 /**
- * One child of the operator, read as batches.
+ * One child of the operator, read as column batches: by our Parquet reader if it is a plain file
+ * scan, and otherwise through Spark.
  *
  * @param droppedIfNull keys whose null rows the join drops by itself
  * @param roundedSums columns that may differ in a rerun, and so must not decide the rows' order
@@ -37,15 +38,18 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression], roundedS
 
   override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
 
-  /** Gives the nodes that never ran the metrics that they would have had. The scan's listing has set those of its files. */
-  def show(rows: Long): Unit = files.foreach { scan =>
+  /**
+   * Sets the metrics of the nodes that our scan bypassed. The scan's listing has already set those
+   * of its files.
+   */
+  def postMetrics(rows: Long): Unit = files.foreach { scan =>
     val bypassed = child.collect { case node if parquet.nonEmpty || (node ne scan) => node.metrics }
     bypassed.flatMap(_.get("numOutputRows")).foreach(_.set(rows))
     JoinMetrics.post(child.session.sparkContext, bypassed.flatMap(_.values).filter(_.value > 0))
   }
 
   private def throughSpark(columns: java.util.List[Attribute], batchRows: Int, coverage: JoinInput.Coverage): RDD[Batch] = {
-    val source = child.session.withActive(files.map(narrowed(_, AttributeSet(columns.asScala), coverage)).getOrElse(child))
+    val source = child.session.withActive(files.map(pruned(_, AttributeSet(columns.asScala), coverage)).getOrElse(child))
     val input = Expressions.list(source.output)
     val fields = Expressions.list(columns.asScala.toSeq.map(Expressions.bind(_, input).asInstanceOf[BoundReference]))
     val rows =
@@ -54,7 +58,10 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression], roundedS
     ordered.mapPartitions(each => new RowBatcher(fields, batchRows).batches(each.asJava).asScala)
   }
 
-  /** Spark knows that a shuffle has no order. It takes one for granted in a database's rows, and where spills decide it. */
+  /**
+   * Spark marks a shuffle's output as unordered, but not a database's rows, nor an operator whose
+   * order depends on spills.
+   */
   private def hasFixedOrder(source: SparkPlan, rows: RDD[InternalRow]): Boolean =
     Determinism.keepsOrder(rows) && !source.exists {
       case _: RowDataSourceScanExec | _: BaseAggregateExec | _: SortExec => true
@@ -68,7 +75,10 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression], roundedS
     rows.mapPartitions(order.sort)
   }
 
-  /** Looks through the wrappers that would turn a file scan's columns into rows, rename them, and change nothing else. */
+  /**
+   * Finds the file scan under operators that only convert its columns to rows, rename them, or drop
+   * null keys.
+   */
   private def filesUnder(plan: SparkPlan, notNull: Seq[Expression]): Option[FileSourceScanExec] = plan match {
     case scan: FileSourceScanExec => Some(scan)
     case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowExec => filesUnder(plan.children.head, notNull)
@@ -94,10 +104,10 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression], roundedS
   }
 
   /**
-   * The profile reads only the keys, through a copy whose metrics nobody sees. Partition and metadata columns cost nothing,
-   * and stay.
+   * Prunes a scan to the wanted columns, in a copy with metrics of its own, as the profile reads
+   * only keys. Partition and metadata columns cost nothing, and stay.
    */
-  private def narrowed(scan: FileSourceScanExec, wanted: AttributeSet, coverage: JoinInput.Coverage): FileSourceScanExec = {
+  private def pruned(scan: FileSourceScanExec, wanted: AttributeSet, coverage: JoinInput.Coverage): FileSourceScanExec = {
     val (stored, free) = scan.output.splitAt(scan.requiredSchema.length)
     if (stored.forall(wanted.contains) && coverage == JoinInput.Coverage.ALL) {
       scan

@@ -29,13 +29,13 @@ trait OrderInsensitive
 object Repeatability extends AliasHelper {
 
   /** The part of a join's sides that may give other rows when it runs again, if there is one. Rounded sums do not count. */
-  def doubt(sides: Seq[LogicalPlan], condition: Expression): Option[String] = {
+  def unrepeatablePart(sides: Seq[LogicalPlan], condition: Expression): Option[String] = {
     val tolerated = AttributeSet(roundedSums(sides, condition))
     val rest = sides.map(withoutStage).map {
       case side: Aggregate => side.copy(aggregateExpressions = side.aggregateExpressions.filterNot(tolerated.contains))
       case side => side
     }
-    rest.flatMap(doubt).headOption
+    rest.flatMap(unrepeatablePart).headOption
   }
 
   /**
@@ -63,15 +63,15 @@ object Repeatability extends AliasHelper {
     case _ => plan
   }
 
-  private def doubt(plan: LogicalPlan): Option[String] = plan match {
-    case stage: LogicalQueryStage => doubt(stage.logicalPlan)
-    case cached: InMemoryRelation => doubt(CatalystRules.cachedPlan(cached))
+  private def unrepeatablePart(plan: LogicalPlan): Option[String] = plan match {
+    case stage: LogicalQueryStage => unrepeatablePart(stage.logicalPlan)
+    case cached: InMemoryRelation => unrepeatablePart(CatalystRules.cachedPlan(cached))
     case rdd: LogicalRDD => Option.unless(Determinism.keepsRows(rdd.rdd))("its RDD")
     case _ =>
       val ordered = isOrdered(plan)
       plan.expressions.flatMap(randomPart(_, ordered)).headOption
         .orElse(if (ordered) None else orderSensitivePart(plan))
-        .orElse(plan.children.flatMap(doubt).headOption)
+        .orElse(plan.children.flatMap(unrepeatablePart).headOption)
   }
 
   /** Whether each partition's rows come in the same order each time. */

@@ -6,9 +6,10 @@ import org.apache.spark.sql.catalyst.plans.logical.Join
 /**
  * The columns of a write, if the writer can take them straight from the join's two sides.
  *
- * @param mergedKeys left keys that show the right key where the left side is padding, as in a full join with USING
+ * @param coalescedKeys key pairs that are written as `coalesce(left, right)`, as in a full join
+ *   with USING
  */
-final case class WrittenColumns(columns: Seq[Attribute], mergedKeys: Seq[(Attribute, Attribute)])
+final case class WrittenColumns(columns: Seq[Attribute], coalescedKeys: Seq[(Attribute, Attribute)])
 
 object WrittenColumns extends PredicateHelper {
   def of(list: Seq[NamedExpression], join: Join): Option[WrittenColumns] = {

@@ -16,7 +16,10 @@ import org.apache.spark.sql.execution.datasources.{FileIndex, HadoopFsRelation, 
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.types.StructType
 
-/** Exactly these Parquet files, as a table. Spark's own listing would pass over their names. */
+/**
+ * A file index of exactly the Parquet files that a manifest lists. Spark's own listing would skip
+ * their names.
+ */
 private final case class ListedFiles(files: Seq[FileStatus], rows: Seq[Long]) extends FileIndex {
   def relation(spark: SparkSession, hadoop: Configuration): HadoopFsRelation = {
     val format = new ParquetFileFormat
@@ -54,7 +57,10 @@ private object ListedFiles {
     ListedFiles(files, listed.asScala.toSeq.map(_.rows))
   }
 
-  /** No checksum covers a footer, and Spark would read a column whose name is damaged as nulls. */
+  /**
+   * Checks a footer against the manifest. No checksum covers a footer, and Spark would read a
+   * column whose name is damaged as nulls.
+   */
   private def requireAsListed(hadoop: Configuration, file: FileStatus, rows: Long, schema: StructType): Unit = {
     def agrees(footer: Footer) = footer.rowGroupRows.sum == rows && footer.hasFields(schema.names.toSet.asJava)
     val input = new InputFile(file.getPath.toUri, file.getLen)

@@ -16,8 +16,8 @@ import org.apache.spark.sql.sources.{BaseRelation, CatalystScan}
 import org.apache.spark.sql.types.StructType
 
 /**
- * A packed result as one table: its flat rows, and the join of its chunks on their product. That join runs on our
- * operator, which cuts it into even tiles from what is left after the filters.
+ * A packed result as one table: its flat rows, and the join of its left and right chunks on the
+ * product id. That join runs on our operator, which cuts what passes the filters into even tiles.
  *
  * {{{
  *   flat rows -----> all filters -----------------------------------+
@@ -34,13 +34,13 @@ final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRel
   override def needConversion: Boolean = false
   override def toString: String = s"packed result of $rows rows"
 
-  /** By its flat rows, lest Spark take it for small and broadcast it. */
+  /** The expanded size, so that Spark does not take the table for small and broadcast it. */
   override def sizeInBytes: Long = (BigInt(rows) * schema.defaultSize).min(Long.MaxValue).toLong
 
-  /** The flat rows that pass the filters. The given attributes stand for the columns of their names. */
+  /** The flat rows that pass the filters. The given attributes are matched to columns by name. */
   def flatRows(columns: Seq[Attribute], filters: Seq[Expression]): LogicalPlan = scan(flat, columns, filters)
 
-  /** Likewise, the pairs of the products. */
+  /** The rows of the products that pass the filters, as a join of their chunks. */
   def products(columns: Seq[Attribute], filters: Seq[Expression]): Join = {
     val known = columns ++ filters.flatMap(_.references)
     def reads(side: Side)(filter: Expression) =
@@ -49,15 +49,16 @@ final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRel
     val (rightFilters, twoSided) = others.partition(reads(Side.RIGHT))
     val (left, right) = (scan(chunks.left, known, leftFilters), scan(chunks.right, known, rightFilters))
     val sameProduct: Expression = EqualTo(product(left), product(right))
-    // However small the chunks, their product must be spread.
-    Join(left, right, Inner, Some(twoSided.foldLeft(sameProduct)(And)), JoinHint(Some(EvenJoinHint.Ours), None))
+    // The hint forces our operator: however small the chunks, their product must be spread over
+    // tasks.
+    Join(left, right, Inner, Some(twoSided.foldLeft(sameProduct)(And)), JoinHint(Some(EvenJoinHint.Enable), None))
   }
 
   override def buildScan(columns: Seq[Attribute], filters: Seq[Expression]): RDD[Row] = {
     val state = flat.sparkSession.sessionState
     val pushed = filters.filter(PackedRelation.canPush)
     def execution(plan: LogicalPlan) = state.executePlan(Project(columns, plan))
-    val rows = new DeferredRdd[InternalRow](
+    val rows = new LazyRdd[InternalRow](
       sqlContext.sparkContext,
       () => execution(flatRows(columns, pushed)).toRdd ++ ForcedJoin.of(execution(products(columns, pushed))).rows())
     rows.asInstanceOf[RDD[Row]]

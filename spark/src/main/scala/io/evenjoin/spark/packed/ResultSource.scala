@@ -32,7 +32,10 @@ class ResultSource extends RelationProvider with DataSourceRegister {
     }
   }
 
-  /** The manifest knows nothing of an append, whose rows would go missing without a word. */
+  /**
+   * Fails if files were appended. The manifest does not list them, so their rows would silently be
+   * missing.
+   */
   private def requireNothingAdded(hadoop: Configuration, folder: Path, manifest: Manifest): Unit = {
     val listed = manifest.files.asScala.map(_.name).toSet
     val names = folder.getFileSystem(hadoop).listStatus(folder).map(_.getPath.getName)

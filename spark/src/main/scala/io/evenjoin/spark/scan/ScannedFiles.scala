@@ -13,7 +13,10 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2ScanRelation, FileScan}
 import scala.jdk.CollectionConverters._
 
-/** The files that one scan of a plan reads, with their versions. Partitions that it leaves out may change freely. */
+/**
+ * The files that one scan of a plan reads, with their versions. Partitions that it prunes may
+ * change freely.
+ */
 final class ScannedFiles private (
     files: Seq[FileStatus],
     versions: FileVersions,
@@ -30,10 +33,16 @@ final class ScannedFiles private (
 
 object ScannedFiles extends PredicateHelper {
 
-  /** Spark takes all Parquet formats for equal, and would drop a change of a plan that has no other mark. */
+  /**
+   * An option that marks a changed relation. All Parquet formats compare equal, so Spark would
+   * otherwise drop the change.
+   */
   private val Versioned = "evenjoin.versioned" -> "true"
 
-  /** A table format never gives one name to two files, and so needs no versions. */
+  /**
+   * Whether files can be replaced in place. A table format never reuses a file name, and so needs
+   * no versions.
+   */
   def mayChange(index: FileIndex): Boolean = index.isInstanceOf[InMemoryFileIndex] || index.isInstanceOf[CatalogFileIndex]
 
   /** The same plan, reading only the versions that its Parquet files have now. */
@@ -42,7 +51,10 @@ object ScannedFiles extends PredicateHelper {
     case table: LogicalRelation => withVersions(table, None)
   }
 
-  /** A scan that has no versions yet takes them now. */
+  /**
+   * The files of each scan in a plan and its subqueries. A scan that has no versions yet takes the
+   * current ones.
+   */
   def of(spark: SparkSession, plan: LogicalPlan): java.util.List[ScannedFiles] = within(spark, plan).asJava
 
   private def withVersions(table: LogicalRelation, condition: Option[Expression]): LogicalRelation = table.relation match {
@@ -69,7 +81,7 @@ object ScannedFiles extends PredicateHelper {
     case source: HadoopFsRelation if mayChange(source.location) =>
       val filters = partitionFilters(table, source, condition)
       val versions = Some(source.fileFormat).collect { case format: VersionedParquet => format.versions }
-      // Only the readers learn which partitions a subquery selects, so their checks must do.
+      // Only the readers learn which partitions a subquery selects, so their checks must suffice.
       Option.unless(versions.nonEmpty && filters.exists(SubqueryExpression.hasSubquery)) {
         scanned(source.sparkSession, list(source.location, filters), versions, source.options)
       }

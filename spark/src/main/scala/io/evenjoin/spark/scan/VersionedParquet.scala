@@ -15,7 +15,9 @@ import org.apache.spark.sql.types.StructType
 import org.apache.spark.util.SerializableConfiguration
 import scala.util.{Failure, Try}
 
-/** Spark's Parquet format, for files of which only one version may be read. It carries those versions to every scan. */
+/**
+ * Spark's Parquet format, which also checks that each file that it opens has the expected version.
+ */
 final class VersionedParquet(@transient val versions: FileVersions) extends ParquetFileFormat {
   override def buildReaderWithPartitionValues(
       spark: SparkSession,
@@ -26,7 +28,7 @@ final class VersionedParquet(@transient val versions: FileVersions) extends Parq
       options: Map[String, String],
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
     val open = super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, requiredSchema, filters, options, hadoop)
-    val expected = spark.sparkContext.broadcast(new VersionedParquet.Shipped(new JavaSerialized(versions)))
+    val expected = spark.sparkContext.broadcast(new VersionedParquet.BroadcastVersions(new JavaSerialized(versions)))
     val settings = spark.sparkContext.broadcast(new SerializableConfiguration(hadoop))
     val mayBeMissing = new FileSourceOptions(options).ignoreMissingFiles
     file => {
@@ -34,7 +36,7 @@ final class VersionedParquet(@transient val versions: FileVersions) extends Parq
       Try(VersionedParquet.check(file.toPath, expected.value.versions, mayBeMissing, settings.value.value)) match {
         case Failure(changed) =>
           opened.collect { case rows: Closeable => rows.close() }
-          // Under ignoreCorruptFiles, Spark would pass over the file for any unchecked exception.
+          // Under ignoreCorruptFiles, Spark would skip the file for any unchecked exception.
           throw new SparkException(changed.getMessage, changed)
         case _ => opened.get
       }
@@ -44,9 +46,9 @@ final class VersionedParquet(@transient val versions: FileVersions) extends Parq
 
 private object VersionedParquet {
 
-  /** Thawed once on each executor. */
-  private final class Shipped(frozen: JavaSerialized[FileVersions]) extends Serializable {
-    @transient lazy val versions: FileVersions = frozen.deserialize()
+  /** The versions, deserialised once on each executor. */
+  private final class BroadcastVersions(serialized: JavaSerialized[FileVersions]) extends Serializable {
+    @transient lazy val versions: FileVersions = serialized.deserialize()
   }
 
   private def check(file: Path, expected: FileVersions, mayBeMissing: Boolean, hadoop: Configuration): Unit =

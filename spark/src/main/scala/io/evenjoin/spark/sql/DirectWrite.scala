@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 import scala.jdk.CollectionConverters._
 
-/** A Parquet write of a join's own columns. */
+/** A Parquet write of a join's own columns, which goes straight from tiles to files. */
 final case class DirectWrite(
     write: InsertIntoHadoopFsRelationCommand,
     join: Join,
@@ -44,7 +44,10 @@ final case class DirectWrite(
     else FolderOutput.of(hadoop, write.outputPath.toString).replacingPartitions
   }
 
-  /** The text of a query does not decide its result, so no two writes count as the same job. */
+  /**
+   * The request has a random id: a query's text does not decide its result, so no two writes count
+   * as the same job.
+   */
   private def request(spark: SparkSession): WriteRequest = {
     val text = s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}"
     val options = java.util.Map.of(WriteRequest.SQL, text, "write", UUID.randomUUID.toString)
@@ -67,7 +70,10 @@ object DirectWrite {
     def overwrites: Boolean = this != Append
   }
 
-  /** @param overwrites whether it may replace a folder that has appeared since it was planned */
+  /**
+   * Creates the folder. `overwrites` is whether it may replace one that has appeared since
+   * planning.
+   */
   final case class Create(override val overwrites: Boolean) extends Effect("creates the folder: all or nothing")
 
   case object ReplaceFlat

@@ -7,19 +7,22 @@ import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
-/** Plans the joins that [[JoinPolicy]] takes, and the writes over them that [[WritePolicy]] takes. */
+/**
+ * The planner strategy: plans the joins that [[JoinPolicy]] accepts, and the writes over them that
+ * [[WritePolicy]] accepts.
+ */
 object EvenJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case join: Join =>
       SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
-      if (JoinPolicy.objection(join).nonEmpty) Nil
+      if (JoinPolicy.fallbackReason(join).nonEmpty) Nil
       else Seq(operator(join, Repeatability.roundedSums(join.children, join.condition.get)))
     case write: InsertIntoHadoopFsRelationCommand =>
       val decision = WritePolicy.plan(write)
-      decision.left.foreach(WriteReasons.note(write, _))
+      decision.left.foreach(WriteFallbackReasons.note(write, _))
       decision.toSeq.map(direct => EvenJoinWriteExec(direct, operator(direct.join, roundedSums = Nil)))
     case other =>
-      WriteReasons.noteIfWrite(other)
+      WriteFallbackReasons.noteIfWrite(other)
       Nil
   }
 

@@ -10,19 +10,22 @@ import org.apache.spark.sql.execution.datasources.BasicWriteJobStatsTracker
 import org.apache.spark.sql.execution.metric.SQLMetric
 import scala.jdk.CollectionConverters._
 
-/** Runs the [[EvenJoinExec]] under it as the command line does: into the tile writer, and then our commit. */
+/**
+ * Runs the [[EvenJoinExec]] under it as the command line does: into our Parquet writer, followed by
+ * our commit.
+ */
 case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) extends UnaryExecNode {
   @transient private lazy val written: Array[InternalRow] = operator.whenReady {
     val manifest = direct.run(session, operator).manifest
-    operator.show(manifest.report)
-    show(manifest.files.asScala.toSeq)
-    forgetOldFiles()
+    operator.postMetrics(manifest.report)
+    postMetrics(manifest.files.asScala.toSeq)
+    refreshCaches()
     Array.empty
   }
 
   override def output: Seq[Attribute] = Nil
 
-  /** Those of Spark's own write, under its names, but for the times of commit steps that we do not have. */
+  /** The metrics of Spark's own write, except the commit times, which our commit does not have. */
   override lazy val metrics: Map[String, SQLMetric] =
     BasicWriteJobStatsTracker.metrics -- Seq(BasicWriteJobStatsTracker.TASK_COMMIT_TIME, BasicWriteJobStatsTracker.JOB_COMMIT_TIME)
 
@@ -32,7 +35,7 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
 
   private def operator = child.asInstanceOf[EvenJoinExec]
 
-  private def show(files: Seq[DataFile]): Unit = {
+  private def postMetrics(files: Seq[DataFile]): Unit = {
     metrics("numFiles").set(files.size.toLong)
     metrics("numOutputBytes").set(files.map(_.bytes).sum)
     metrics("numOutputRows").set(files.map(_.rows).sum)
@@ -40,7 +43,7 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
     JoinMetrics.post(sparkContext, metrics.values)
   }
 
-  private def forgetOldFiles(): Unit = {
+  private def refreshCaches(): Unit = {
     val path = direct.write.outputPath
     direct.write.fileIndex.foreach(_.refresh())
     session.sharedState.cacheManager.recacheByPath(session, path, path.getFileSystem(session.sessionState.newHadoopConf()))

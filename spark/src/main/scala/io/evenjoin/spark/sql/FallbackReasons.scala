@@ -7,27 +7,30 @@ import org.apache.spark.sql.execution.{CommandResultExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.joins.BaseJoinExec
 
-/** Ends EXPLAIN with why each join, and each write over one of our joins, stays Spark's. */
+/** Appends to EXPLAIN why each join, and each write over one of our joins, falls back to Spark. */
 final class FallbackReasons extends ExtendedExplainGenerator with AdaptiveSparkPlanHelper {
   override def title: String = "evenjoin"
 
   override def generateExtendedInfo(plan: SparkPlan): String =
-    reasons(plan).reduceOption(_ + "\n" + _).getOrElse("No join stays Spark's.")
+    reasons(plan).reduceOption(_ + "\n" + _).getOrElse("No join falls back to Spark.")
 
   private def reasons(plan: SparkPlan): Seq[String] = collectWithSubqueries(plan) {
     case operator: BaseJoinExec =>
       operator.logicalLink.flatMap(_.collectFirst { case join: Join => join }).flatMap { join =>
         val on = join.condition.fold("")(" on " + _.sql)
-        JoinPolicy.objection(join).map(why => s"${operator.nodeName}$on stays Spark's: $why.")
+        JoinPolicy.fallbackReason(join).map(why => s"${operator.nodeName}$on falls back to Spark: $why.")
       }
     case finished: CommandResultExec => reasons(finished.commandPhysicalPlan)
-    case operator => WriteReasons.of(operator)
+    case operator => WriteFallbackReasons.of(operator)
   }.flatten.distinct
 }
 
 object FallbackReasons {
 
-  /** Spares the user a second setting. Spark heads every plan with our title from then on, so wait for a first join. */
+  /**
+   * Registers this class, to spare the user a second setting. Every plan shows our title from then
+   * on, so this waits for a first join.
+   */
   def showIn(session: SparkSession): Unit = {
     val setting = "spark.sql.extendedExplainProviders"
     val providers = session.conf.get(setting, "").split(',').map(_.trim).filter(_.nonEmpty)

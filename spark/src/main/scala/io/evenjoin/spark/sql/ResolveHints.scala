@@ -13,7 +13,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
 object ResolveHints extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.resolveOperatorsUp {
     case hint @ UnresolvedHint(name, tables, child) if child.resolved =>
-      Seq(EvenJoinHint.Ours, EvenJoinHint.Sparks)
+      Seq(EvenJoinHint.Enable, EvenJoinHint.Disable)
         .find(_.name.equalsIgnoreCase(name))
         .fold[LogicalPlan](hint)(mark(child, tables.map(nameOf), _))
   }

@@ -15,10 +15,13 @@ import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCom
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.internal.SQLConf.PartitionOverwriteMode
 
-/** Decides whether a write gets the tile writer and our commit. Anything that ours would do otherwise is Spark's. */
+/**
+ * Decides whether a write uses our writer and commit. It falls back to Spark wherever our files or
+ * behaviour would differ.
+ */
 object WritePolicy extends SQLConfHelper with AliasHelper {
 
-  /** Settings that shape Spark's files, each with the value that ours are written by. */
+  /** Settings that affect Spark's files, each with the value that our writer implements. */
   private val OurFormat = Map(
     "spark.sql.parquet.compression.codec" -> "zstd",
     "spark.sql.parquet.outputTimestampType" -> "TIMESTAMP_MICROS",
@@ -26,15 +29,15 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
     "spark.sql.parquet.datetimeRebaseModeInWrite" -> "CORRECTED",
     "spark.sql.files.maxRecordsPerFile" -> "0")
 
-  /** The write as ours, or why it stays Spark's. */
+  /** The write as ours, or why it falls back to Spark. */
   def plan(write: InsertIntoHadoopFsRelationCommand): Either[String, DirectWrite] = for {
-    _ <- otherFormat(write).toLeft(())
+    _ <- unsupportedFormat(write).toLeft(())
     direct <- overJoin(write, write.query.output, write.query)
-    _ <- otherColumns(write).toLeft(())
+    _ <- unsupportedColumns(write).toLeft(())
     _ <- unlessRefused(direct.check(SparkSession.active))
   } yield direct
 
-  private def otherFormat(write: InsertIntoHadoopFsRelationCommand): Option[String] = {
+  private def unsupportedFormat(write: InsertIntoHadoopFsRelationCommand): Option[String] = {
     val options = write.options.filterNot { case (key, value) =>
       key.equalsIgnoreCase("path") || key.startsWith("__") || s"$key=$value".equalsIgnoreCase("compression=zstd")
     }
@@ -51,10 +54,10 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
     SparkSession.active.sessionState.newHadoopConf().get("parquet.crypto.factory.class") != null
 
   /**
-   * Looks down through what Spark puts under a partitioned write for its own writer's sake: a sort by the partition
-   * columns, and nulls in place of their empty strings.
+   * Finds the join, under what Spark adds to a partitioned write for its own writer: a sort by the
+   * partition columns, and nulls in place of their empty strings.
    *
-   * @param columns those written, in terms of the query's
+   * @param columns the written columns, in terms of the query's output
    */
   private def overJoin(
       write: InsertIntoHadoopFsRelationCommand,
@@ -66,14 +69,14 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
     case project: Project =>
       val below = columns.map(replaceAliasButKeepName(_, getAliasMap(project)).transform { case Empty2Null(text) => text })
       overJoin(write, below.map(_.asInstanceOf[NamedExpression]), project.child)
-    case join: Join if JoinPolicy.objectionUnderOurWrite(join).isEmpty =>
+    case join: Join if JoinPolicy.fallbackReasonUnderOurWrite(join).isEmpty =>
       for {
         selection <- WrittenColumns.of(columns, join).toRight("it computes columns after the join")
         hadoop = SparkSession.active.sessionState.newHadoopConf()
         _ <- unlessRefused(FolderOutput.of(hadoop, write.outputPath.toString))
         effect <- effectOf(write, write.outputPath.getFileSystem(hadoop))
       } yield DirectWrite(write, join, selection, effect)
-    case _: Join => Left("the join directly under it is Spark's")
+    case _: Join => Left("the join directly under it runs on Spark's operator")
     case _ => Left("it is not directly over the join")
   }
 
@@ -93,8 +96,8 @@ object WritePolicy extends SQLConfHelper with AliasHelper {
     }
   }
 
-  /** Spark's writer has the error for a schema that cannot be written. */
-  private def otherColumns(write: InsertIntoHadoopFsRelationCommand): Option[String] = {
+  /** A schema that we cannot write falls back, so that any error for it is Spark's own. */
+  private def unsupportedColumns(write: InsertIntoHadoopFsRelationCommand): Option[String] = {
     val columns = write.outputColumns
     if (columns.isEmpty || columns.distinctBy(_.name.toLowerCase(Locale.ROOT)).size < columns.size)
       Some("its columns' names are not distinct")

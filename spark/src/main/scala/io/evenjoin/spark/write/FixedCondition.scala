@@ -7,7 +7,8 @@ import org.apache.spark.sql.catalyst.optimizer._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 
 /**
- * A join whose condition means one thing, however often it is planned: the time, the user and the like are constants.
+ * A join whose condition is the same however often it is planned: the current time, user and the
+ * like are replaced by constants.
  *
  * @param asRun the condition with those constants, if it had any
  */
@@ -15,10 +16,13 @@ final case class FixedCondition(joined: Dataset[Row], asRun: Optional[String])
 
 object FixedCondition {
 
-  /** What leaves no trace in a plan. The parser has already read `DATE 'today'`, and `TIMESTAMP '12:00'` as today's noon. */
+  /**
+   * Text whose value varies but leaves no trace in a plan: the parser has already resolved `DATE
+   * 'today'` and `TIMESTAMP '12:00'`.
+   */
   private val VaryingText = """(?i)['"]\s*(now|today|tomorrow|yesterday|T?\d\d?:\d)|\bversion\s*\(""".r
 
-  /** @param joined a join on its keys AND `where` */
+  /** Fixes the condition of `joined`, which is its key equalities AND `where`. */
   def of(joined: Dataset[Row], where: String): FixedCondition = joined.sparkSession.withActive {
     val spark = joined.queryExecution.sparkSession
     val rules = Seq(ComputeCurrentTime, ReplaceCurrentLike(spark.sessionState.catalogManager), SpecialDatetimeValues)
@@ -37,7 +41,7 @@ object FixedCondition {
     ConstantFolding(join.copy(condition = Some(where))).expressions.head.sql
   }
 
-  /** `BETWEEN` and others name an operand that they use twice, in a way that SQL cannot spell. */
+  /** Inlines the common expressions of `BETWEEN` and others, which have no SQL form. */
   private def inlined(condition: Expression): Expression = condition.transformUp { case With(child, operands) =>
     child.transform { case use: CommonExpressionRef => operands.find(_.id == use.id).fold[Expression](use)(_.child) }
   }

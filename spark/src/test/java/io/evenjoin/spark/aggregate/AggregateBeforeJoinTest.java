@@ -168,7 +168,7 @@ class AggregateBeforeJoinTest {
         assertThat(isRewritten(session, query.formatted(hint, rows))).isEqualTo(rewritten);
     }
 
-    /** Folding needs a side whose rows of one key all fall into one group. */
+    /** Aggregating in the operator needs a side whose rows of one key all fall into one group. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             lg, hour(lt), max(ls), sum(lwide), sum(100 div (li + 20)), avg(rn), min(rd), count(rs) | true
@@ -176,10 +176,10 @@ class AggregateBeforeJoinTest {
             lg, rg, count(*)                                                                       | false
             lg, sum(coalesce(ri, 4))                                                               | false
             """)
-    void foldsWhereOnlyOneSideTellsAKeysRowsApart(String columns, boolean folds) {
+    void aggregatesInTheOperatorIfOneSideHasOneGroupPerKey(String columns, boolean inOperator) {
         String query = "SELECT " + columns + " FROM l FULL JOIN r ON lk = rk GROUP BY ALL";
-        assertThat(spark.sql(query).queryExecution().optimizedPlan().toString().contains("FoldedJoin"))
-                .isEqualTo(folds);
+        assertThat(spark.sql(query).queryExecution().optimizedPlan().toString().contains("AggregatingJoin"))
+                .isEqualTo(inOperator);
         assertThat(assertSameAsSpark(query, true)).noneMatch(row -> row.endsWith("Exception"));
     }
 
@@ -189,7 +189,7 @@ class AggregateBeforeJoinTest {
      */
     @ParameterizedTest
     @CsvSource({"20, false", "2, true"})
-    void foldsAgainWhatALostWorkerHadCached(int hotKeyEvery, boolean deferred) {
+    void recomputesThePartialAggregatesOfALostWorker(int hotKeyEvery, boolean deferred) {
         SparkSession session = session(true);
         session.conf().set(Setting.SAMPLE_STRIDE.key(), 1_000_000);
         session.conf().set("spark.sql.adaptive.enabled", false);
@@ -197,14 +197,14 @@ class AggregateBeforeJoinTest {
                 "(SELECT if(id %% " + hotKeyEvery + " = 0, -1, id) %1$sk, id %% 10 %1$sg FROM range(1, 200000, 1, 4))";
         Dataset<Row> report = session.sql("SELECT lg, count(*), sum(rg) FROM %s FULL JOIN %s ON lk = rk GROUP BY lg"
                 .formatted(side.formatted("l"), side.formatted("r")));
-        SparkPlan fold = report.queryExecution()
+        SparkPlan partial = report.queryExecution()
                 .executedPlan()
                 .find(EvenJoinAggregateExec.class::isInstance)
                 .get();
-        JavaRDD<String> folded =
-                fold.execute().toJavaRDD().map(row -> row.copy().toString());
-        List<String> first = folded.collect();
-        assertThat(fold.children().head().longMetric("rounds").value() > 1).isEqualTo(deferred);
+        JavaRDD<String> aggregated =
+                partial.execute().toJavaRDD().map(row -> row.copy().toString());
+        List<String> first = aggregated.collect();
+        assertThat(partial.children().head().longMetric("rounds").value() > 1).isEqualTo(deferred);
 
         Collection<JavaRDD<?>> cached = JavaSparkContext.fromSparkContext(spark.sparkContext())
                 .getPersistentRDDs()
@@ -212,7 +212,7 @@ class AggregateBeforeJoinTest {
         assertThat(cached).isNotEmpty();
         List.copyOf(cached).forEach(rdd -> rdd.unpersist(true));
 
-        assertThat(folded.collect()).isNotEmpty().containsExactlyInAnyOrderElementsOf(first);
+        assertThat(aggregated.collect()).isNotEmpty().containsExactlyInAnyOrderElementsOf(first);
     }
 
     /** A trillion pairs. */
@@ -284,7 +284,7 @@ class AggregateBeforeJoinTest {
     }
 
     private static boolean isRewritten(SparkSession session, String query) {
-        return session.sql(query).queryExecution().optimizedPlan().toString().contains("state#");
+        return session.sql(query).queryExecution().optimizedPlan().toString().contains("buffer#");
     }
 
     private static List<String> outcome(SparkSession session, String query) {

@@ -17,13 +17,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs the files in {@code src/test/cases}. Each query must give its expected lines both on a stock Spark and with the
- * extension. A file is a list of these, with empty lines between them and comments after {@code #}:
+ * Runs the files in {@code src/test/cases}. Each query must give its expected lines both on a stock
+ * Spark and with the extension. A file is a list of these, with empty lines between them and
+ * comments after {@code #}:
  *
  * <pre>
  *   set KEY=VALUE        table NAME        query              query             also: "write" for our Parquet write,
  *   set KEY=VALUE        SELECT ...        SELECT ...         SELECT ...        and "spark" for a query whose joins
- *                                          ----               ----              must stay Spark's
+ *                                          ----               ----              must fall back to Spark
  *                                          1 | NULL           error CLASS
  * </pre>
  */

@@ -28,7 +28,7 @@ final class Sessions {
         HOT_KEY,
         LATER_ROUND,
         SPILLED,
-        FOLDED,
+        AGGREGATED,
         COMMITTED
     }
 
@@ -94,7 +94,7 @@ final class Sessions {
         note(Event.HOT_KEY, Suites.total("keysHotInBoth", plan) > 0);
         note(Event.LATER_ROUND, Suites.total("rounds", plan) > 2);
         note(Event.SPILLED, Suites.total("spilledBytes", plan) > 0);
-        note(Event.FOLDED, plan.toString().contains("Fold "));
+        note(Event.AGGREGATED, plan.toString().contains("EvenJoinAggregate "));
         return rows;
     }
 

@@ -81,7 +81,7 @@ class ResultSourceTest {
     }
 
     @Test
-    void neverGivesAPartForTheWhole() throws Exception {
+    void neverReturnsAnIncompleteResult() throws Exception {
         Path damaged = commit("damaged", 3000, Map.of(WriteRequest.PACKED, "true"));
         assertThatThrownBy(() -> spark.read()
                         .schema("a LONG")

@@ -12,7 +12,10 @@ import java.util.stream.Stream;
 final class Coverage {
     private final Set<Object> seen = ConcurrentHashMap.newKeySet();
 
-    /** One worker holds every parcel, so a narrow grid never beats a broadcast here; the simulation in core has it. */
+    /**
+     * One worker holds every shuffle block, so partial replication never beats a broadcast here;
+     * the simulation in core covers it.
+     */
     private enum Way {
         HOT_IN_BOTH,
         BROADCAST,
@@ -37,7 +40,8 @@ final class Coverage {
             mark(Way.BROADCAST, key.broadcast() && cut);
         }
         mark(Way.COLD, report.counts().cold() > 0);
-        // Only the first round has buckets, so a third one can come from nothing but a second cut.
+        // Only the first round has buckets, so a third round can come only from a second
+        // repartitioning.
         mark(Way.CUT_AGAIN_IN_A_THIRD_ROUND, report.rounds() >= 3);
         mark(
                 Way.PADDING_ACROSS_TILES,

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
- * The chance in one case of a property. {@code -Dseed=N} replays a case; {@code -Dcases=N} and {@code -DfirstSeed=N} explore
- * further.
+ * The random source of one case of a property. {@code -Dseed=N} replays a case; {@code -Dcases=N}
+ * and {@code -DfirstSeed=N} explore further.
  */
 public final class Dice {
     /** The default build runs only a share of the cases, and the profile {@code all} runs every one. */

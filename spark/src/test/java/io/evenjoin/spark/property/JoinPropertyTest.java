@@ -56,7 +56,7 @@ class JoinPropertyTest {
         spark = SparkSession.builder()
                 .master("local[" + THREADS + ", 4]")
                 .config("spark.log.level", "OFF")
-                .config("spark.plugins", Saboteur.class.getName())
+                .config("spark.plugins", FaultInjector.class.getName())
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
                 .config(Setting.MODE.key(), "always")
                 .config("spark.sql.session.timeZone", "UTC")
@@ -85,7 +85,7 @@ class JoinPropertyTest {
 
         if (Dice.runsAllCases()) {
             assertThat(coverage.missing()).as("never tried").isEmpty();
-            assertThat(Saboteur.TASKS_FAILED).hasPositiveValue();
+            assertThat(FaultInjector.TASKS_FAILED).hasPositiveValue();
         }
     }
 
@@ -99,9 +99,9 @@ class JoinPropertyTest {
             Trial trial = Trial.of(
                     spark, tables, dice.pick(JoinType.INNER, JoinType.FULL, dice.pick(JoinType.values())), dice);
             trial.spark().conf().set(Setting.MIN_PACKED_PAIRS.key(), dice.pick(0L, 100L));
-            spark.sparkContext().setLocalProperty(Saboteur.ARMED, dice.oneIn(3) ? "yes" : null);
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(3) ? "yes" : null);
             withChunks.addAndGet(Long.signum(trial.packed().counts().packed().stored()));
-            spark.sparkContext().setLocalProperty(Saboteur.ARMED, null);
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
         });
 
         if (Dice.runsAllCases()) {
@@ -114,16 +114,16 @@ class JoinPropertyTest {
         Dice.check(CASES / 2, THREADS, dice -> {
             Tables tables =
                     Tables.of(folder.resolve("case" + dice.seed()), dice).writtenBy(spark);
-            spark.sparkContext().setLocalProperty(Saboteur.ARMED, dice.oneIn(3) ? "yes" : null);
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(3) ? "yes" : null);
             Trial.of(spark, tables, dice.pick(JoinType.values()), dice).atItsLimit();
-            spark.sparkContext().setLocalProperty(Saboteur.ARMED, null);
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
         });
     }
 
     @Test
-    void aFoldedReportIsTheTrueOne() {
+    void aPartialAggregateGivesTheTrueResult() {
         int cases = CASES / 2;
-        AtomicInteger folded = new AtomicInteger();
+        AtomicInteger aggregated = new AtomicInteger();
 
         Dice.check(cases, THREADS, dice -> {
             Tables tables =
@@ -131,14 +131,14 @@ class JoinPropertyTest {
             JoinType type = dice.pick(JoinType.INNER, JoinType.LEFT, JoinType.RIGHT, JoinType.FULL);
             Trial trial = Trial.of(spark, tables, Query.report(type, tables, dice), Trial.tinySizes(dice));
             trial.spark().conf().set("spark.sql.shuffle.partitions", 2);
-            spark.sparkContext().setLocalProperty(Saboteur.ARMED, dice.oneIn(3) ? "yes" : null);
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(3) ? "yes" : null);
             trial.underSql();
-            spark.sparkContext().setLocalProperty(Saboteur.ARMED, null);
-            folded.addAndGet(trial.isFolded() ? 1 : 0);
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
+            aggregated.addAndGet(trial.isInOperator() ? 1 : 0);
         });
 
         if (Dice.runsAllCases()) {
-            assertThat(folded).hasValueGreaterThan(cases * 3 / 4);
+            assertThat(aggregated).hasValueGreaterThan(cases * 3 / 4);
         }
     }
 
@@ -150,8 +150,8 @@ class JoinPropertyTest {
         Trial trial = Trial.of(
                 spark, tables, query, Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16, Setting.MAX_FAN_OUT, 2));
 
-        JoinReport report =
-                trial.withProfile(truth -> Profile.EMPTY, Saboteur.losingMapOutputBefore("(join|pad) .*|route [^1]"));
+        JoinReport report = trial.withProfile(
+                truth -> Profile.EMPTY, FaultInjector.losingMapOutputBefore("(join|pad) .*|route [^1]"));
 
         assertThat(report.stages())
                 .filteredOn(stage -> stage.retries() > 0)
@@ -178,14 +178,14 @@ class JoinPropertyTest {
         SinkFactory<ArrayList<DataFile>> nowhere = (attempt, memoryBytes) ->
                 new ResultWriter(layout, () -> new NewFile(attempt, OutputStream.nullOutputStream()));
 
-        assertThatThrownBy(() -> join.run(nowhere, Saboteur.losingMapOutputBefore("join 1")))
+        assertThatThrownBy(() -> join.run(nowhere, FaultInjector.losingMapOutputBefore("join 1")))
                 .satisfies(
                         failure -> assertThat(EvenJoinException.within(failure).map(EvenJoinException::code))
                                 .contains(ErrorCode.NOT_REPEATABLE));
     }
 
     private static void run(Trial trial, Dice dice, Coverage coverage) {
-        spark.sparkContext().setLocalProperty(Saboteur.ARMED, dice.oneIn(3) ? "yes" : null);
+        spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(3) ? "yes" : null);
         dice.<Runnable>pick(
                         () -> coverage.add(trial.committed(JoinProgress.NONE)),
                         () -> coverage.add(trial.committed(JoinProgress.NONE)),
@@ -196,7 +196,7 @@ class JoinPropertyTest {
                             coverage.addUnderSql(trial);
                         })
                 .run();
-        spark.sparkContext().setLocalProperty(Saboteur.ARMED, null);
+        spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
     }
 
     /** Forgets keys, invents keys, swaps their sides, and gets their counts far wrong. */

@@ -13,7 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** DuckDB's opinion of a result. Rows are compared as text, which tells -0.0 from 0.0 where equality would not. */
+/**
+ * Checks a result against DuckDB. Rows are compared as text, which tells -0.0 from 0.0 where
+ * equality would not.
+ */
 final class Reference {
     private Reference() {}
 

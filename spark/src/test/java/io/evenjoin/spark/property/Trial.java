@@ -36,7 +36,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** One query, run in one of the ways that a caller can, and held against DuckDB. */
+/** One query, run through one of the entry points, and checked against DuckDB. */
 record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Integer> sizes, Path out) {
     /** With sizes so small that a few hundred rows take every path. */
     static Trial of(SparkSession parent, Tables tables, JoinType type, Dice dice) {
@@ -110,7 +110,7 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
         return manifest.report();
     }
 
-    /** Only the files that the winners name are read. */
+    /** Only the files that the successful attempts name are read. */
     JoinReport withProfile(UnaryOperator<Profile> distortion, JoinProgress progress) {
         PlannedJoin join = PlannedJoin.of(spark.sql(query.sql()));
         ResultLayout layout = ParquetLayouts.of(join.schema(), join.columns());
@@ -134,8 +134,8 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
         check(filesIn(out));
     }
 
-    boolean isFolded() {
-        return spark.sql(query.sql()).queryExecution().executedPlan().toString().contains("Fold ");
+    boolean isInOperator() {
+        return spark.sql(query.sql()).queryExecution().executedPlan().toString().contains("EvenJoinAggregate ");
     }
 
     boolean isPlannedOnOurOperator() {

@@ -154,7 +154,7 @@ class BoundedJoinTest {
         WRITTEN.put(disk, written);
         FreeSpaceCheck freeSpace =
                 new FreeSpaceCheck(wanted -> Math.max(0, freeBytes.applyAsLong(wanted) - written.get()), written::get);
-        new BoundedJoin(spark.sparkContext(), join, join.scale(), limit, freeSpace, Refusal.UNQUOTED)
+        new BoundedJoin(spark.sparkContext(), join, join.sizeEstimator(), limit, freeSpace, Refusal.UNQUOTED)
                 .run(
                         (attempt, memoryBytes) ->
                                 new ResultWriter(layout, () -> new NewFile(attempt, fileOn(disk, fullAfterBytes))),

@@ -30,7 +30,7 @@ class ChangedInputWriteTest {
     private static final String JOIN = "SELECT a, b FROM t JOIN r ON t.k = r.k AND change(a, b)";
 
     @AutoClose
-    private static Analyst analyst;
+    private static TestSession analyst;
 
     private final SparkSession spark = analyst.newSession();
 
@@ -39,7 +39,7 @@ class ChangedInputWriteTest {
 
     @BeforeAll
     static void start(@TempDir Path tables) {
-        analyst = new Analyst(tables);
+        analyst = new TestSession(tables);
     }
 
     @BeforeEach
@@ -77,7 +77,7 @@ class ChangedInputWriteTest {
         write(JOIN + " WHERE " + filter);
 
         assertThat(folder.resolve("t/day=0/more.parquet")).exists();
-        assertThat(Analyst.sorted(spark.read().parquet(folder.resolve("out").toString())))
+        assertThat(TestSession.sorted(spark.read().parquet(folder.resolve("out").toString())))
                 .isEqualTo(analyst.sparksRows("SELECT a, b FROM l JOIN r USING (k) WHERE day = 0"));
         assertThat(folder.resolve("out/_manifest.json")).exists();
     }

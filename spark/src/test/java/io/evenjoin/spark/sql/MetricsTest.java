@@ -34,13 +34,13 @@ class MetricsTest {
     @TempDir
     private static Path folder;
 
-    private static Analyst analyst;
+    private static TestSession analyst;
     private static Observed stock;
     private static Observed ours;
 
     @BeforeAll
     static void start() throws Exception {
-        analyst = new Analyst(folder);
+        analyst = new TestSession(folder);
         SparkSession session = analyst.newSession();
         session.range(0, LEFT_ROWS, 1, 3)
                 .selectExpr("id k", "sha2(string(id), 512) a", "id % 3 day")

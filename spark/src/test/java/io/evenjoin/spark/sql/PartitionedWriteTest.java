@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql;
 
-import static io.evenjoin.spark.sql.Analyst.sorted;
+import static io.evenjoin.spark.sql.TestSession.sorted;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.input_file_name;
 import static org.apache.spark.sql.functions.regexp_extract;
@@ -38,7 +38,7 @@ class PartitionedWriteTest {
               CAST(a % 3 / 2 AS DECIMAL(30, 2)) AS price, a % 3 = 0 AS flag, date'2027-01-01' + int(a % 3) AS date
             FROM l""";
 
-    private static Analyst analyst;
+    private static TestSession analyst;
     private final SparkSession spark = analyst.newSession();
     private final SparkSession sparkAlone = analyst.newSession();
     private Path ours;
@@ -46,7 +46,7 @@ class PartitionedWriteTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        analyst = new Analyst(folder);
+        analyst = new TestSession(folder);
     }
 
     @BeforeEach
@@ -85,7 +85,7 @@ class PartitionedWriteTest {
         assertThat(isOurs()).isTrue();
     }
 
-    /** With few tasks a tile is large, and with little memory the spool cuts it again. */
+    /** With few tasks a tile is large, and with little memory the folder buffers cut it again. */
     @ParameterizedTest
     @CsvSource({"0", "100000"})
     void largeTilesAreCutByBothSides(String memoryBytes) {

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.sql;
 
-import static io.evenjoin.spark.sql.Analyst.explain;
-import static io.evenjoin.spark.sql.Analyst.sorted;
+import static io.evenjoin.spark.sql.TestSession.explain;
+import static io.evenjoin.spark.sql.TestSession.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,14 +33,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import scala.Option;
 
-/** Which joins of plain SQL are ours, and what the user is told. */
+/** Which joins of plain SQL run on our operator, and what the user is told of the others. */
 class StrategyTest {
-    private static Analyst analyst;
+    private static TestSession analyst;
     private final SparkSession spark = analyst.newSession();
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        analyst = new Analyst(folder);
+        analyst = new TestSession(folder);
         analyst.newSession().table("r").write().bucketBy(3, "k").saveAsTable("bucketed");
     }
 
@@ -90,8 +90,8 @@ class StrategyTest {
             no equality                  | SELECT * FROM l JOIN r ON a < b
             no such type of join         | SELECT k IN (SELECT k FROM r) OR a = 1 FROM l WHERE a IN (SELECT b FROM r) OR a = 1
             """)
-    void explainSaysWhyAJoinStaysSparks(String reason, String query) {
-        assertThat(explain(spark, query)).doesNotContain("EvenJoin ").contains("stays Spark's", reason);
+    void explainSaysWhyAJoinFallsBack(String reason, String query) {
+        assertThat(explain(spark, query)).doesNotContain("EvenJoin ").contains("falls back to Spark", reason);
     }
 
     @Test
@@ -124,15 +124,15 @@ class StrategyTest {
     }
 
     @Test
-    void theJoinOfAMergeStaysSparks() {
+    void theJoinOfAMergeFallsBack() {
         Join join =
                 (Join) spark.sql("FROM l FULL JOIN r ON a = b").queryExecution().optimizedPlan();
         JoinHint ofMerge = new JoinHint(
                 Option.apply(new HintInfo(Option.apply(NO_BROADCAST_AND_REPLICATION$.MODULE$))), Option.empty());
         Join merge = new Join(join.left(), join.right(), join.joinType(), join.condition(), ofMerge);
 
-        assertThat(JoinPolicy.objection(join).isEmpty()).isTrue();
-        assertThat(JoinPolicy.objection(merge).get()).contains("must stay in one task");
+        assertThat(JoinPolicy.fallbackReason(join).isEmpty()).isTrue();
+        assertThat(JoinPolicy.fallbackReason(merge).get()).contains("must stay in one task");
     }
 
     @Test
@@ -155,7 +155,7 @@ class StrategyTest {
     }
 
     @Test
-    void aStreamStaysSparks() throws Exception {
+    void aStreamFallsBack() throws Exception {
         spark.conf().set(Setting.MODE.key(), "always");
         Dataset<Row> left = spark.table("l");
         var stream = spark.readStream()
@@ -191,7 +191,7 @@ class StrategyTest {
     }
 
     @Test
-    void theSqlTabShowsKeysHarmlesslyUnderAnyPlan(@TempDir Path folder) throws TimeoutException {
+    void theSqlTabShowsSanitizedKeysUnderAnyPlan(@TempDir Path folder) throws TimeoutException {
         String join = "SELECT /*+ EVENJOIN */ a, b FROM l JOIN r ON '<b>pin ' || l.k = '<b>pin ' || r.k";
         spark.conf().set("spark.sql.redaction.string.regex", "pin");
         for (boolean adaptive : List.of(true, false)) {
@@ -212,7 +212,7 @@ class StrategyTest {
     }
 
     @Test
-    void aJoinUnderARandomSplitIsSparks() {
+    void aJoinUnderARandomSplitFallsBack() {
         Dataset<Row> joined = spark.sql("SELECT * FROM l JOIN r USING (k)");
         Dataset<Row> half = joined.randomSplit(new double[] {1, 1})[0];
 

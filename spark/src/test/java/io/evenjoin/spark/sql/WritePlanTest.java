@@ -25,15 +25,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the plan says of a write: what a reader may see of it, or why it stays Spark's. */
+/** What the plan says of a write: what a reader may see of it, or why it falls back to Spark. */
 class WritePlanTest {
     private static final String JOIN = "SELECT * FROM l FULL JOIN r USING (k)";
 
-    private static Analyst analyst;
+    private static TestSession analyst;
     private final SparkSession spark = analyst.newSession();
     private String out;
 
-    /** Stands in for an object store. */
+    /** A fake object store. */
     public static final class Bucket extends RawLocalFileSystem {
         @Override
         public URI getUri() {
@@ -55,7 +55,7 @@ class WritePlanTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        analyst = new Analyst(folder);
+        analyst = new TestSession(folder);
     }
 
     @BeforeEach
@@ -117,7 +117,7 @@ class WritePlanTest {
         write(mode).parquet("bucket://" + out);
 
         assertThat(lastPlan())
-                .contains("stays Spark's", "bucket is not known to rename")
+                .contains("falls back to Spark", "bucket is not known to rename")
                 .doesNotContain("exists");
     }
 
@@ -128,7 +128,7 @@ class WritePlanTest {
                 .write()
                 .parquet(out);
 
-        assertThat(lastPlan()).contains("stays Spark's", "field ids").doesNotContain("exists");
+        assertThat(lastPlan()).contains("falls back to Spark", "field ids").doesNotContain("exists");
     }
 
     @ParameterizedTest
@@ -137,19 +137,19 @@ class WritePlanTest {
         write(mode).format("noop").save();
 
         assertThat(lastPlan())
-                .contains("EvenJoin", "The write stays Spark's: noop-table has its own writer and commit")
+                .contains("EvenJoin", "The write falls back to Spark: noop-table has its own writer and commit")
                 .doesNotContain("not atomic");
     }
 
     @Test
-    void soDoesOneThatPlansItsQueryByItself() throws TimeoutException {
+    void aWriteThatPlansItsOwnQuerySaysWhy() throws TimeoutException {
         write("append").format(OwnWriter.class.getName()).save();
 
-        assertThat(lastPlan()).contains("The write stays Spark's: OwnWriter has its own writer and commit");
+        assertThat(lastPlan()).contains("The write falls back to Spark: OwnWriter has its own writer and commit");
     }
 
     @Test
-    void andOneOverACachedJoin() throws TimeoutException {
+    void aWriteOverACachedJoinSaysWhy() throws TimeoutException {
         Dataset<Row> cached = spark.sql(JOIN).cache();
         cached.write().parquet(out);
         String plan = lastPlan();
@@ -160,9 +160,9 @@ class WritePlanTest {
 
     @Test
     void explainSaysWhenAWriteIsNotPlannedYet() {
-        assertThat(Analyst.explain(spark, "CREATE TABLE later USING parquet AS " + JOIN))
+        assertThat(TestSession.explain(spark, "CREATE TABLE later USING parquet AS " + JOIN))
                 .contains("planned when the command runs");
-        assertThat(Analyst.explain(spark, "CREATE TABLE later USING parquet AS SELECT * FROM l"))
+        assertThat(TestSession.explain(spark, "CREATE TABLE later USING parquet AS SELECT * FROM l"))
                 .doesNotContain("planned when the command runs");
     }
 

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql;
 
-import static io.evenjoin.spark.sql.Analyst.sorted;
+import static io.evenjoin.spark.sql.TestSession.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,13 +24,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WriteTest {
     private static final String JOIN = "SELECT * FROM l FULL JOIN r USING (k)";
 
-    private static Analyst analyst;
+    private static TestSession analyst;
     private final SparkSession spark = analyst.newSession();
     private Path out;
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        analyst = new Analyst(folder);
+        analyst = new TestSession(folder);
     }
 
     @BeforeEach
@@ -76,7 +76,7 @@ class WriteTest {
             its own compression        | USING parquet OPTIONS (compression 'gzip') SELECT * FROM l JOIN r USING (k)
             not plain Parquet          | USING json SELECT * FROM l JOIN r USING (k)
             """)
-    void anyOtherWriteIsSparksAndSaysWhy(String reason, String clause) throws Exception {
+    void anyOtherWriteFallsBackAndSaysWhy(String reason, String clause) throws Exception {
         spark.sql("INSERT OVERWRITE DIRECTORY '" + out + "' " + clause);
 
         spark.sparkContext().listenerBus().waitUntilEmpty();

@@ -21,12 +21,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
 
-/** Plants faults between the kernel, whose own count is sound, and the writer. Every commit begins with a manifest. */
+/**
+ * Injects faults between the kernel, whose own count is right, and the writer. Every commit begins
+ * with a manifest.
+ */
 class PlantedFaultsTest {
     private static final AtomicBoolean PLANTED = new AtomicBoolean();
 
     @Test
-    void aPieceThatIsDroppedOrDoubledCannotBeCommitted() throws IOException {
+    void anOutputBatchThatIsDroppedOrDoubledCannotBeCommitted() throws IOException {
         try (SparkSession spark = SparkSession.builder()
                 .master("local[2]")
                 .config("spark.log.level", "OFF")
@@ -51,12 +54,12 @@ class PlantedFaultsTest {
         }
     }
 
-    /** Passes the job's first piece on so many times. */
+    /** Emits the job's first output batch the given number of times. */
     private record FaultySink<R>(OutputSink<R> sink, int times) implements OutputSink<R> {
         @Override
-        public void accept(OutputBatch piece) {
+        public void accept(OutputBatch batch) {
             for (int left = PLANTED.getAndSet(true) ? 1 : times; left > 0; left--) {
-                sink.accept(piece);
+                sink.accept(batch);
             }
         }
 

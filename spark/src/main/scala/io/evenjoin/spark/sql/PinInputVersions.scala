@@ -5,8 +5,11 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
-/** Takes the versions of our write's inputs before planning, since adaptive execution reads some before our write starts. */
-object VersionInputs extends Rule[LogicalPlan] {
+/**
+ * Pins the versions of our write's input files before planning, since adaptive execution reads some
+ * before the write starts.
+ */
+object PinInputVersions extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     case write: InsertIntoHadoopFsRelationCommand if WritePolicy.plan(write).isRight => ScannedFiles.withVersions(write)
     case _ => plan

@@ -10,11 +10,12 @@ import org.apache.spark.sql.execution.command.DataWritingCommandExec
 import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, WriteFilesExec}
 
 /**
- * Runs our joins before Spark's own overwrite empties its folder. Adaptive execution shuffles the sides of Spark's joins
- * that early, so people overwrite a table that they read, and expect a query that fails on its input to leave the old
- * files. Our operator shuffles when it is asked for its RDD, and the write is then given that same RDD.
+ * Runs our joins before Spark's own overwrite empties its folder. Adaptive execution shuffles the
+ * sides of Spark's joins that early, so users overwrite a table that they read, and expect a query
+ * that fails on its input to leave the old files. Our operator shuffles when it is asked for its
+ * RDD, and the write is then given that same RDD.
  */
-final case class JoinFirstExec(child: SparkPlan) extends UnaryExecNode {
+final case class JoinBeforeOverwriteExec(child: SparkPlan) extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
   override def executeCollect(): Array[InternalRow] = afterJoins(child.executeCollect())
@@ -26,15 +27,18 @@ final case class JoinFirstExec(child: SparkPlan) extends UnaryExecNode {
     write
   }
 
-  override protected def withNewChildInternal(newChild: SparkPlan): JoinFirstExec = copy(child = newChild)
+  override protected def withNewChildInternal(newChild: SparkPlan): JoinBeforeOverwriteExec = copy(child = newChild)
 }
 
-/** A columnar rule, since no other kind sees the last stage's plan both with adaptive execution and without. */
-object JoinFirst extends ColumnarRule {
+/**
+ * Inserts [[JoinBeforeOverwriteExec]]. Only a columnar rule sees the final plan both with adaptive
+ * execution and without.
+ */
+object JoinBeforeOverwrite extends ColumnarRule {
   override def postColumnarTransitions: Rule[SparkPlan] = {
     case plan @ DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, files: WriteFilesExec)
-        if write.mode == SaveMode.Overwrite && WriteReasons.runsOurJoin(files) =>
-      JoinFirstExec(plan)
+        if write.mode == SaveMode.Overwrite && WriteFallbackReasons.runsOurJoin(files) =>
+      JoinBeforeOverwriteExec(plan)
     case other => other
   }
 }

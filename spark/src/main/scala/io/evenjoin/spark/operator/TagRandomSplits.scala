@@ -5,11 +5,12 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 
 /**
- * `randomSplit` runs its input once for each part, and needs the same rows in the same partitions each time. Ours depend
- * on where tasks ran, so some rows would be in two parts and others in none. A join is planned without sight of what
- * lies above it, and some joins are made only later, from subqueries; so this leaves a mark on the tables below.
+ * Tags the tables under a `randomSplit`, which runs its input once for each split and needs the
+ * same rows in the same partitions each time. Our partitions depend on where tasks ran, so some
+ * rows would be in two splits and others in none. The tag is on the leaves because a strategy
+ * cannot see above a join, and some joins are created only later, from subqueries.
  */
-object RandomSplits extends Rule[LogicalPlan] {
+object TagRandomSplits extends Rule[LogicalPlan] {
   private val Split = TreeNodeTag[Unit]("evenjoin.split")
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
@@ -20,8 +21,8 @@ object RandomSplits extends Rule[LogicalPlan] {
     plan
   }
 
-  def lieAbove(plan: LogicalPlan): Boolean =
-    !plan.isInstanceOf[Sample] && (plan.getTagValue(Split).nonEmpty || plan.children.exists(lieAbove))
+  def isTagged(plan: LogicalPlan): Boolean =
+    !plan.isInstanceOf[Sample] && (plan.getTagValue(Split).nonEmpty || plan.children.exists(isTagged))
 
   private def isSortedToSplit(plan: LogicalPlan): Boolean = plan match {
     case project: Project => isSortedToSplit(project.child)

@@ -16,22 +16,23 @@ import org.apache.spark.sql.execution.datasources.v2.FileDataSourceV2
 import org.apache.spark.sql.types.{LongType, StructField, StructType}
 
 /**
- * The columns of a slice that only Spark can read, such as nested ones. Spark reads whole row groups, so the rows before
- * the slice are passed over. Each row's number in its file is checked, since it is put beside what our own reader finds.
+ * Reads with Spark's reader the columns that ours cannot, such as nested ones. Spark reads whole
+ * row groups, so the rows before the range are skipped. Each row's index in its file is checked,
+ * since the row is zipped with our reader's columns.
  */
-private final class SparkColumns(val schema: StructType, reader: PartitionedFile => Iterator[InternalRow]) extends Serializable {
-  def open(slice: RowRange, hadoop: Configuration): SparkColumns.Rows = new SparkColumns.Rows {
-    private val middles = InputParquetFile.rowGroupMidpoints(slice, hadoop)
-    private val path = SparkPath.fromUri(slice.file.path)
-    private val rows = naming {
+private final class FallbackReader(val schema: StructType, reader: PartitionedFile => Iterator[InternalRow]) extends Serializable {
+  def open(rowRange: RowRange, hadoop: Configuration): FallbackReader.Rows = new FallbackReader.Rows {
+    private val middles = InputParquetFile.rowGroupMidpoints(rowRange, hadoop)
+    private val path = SparkPath.fromUri(rowRange.file.path)
+    private val rows = withFilePath {
       val length = middles.getMax + 1 - middles.getMin
-      reader(PartitionedFile(InternalRow.empty, path, middles.getMin, length, fileSize = slice.file.lengthBytes))
+      reader(PartitionedFile(InternalRow.empty, path, middles.getMin, length, fileSize = rowRange.file.lengthBytes))
     }
-    private var wanted = slice.fromRow
+    private var wanted = rowRange.fromRow
 
-    override def hasNext: Boolean = wanted < slice.toRow
+    override def hasNext: Boolean = wanted < rowRange.toRow
 
-    override def next(): InternalRow = naming {
+    override def next(): InternalRow = withFilePath {
       var row = nextOfFile()
       while (row.getLong(schema.length) < wanted) row = nextOfFile()
       if (row.getLong(schema.length) != wanted) missing()
@@ -48,22 +49,22 @@ private final class SparkColumns(val schema: StructType, reader: PartitionedFile
 
     private def missing(): Nothing = throw new IllegalStateException(s"row $wanted is not where the footer says")
 
-    private def naming[T](read: => T): T =
+    private def withFilePath[T](read: => T): T =
       try read
       catch {
         case NonFatal(failure) =>
-          InputParquetFile.explainFailureOfSpark(slice.file, hadoop)
+          InputParquetFile.explainFailureOfSpark(rowRange.file, hadoop)
           throw FileDataSourceV2.attachFilePath(path.urlEncoded, failure)
       }
   }
 }
 
-private object SparkColumns {
+private object FallbackReader {
   trait Rows extends java.util.Iterator[InternalRow] with AutoCloseable {
     override def close(): Unit
   }
 
-  def of(scan: FileSourceScanExec, fields: java.util.List[StructField]): SparkColumns = {
+  def of(scan: FileSourceScanExec, fields: java.util.List[StructField]): FallbackReader = {
     val files = scan.relation
     val schema = StructType(fields.asScala.toSeq)
     val reader = files.fileFormat.buildReaderWithPartitionValues(
@@ -74,6 +75,6 @@ private object SparkColumns {
       Nil,
       files.options + (FileFormat.OPTION_RETURNING_BATCH -> "false"),
       files.sparkSession.sessionState.newHadoopConfWithOptions(files.options))
-    new SparkColumns(schema, reader)
+    new FallbackReader(schema, reader)
   }
 }

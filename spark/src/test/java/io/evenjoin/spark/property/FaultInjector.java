@@ -13,8 +13,8 @@ import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.SparkPlugin;
 import org.apache.spark.util.TaskCompletionListener;
 
-/** Makes Spark's tasks run twice, and its map output disappear. */
-public final class Saboteur implements SparkPlugin {
+/** A plugin that makes Spark's tasks run twice, and its map output disappear. */
+public final class FaultInjector implements SparkPlugin {
     /** The tasks of jobs with this local property may fail. */
     static final String ARMED = "saboteur.armed";
 

@@ -13,8 +13,8 @@ import java.util.List;
 import org.apache.spark.TaskContext;
 
 /** Gives each attempt of a task a writer into the job's staging folder. */
-@SuppressWarnings("NonApiType") // A receipt must be serialisable.
-record StagedSinks(StagingArea staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
+@SuppressWarnings("NonApiType") // A task result must be serialisable.
+record StagingSinks(StagingArea staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
     @Override
     public OutputSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
         TaskContext task = TaskContext.get();
@@ -30,11 +30,14 @@ record StagedSinks(StagingArea staging, ResultFormat format) implements SinkFact
         return format.complete(written, kind -> staging.filesOf(kind, "empty"));
     }
 
-    /** A task is killed because a machine has gone, and closing its file would hold its core while it waits for that. */
+    /**
+     * Closes in the background. A task may be killed because a data node is lost, and closing its
+     * file would block its core.
+     */
     private record RemoteSink(OutputSink<ArrayList<DataFile>> writer) implements OutputSink<ArrayList<DataFile>> {
         @Override
-        public void accept(OutputBatch piece) {
-            writer.accept(piece);
+        public void accept(OutputBatch batch) {
+            writer.accept(batch);
         }
 
         @Override

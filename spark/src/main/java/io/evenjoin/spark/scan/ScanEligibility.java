@@ -27,8 +27,12 @@ import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import scala.Function1;
 
-/** What must hold of a scan, and of a column in each of its files, for our reader to give exactly Spark's values. */
-record Eligibility(List<String> fields, List<ScanColumn> columns, String datetimeRebaseMode, String int96RebaseMode) {
+/**
+ * Checks whether our Parquet reader gives exactly Spark's values, for a scan and for each column in
+ * each of its files.
+ */
+record ScanEligibility(
+        List<String> fields, List<ScanColumn> columns, String datetimeRebaseMode, String int96RebaseMode) {
     private static final Map<DataType, Kind> KINDS = Map.ofEntries(
             Map.entry(DataTypes.BooleanType, Kind.BOOLEAN),
             Map.entry(DataTypes.ByteType, Kind.TINYINT),
@@ -42,11 +46,12 @@ record Eligibility(List<String> fields, List<ScanColumn> columns, String datetim
             Map.entry(DataTypes.TimestampNTZType, Kind.TIMESTAMP_NTZ),
             Map.entry(DataTypes.BinaryType, Kind.BINARY));
 
-    /** A file, with the columns that must be left to Spark in it. */
-    record Checked(FileRows rows, List<String> declined) {}
+    /** A file, with the columns that Spark's reader must read in it. */
+    record Checked(FileRows rows, List<String> unsupported) {}
 
-    static Optional<Eligibility> of(FileSourceScanExec scan) {
-        // Table formats such as Delta extend Spark's format, and read more into a file than it says.
+    static Optional<ScanEligibility> of(FileSourceScanExec scan) {
+        // Table formats such as Delta subclass Spark's format and change its rows, as with deletion
+        // vectors.
         FileFormat format = scan.relation().fileFormat();
         if (format.getClass() != ParquetFileFormat.class && !(format instanceof VersionedParquet)) {
             return Optional.empty();
@@ -70,7 +75,7 @@ record Eligibility(List<String> fields, List<ScanColumn> columns, String datetim
                         && !conf.parquetFieldIdReadEnabled()
                         && !conf.isParquetINT96TimestampConversion();
         return plain
-                ? Optional.of(new Eligibility(
+                ? Optional.of(new ScanEligibility(
                         List.of(scan.requiredSchema().fieldNames()),
                         columns,
                         options.datetimeRebaseModeInRead(),
@@ -78,7 +83,7 @@ record Eligibility(List<String> fields, List<ScanColumn> columns, String datetim
                 : Optional.empty();
     }
 
-    /** Empty if the footer is encrypted. */
+    /** Reads a file's footer. Empty if the footer is encrypted. */
     Optional<Checked> check(InputFile file, Configuration hadoop) {
         return InputParquetFile.inspect(
                 file,
@@ -91,7 +96,7 @@ record Eligibility(List<String> fields, List<ScanColumn> columns, String datetim
                                 .toList())));
     }
 
-    /** Old writers count early days in the Julian calendar, which Spark converts or refuses. */
+    /** Old writers use the hybrid Julian calendar, whose dates Spark rebases or refuses. */
     private boolean needsRebase(ScanColumn column, Footer footer) {
         Function1<String, String> properties = key -> footer.property(key).orElse(null);
         return switch (column.kind()) {

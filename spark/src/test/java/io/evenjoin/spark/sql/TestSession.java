@@ -9,16 +9,16 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
 /** A session with the extension and little else, as an analyst has. Its tables l and r are skewed, and count as large. */
-final class Analyst implements AutoCloseable {
+final class TestSession implements AutoCloseable {
     private final SparkSession spark;
     private final Path folder;
 
-    Analyst(Path folder) {
+    TestSession(Path folder) {
         this.folder = folder;
         spark = SparkSession.builder()
                 .master("local[4]")
                 .config("spark.log.level", "OFF")
-                // Many sites choose it, and it cannot serialise a Java record.
+                // Many sites choose Kryo, and it cannot serialise a Java record.
                 .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
                 .config("spark.sql.warehouse.dir", folder.resolve("warehouse").toString())

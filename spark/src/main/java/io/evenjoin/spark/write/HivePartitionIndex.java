@@ -26,16 +26,22 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.types.DataTypes;
 import scala.Option;
 
-/** Names a row's folder by the very cast and escaping that Spark's own writer uses. */
-final class HiveFolders implements FolderIndex {
-    private final Recipe recipe;
+/**
+ * Gives each row its Hive-style partition folder, with the same cast and escaping as Spark's
+ * writer.
+ */
+final class HivePartitionIndex implements FolderIndex {
+    private final Spec spec;
     private final Both<RowView> views;
     private final UnsafeProjection values;
     private final JoinedRow joined = new JoinedRow();
     private final Map<Values, Integer> numbers = new HashMap<>();
     private final List<UnsafeRow> byNumber = new ArrayList<>();
 
-    /** A row's hash has a fixed seed. A hash map keeps colliding keys in a search tree, if it can compare them. */
+    /**
+     * Comparable, because a row's hash has a fixed seed and a hash map keeps colliding keys in a
+     * tree only if it can compare them.
+     */
     private record Values(UnsafeRow row) implements Comparable<Values> {
         @Override
         public int compareTo(Values other) {
@@ -43,15 +49,18 @@ final class HiveFolders implements FolderIndex {
         }
     }
 
-    /** @param texts each column's value as a string, given a row of the columns alone */
-    record Recipe(Both<SideLayout> layouts, List<Attribute> columns, List<String> names, List<Expression> texts)
+    /**
+     * The partition columns. {@code texts} cast each to a string, given a row of those columns
+     * alone.
+     */
+    record Spec(Both<SideLayout> layouts, List<Attribute> columns, List<String> names, List<Expression> texts)
             implements Serializable {
-        static Recipe of(PlannedJoin join, Partitioning partitioning) {
+        static Spec of(PlannedJoin join, Partitioning partitioning) {
             List<Attribute> columns = partitioning.fields().stream()
                     .map(field -> join.columns().get(field.ordinal()))
                     .map(column -> join.layouts().on(column.side()).scanned().get(column.index()))
                     .toList();
-            return new Recipe(
+            return new Spec(
                     join.layouts(),
                     columns,
                     partitioning.fields().stream().map(Partitioning.Field::name).toList(),
@@ -63,10 +72,10 @@ final class HiveFolders implements FolderIndex {
         }
     }
 
-    HiveFolders(Recipe recipe) {
-        this.recipe = recipe;
-        views = recipe.layouts().map(layout -> layout.viewFor(recipe.columns()));
-        values = SideLayout.projection(recipe.layouts(), recipe.columns());
+    HivePartitionIndex(Spec spec) {
+        this.spec = spec;
+        views = spec.layouts().map(layout -> layout.viewFor(spec.columns()));
+        values = SideLayout.projection(spec.layouts(), spec.columns());
     }
 
     @Override
@@ -85,10 +94,10 @@ final class HiveFolders implements FolderIndex {
 
     @Override
     public String path(int folder) {
-        return IntStream.range(0, recipe.names().size())
+        return IntStream.range(0, spec.names().size())
                 .mapToObj(i -> ExternalCatalogUtils.getPartitionPathString(
-                        recipe.names().get(i),
-                        Objects.toString(recipe.texts().get(i).eval(byNumber.get(folder)), null)))
+                        spec.names().get(i),
+                        Objects.toString(spec.texts().get(i).eval(byNumber.get(folder)), null)))
                 .collect(Collectors.joining("/"));
     }
 }

@@ -12,20 +12,20 @@ import org.apache.spark.sql.execution.command.{CreateDataSourceTableAsSelectComm
 import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, SaveIntoDataSourceCommand}
 
 /**
- * Why a write stays Spark's. The reason is noted on the write when it is planned, because Spark describes a plan again
- * while it runs, and the write has changed its folder by then.
+ * Why a write falls back to Spark. The reason is stored in a tag when the write is planned, because
+ * Spark describes a plan again while it runs, and the write has changed its folder by then.
  */
-private object WriteReasons extends AdaptiveSparkPlanHelper {
+private object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
   private val Reason = TreeNodeTag[String]("evenjoin.writeReason")
 
-  /** For a write of files that [[WritePolicy]] has refused. */
+  /** Records the reason for a file write that [[WritePolicy]] has refused. */
   def note(write: DataWritingCommand, why: String): Unit =
-    note(write, write.query, s"The write stays Spark's, and is not atomic: $why.")
+    note(write, write.query, s"The write falls back to Spark, and is not atomic: $why.")
 
-  /** For any other kind of write. */
+  /** Records the reason for any other kind of write. */
   def noteIfWrite(plan: LogicalPlan): Unit = {
     def ownWriter(query: LogicalPlan, target: String) =
-      note(plan, query, s"The write stays Spark's: $target has its own writer and commit.")
+      note(plan, query, s"The write falls back to Spark: $target has its own writer and commit.")
     def plannedLater(query: LogicalPlan) =
       note(plan, query, "The write and its joins are planned when the command runs, as a query of their own.")
     plan match {

@@ -5,10 +5,11 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 
 /**
- * Marks the operators that a `LIMIT` or `show()` may stop early. Spark's join then never evaluates its condition on the
- * later pairs, while ours runs to its end first. A join is planned without sight of what lies above it, hence the mark.
+ * Tags the operators that a `LIMIT` or `show()` may stop early. Spark's join then never evaluates
+ * its condition on the later pairs, while ours runs to its end first. A strategy cannot see the
+ * operators above a join, hence the tag.
  */
-object EarlyStops extends Rule[LogicalPlan] {
+object TagLimitedPlans extends Rule[LogicalPlan] {
   private val Limited = TreeNodeTag[Unit]("evenjoin.limited")
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
@@ -19,15 +20,21 @@ object EarlyStops extends Rule[LogicalPlan] {
     plan
   }
 
-  /** Looks below as well, since a join that is made later, from a subquery, has no mark of its own. */
-  def lieAbove(plan: LogicalPlan): Boolean = plan.getTagValue(Limited).nonEmpty || streamedChildren(plan).exists(lieAbove)
+  /**
+   * Whether a limit is above the plan. It looks at descendants too, since a join rewritten from a
+   * subquery has no tag of its own.
+   */
+  def isTagged(plan: LogicalPlan): Boolean = plan.getTagValue(Limited).nonEmpty || streamedChildren(plan).exists(isTagged)
 
   private def mark(plan: LogicalPlan): Unit = {
     plan.setTagValue(Limited, ())
     streamedChildren(plan).foreach(mark)
   }
 
-  /** Those whose rows it may pass on as they come. Any join may turn out to be a broadcast one, which does so. */
+  /**
+   * The children whose rows an operator may stream. Any join may become a broadcast join, which
+   * streams one side.
+   */
   private def streamedChildren(plan: LogicalPlan): Seq[LogicalPlan] = plan match {
     case _: Project | _: Filter | _: Join | _: Union | _: Generate | _: Offset | _: Sample => plan.children
     case _ => Nil
