@@ -10,9 +10,7 @@ public final class CountCheck {
         require(BigInteger.valueOf(difference), what);
     }
 
-    /**
-     * @param what completes a sentence that begins with the difference
-     */
+    /** @param what completes a sentence that begins with the difference */
     public static void require(BigInteger difference, String what) {
         if (difference.signum() != 0) {
             throw new EvenJoinException(

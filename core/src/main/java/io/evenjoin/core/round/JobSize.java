@@ -20,9 +20,7 @@ final class JobSize {
     private final Map<Long, Double> pairsByKey = new HashMap<>();
     private Volume emitted = Volume.NONE;
 
-    /**
-     * @param input the counts of the first round
-     */
+    /** @param input the counts of the first round */
     JobSize(JoinSpec spec, ShuffleCounts input) {
         this.spec = spec;
         this.input = input;

@@ -20,9 +20,7 @@ import java.util.zip.CRC32C;
 public record Frame(Header header, byte[] payload) {
     private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES + 3 * Long.BYTES;
 
-    /**
-     * @param firstRow the position of the frame's first row in its shuffle block
-     */
+    /** @param firstRow the position of the frame's first row in its shuffle block */
     public record Header(Side side, int partition, int mapper, long firstRow, RowStats stats) {
         /**
          * An order of frames that does not depend on their arrival, so that a rerun gives each row the same position.

@@ -26,9 +26,7 @@ final class SizeForecastBuilder {
     private double productPairs;
     private double leastRate = Double.POSITIVE_INFINITY;
 
-    /**
-     * @param rest the result of the rare keys and the null keys
-     */
+    /** @param rest the result of the rare keys and the null keys */
     SizeForecastBuilder(JoinSpec spec, Forecast forecast, List<KeyCount> frequentKeys, StoredSize rest) {
         this.spec = spec;
         this.forecast = forecast;

@@ -61,9 +61,7 @@ record KeySet(int keys, Both<Rows> sides, boolean aimed, double burst, double cr
         }
     }
 
-    /**
-     * @param firstKey how many keys the earlier key sets have
-     */
+    /** @param firstKey how many keys the earlier key sets have */
     void addTo(List<Row> table, Side side, int firstKey, Random random) {
         Rows rows = sides.on(side);
         for (int key = firstKey; key < firstKey + keys; key++) {

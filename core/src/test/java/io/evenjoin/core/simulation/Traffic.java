@@ -13,9 +13,7 @@ final class Traffic {
     private int mostInTask;
     private int mostSpans;
 
-    /**
-     * @param locations the location of each of the task's blocks
-     */
+    /** @param locations the location of each of the task's blocks */
     void add(String worker, int spans, List<String> locations) {
         List<String> others =
                 locations.stream().filter(each -> !each.equals(worker)).toList();
