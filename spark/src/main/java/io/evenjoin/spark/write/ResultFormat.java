@@ -83,11 +83,11 @@ interface ResultFormat extends Serializable {
     record Indicated(Plain plain, List<ColumnType> leftTypes) implements ResultFormat {
         static Indicated of(PlannedJoin join, String name, UnaryOperator<ResultLayout> adopt) {
             List<ResultColumn> columns = new ArrayList<>(join.columns());
-            List<ColumnType> shapes = join.layouts().left().columnTypes();
-            columns.add(new ResultColumn(Side.LEFT, shapes.size()));
+            List<ColumnType> columnTypes = join.layouts().left().columnTypes();
+            columns.add(new ResultColumn(Side.LEFT, columnTypes.size()));
             return new Indicated(
                     new Plain(adopt.apply(ParquetLayouts.of(join.schema().add(name, DataTypes.StringType), columns))),
-                    shapes);
+                    columnTypes);
         }
 
         @Override
