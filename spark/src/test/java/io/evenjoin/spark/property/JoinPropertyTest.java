@@ -32,7 +32,10 @@ import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +43,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** On random tables and queries, through Spark and the real writer, the result is DuckDB's. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class JoinPropertyTest {
+    /**
+     * The order of the tests that delete map output. After a fetch failure a local Spark forgets its block manager for good,
+     * and from then on loses every task result over 1 MB.
+     */
+    private static final int LAST = Integer.MAX_VALUE;
+
     /** Each is a pair of tables under all six types of join. */
     private static final int CASES = 48;
 
@@ -144,6 +154,7 @@ class JoinPropertyTest {
 
     @ParameterizedTest
     @EnumSource(names = {"FULL", "ANTI"})
+    @Order(LAST)
     void lostMapOutputIsMadeAgainInEveryRound(JoinType type) {
         Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
         Query query = new Query(type, "l_k0 = r_k0 AND l_v + r_v = 190", "*");
@@ -162,6 +173,7 @@ class JoinPropertyTest {
     /** The key is random, or only a hot key's payload is, or a cold key's after a shuffle; either way the two runs must not be mixed. */
     @ParameterizedTest
     @CsvSource({"chance() % 50, id, ALL", "id % 2, chance(), ALL", "id, chance(), DISTINCT"})
+    @Order(LAST)
     void anInputThatCannotBeRepeatedIsDetected(String key, String payload, String quantifier) {
         SparkSession session = spark.newSession();
         session.conf().set(Setting.MIN_TASK_ROWS.key(), 16);
