@@ -49,11 +49,22 @@ Our first guess was that a cap equal to the aim would meet it. A fast worker alw
 come on top. An urgent task has a cap of 1.6, as 0.1's speculative attempts had: one that is speculative, whose executor is away, or that has been
 declined for as long as a task takes. The test of the load bound runs with every task urgent and speeds up to 1,000 times apart.
 
+## Jobs side by side
+
+**Wrong guess:** that a declined task delays only its own job. A fault run showed a load ratio of 1.90 in a batch, and a batch of four small joins on
+five workers then took 200 s where 0.1 took 19, with a ratio of 2.11. Spark's fair scheduler gives a freed core to the job with the fewest running
+tasks, which is the job that has just declined there. With no locality wait, each job sat on cores that the others were waiting for, until the 60 s ran out.
+
+- A batch now uses delay scheduling, with a wait of 3 s that each local launch restarts. A job then passes a core on by itself. In six such batches
+  no task was declined, the ratios were at most 1.10, and they took 24 to 32 s on a machine that was far busier.
+- The wait can still run out. So a stage that does nothing but decline is submitted again, which loses no work and restarts the wait.
+- While the listener bus is behind, only the preferred executor may run a task. This is reasoned: we did not see a lag lift a worker over the cap.
+
 ## What it costs
 
 - A declined attempt holds a core for 0.1 to 1 s, and shows in Spark's UI and log as killed.
 - The driver learns of launches from the listener bus, a little late. So the cap keeps room for all of an executor's cores to take
-  a task at once. A bus that lags by more than a task's time would let an executor pass the cap; the report would show it.
+  a task at once.
 - Spark speculates only on another host, and only if it is set to. A user's application no longer gets speculative attempts unasked.
 - Map tasks that Spark reruns after their stage has ended are placed by Spark alone.
 

@@ -44,6 +44,15 @@ import picocli.CommandLine.Spec;
                       --where "left.clicked_at >= right.shown_at"
                   /clicks /users --left-on user --right-on id --out /named""")
 public final class BatchCommand implements Callable<Integer> {
+    /**
+     * The fair scheduler gives a freed core back to the job that had it. Delay scheduling makes a job pass that core on when
+     * its tasks prefer other workers, so that each job is spread over them all.
+     */
+    private static final Map<String, String> FAIR_SHARING = Map.of(
+            "spark.scheduler.mode", "FAIR",
+            "spark.locality.wait.process", "3s",
+            "spark.locality.wait.legacyResetOnTaskLaunch", "true");
+
     private final Clock clock = Clock.system(ZoneId.systemDefault());
     private final Map<Integer, BatchJob> jobsByLine = new TreeMap<>();
 
@@ -111,7 +120,7 @@ public final class BatchCommand implements Callable<Integer> {
 
     /** Runs the lines in one application. Returns whether the cluster dropped it before all had finished. */
     private boolean runOnce(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
-        try (Session session = new Session(sparkOptions.settings().with(Map.of("spark.scheduler.mode", "FAIR")))) {
+        try (Session session = new Session(sparkOptions.settings().with(FAIR_SHARING))) {
             return Interruption.guard(
                     () -> {
                         console.tell("Checking " + lines.size() + " jobs");

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  *   a stage's unfinished     input with no copy in reach    until no task has finished for the input timeout
  *   tasks                    another failure of a machine   for as long as each submission finishes some task
+ *                            all of them being declined     10 times in a row without a task finishing
  *
  *   a monitored job, from    NOT_REPEATABLE                 10 attempts
  *   its start (an            TOO_FEW_MACHINES               3 attempts, or more within the input timeout
@@ -50,6 +51,9 @@ public final class RetryPolicy {
 
     /** Each of these attempts follows the loss of some map output, and Spark by default survives four such losses in a row. */
     private static final int NOT_REPEATABLE_ATTEMPTS = 10;
+
+    /** Each resubmission resets Spark's count of a task's failures, so there must be a limit. */
+    private static final int STALLS_IN_A_ROW = 10;
 
     private static final Duration JOB_DELAY = Duration.ofSeconds(3);
     private static final Duration LISTING_DELAY = Duration.ofMillis(200);
@@ -102,11 +106,19 @@ public final class RetryPolicy {
         private final String stage;
         private final Duration inputTimeout;
         private int mostFinished;
+        private int finishedAtLastStall;
+        private int stalls;
         private long lastProgressNanos = System.nanoTime();
 
         public ForStage(String stage, Duration inputTimeout) {
             this.stage = stage;
             this.inputTimeout = inputTimeout;
+        }
+
+        public boolean shouldResubmitStalled(int finishedTasks) {
+            stalls = finishedTasks > finishedAtLastStall ? 1 : stalls + 1;
+            finishedAtLastStall = finishedTasks;
+            return stalls <= STALLS_IN_A_ROW;
         }
 
         public boolean shouldResubmit(Exception failure, int finishedTasks) {

@@ -36,6 +36,9 @@ final class PlacedRdd<T> extends RDD<T> {
 
     private static final int MAX_DELAY_STEPS = 10;
 
+    /** Half an hour's worth. It ends the wait should the driver have missed the end of a task, and so wait for it for ever. */
+    private static final int MAX_DECLINES = 1800;
+
     private final transient TaskPlacement placement;
 
     PlacedRdd(RDD<T> parent, TaskPlacement placement) {
@@ -61,7 +64,7 @@ final class PlacedRdd<T> extends RDD<T> {
     @Override
     public Iterator<T> compute(Partition partition, TaskContext context) {
         PlacedPartition placed = (PlacedPartition) partition;
-        if (placed.overloaded.contains(ExecutorState.self().id())) {
+        if (placed.overloaded.contains(ExecutorState.self().id()) && context.attemptNumber() < MAX_DECLINES) {
             LockSupport.parkNanos(DELAY_PER_ATTEMPT.toNanos() * Math.min(context.attemptNumber() + 1, MAX_DELAY_STEPS));
             throw new TaskKilledException("left for another executor, to keep the join's load even");
         }

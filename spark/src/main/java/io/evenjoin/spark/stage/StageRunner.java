@@ -96,8 +96,7 @@ public final class StageRunner {
         try (TaskEvents unused = new TaskEvents(placed, placement, progress)) {
             for (boolean done = tasks == 0; !done; ) {
                 try {
-                    await(submitInterruptibly(submit), placement, tasks);
-                    done = true;
+                    done = await(submitInterruptibly(submit), placement, retries, tasks);
                 } catch (InterruptedException e) {
                     Thread.currentThread().interrupt();
                     throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
@@ -112,8 +111,15 @@ public final class StageRunner {
         timeline.end();
     }
 
-    /** Throws the job's failure as Spark would. However this ends, the job no longer runs. */
-    private void await(SimpleFutureAction<?> job, TaskPlacement placement, int tasks) throws InterruptedException {
+    /**
+     * Returns whether the stage is done, or throws the job's failure as Spark would. However this ends, the job no longer runs.
+     *
+     * <p>A job whose tasks are all being declined is given up, which loses no work. Once Spark's locality wait has run out it
+     * offers them to every free core, and two such jobs can each occupy the cores that the other waits for. Submitting the
+     * tasks again starts that wait anew.
+     */
+    private boolean await(SimpleFutureAction<?> job, TaskPlacement placement, RetryPolicy.ForStage retries, int tasks)
+            throws InterruptedException {
         CountDownLatch ended = new CountDownLatch(1);
         job.onComplete(
                 outcome -> {
@@ -123,10 +129,15 @@ public final class StageRunner {
                 ExecutionContext.global());
         try {
             while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
-                timeline.advance(placement.unfinished(tasks));
+                List<Integer> unfinished = placement.unfinished(tasks);
+                timeline.advance(unfinished);
                 updateWorkers(placement);
+                if (placement.takeStall() && retries.shouldResubmitStalled(tasks - unfinished.size())) {
+                    return false;
+                }
             }
             job.value().get().get();
+            return true;
         } finally {
             if (!job.isCompleted()) {
                 job.cancel();

@@ -7,10 +7,12 @@ import io.evenjoin.core.placement.Worker;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -24,6 +26,14 @@ import java.util.stream.Stream;
  * that Spark has excluded, or that another query keeps busy, delays a stage by no more than the given wait.
  */
 final class TaskPlacement {
+    /** Spark's listener bus normally reports a launch sooner than this. */
+    private static final long USUAL_LAG_MILLIS = 50;
+
+    /** A launch that it has not reported after this long was dropped from a full queue. */
+    private static final long MAX_LAG_MILLIS = 5000;
+
+    private static final long STALL_MILLIS = 500;
+
     private final Optional<LoadCap> loadCap;
     private final long waitMillis;
     private final LongSupplier clockMillis;
@@ -34,6 +44,8 @@ final class TaskPlacement {
     private final Map<Integer, Long> firstDeclinedMillis = new HashMap<>();
     private final LongSummaryStatistics taskMillis = new LongSummaryStatistics();
     private final BitSet finished = new BitSet();
+    private final Map<Integer, Long> unreportedLaunchMillis = new LinkedHashMap<>();
+    private OptionalLong stalledSinceMillis = OptionalLong.empty();
     private boolean paused;
     private boolean ended;
 
@@ -58,6 +70,7 @@ final class TaskPlacement {
                 .map(Worker::id)
                 .toList();
         decliningByTask.put(task, declining);
+        unreportedLaunchMillis.putIfAbsent(task, clockMillis.getAsLong());
         return declining;
     }
 
@@ -73,9 +86,14 @@ final class TaskPlacement {
 
     synchronized void started(long attemptId, int task, Worker executor) {
         Worker worker = live.getOrDefault(executor.id(), executor);
+        unreportedLaunchMillis.remove(task);
         if (decliningByTask.getOrDefault(task, List.of()).contains(worker.id())) {
             firstDeclinedMillis.putIfAbsent(task, clockMillis.getAsLong());
+            if (running.isEmpty() && stalledSinceMillis.isEmpty()) {
+                stalledSinceMillis = OptionalLong.of(clockMillis.getAsLong());
+            }
         } else {
+            stalledSinceMillis = OptionalLong.empty();
             running.put(attemptId, new Attempt(task, worker, clockMillis.getAsLong()));
             loadCap.ifPresent(cap -> cap.assign(task, worker));
         }
@@ -106,6 +124,17 @@ final class TaskPlacement {
                 .toList();
     }
 
+    /** Whether, since the last such answer, the stage has for a while done nothing but occupy cores with declined tasks. */
+    synchronized boolean takeStall() {
+        boolean stalled = !paused
+                && stalledSinceMillis.isPresent()
+                && clockMillis.getAsLong() - stalledSinceMillis.getAsLong() >= STALL_MILLIS;
+        if (stalled) {
+            stalledSinceMillis = OptionalLong.empty();
+        }
+        return stalled;
+    }
+
     synchronized void end() {
         ended = true;
     }
@@ -113,6 +142,9 @@ final class TaskPlacement {
     private Predicate<Worker> admits(int task) {
         if (ended || paused || loadCap.isEmpty()) {
             return worker -> ended || !paused;
+        }
+        if (isListenerLagging()) {
+            return loadCap.get().preferred(task)::equals;
         }
         Set<Worker> available = available();
         // Spark starts no speculative attempt on the host of the attempt that is late.
@@ -122,6 +154,13 @@ final class TaskPlacement {
         return urgent
                 ? loadCap.get().admitsUrgently(task, live.size(), available)
                 : loadCap.get().admits(task, live.size());
+    }
+
+    /** Then the loads are not known, and a fast worker could take many tasks before the first is counted. */
+    private boolean isListenerLagging() {
+        long now = clockMillis.getAsLong();
+        unreportedLaunchMillis.values().removeIf(millis -> now - millis > MAX_LAG_MILLIS);
+        return unreportedLaunchMillis.values().stream().limit(1).anyMatch(oldest -> now - oldest > USUAL_LAG_MILLIS);
     }
 
     private Set<Worker> available() {

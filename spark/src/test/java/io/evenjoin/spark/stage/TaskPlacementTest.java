@@ -71,6 +71,30 @@ class TaskPlacementTest {
     }
 
     @Test
+    void nobodyTakesATaskOverWhileLaunchesAreUnreported() {
+        placement.setWorkers(WORKERS.subList(0, 1), false);
+        assertThat(placement.launch(2)).isEmpty();
+        nowMillis += 100;
+        assertThat(placement.launch(3)).containsExactly("0");
+
+        placement.started(2, 2, WORKERS.get(0));
+        assertThat(placement.launch(1)).isEmpty();
+    }
+
+    @Test
+    void aStageThatOnlyDeclinesHasStalled() {
+        start(3, WORKERS.get(0));
+        nowMillis += 500;
+        assertThat(placement.takeStall()).isTrue();
+        assertThat(placement.takeStall()).isFalse();
+
+        start(2, WORKERS.get(2));
+        start(3, WORKERS.get(0));
+        nowMillis += 500;
+        assertThat(placement.takeStall()).isFalse();
+    }
+
+    @Test
     void tooFewWorkersRunNothing() {
         placement.setWorkers(WORKERS.subList(2, 4), true);
 
