@@ -16,7 +16,7 @@ import org.apache.spark.util.TaskCompletionListener;
 /** A plugin that makes Spark's tasks run twice, and its map output disappear. */
 public final class FaultInjector implements SparkPlugin {
     /** The tasks of jobs with this local property may fail. */
-    static final String ARMED = "saboteur.armed";
+    static final String ARMED = "faultInjector.armed";
 
     static final AtomicInteger TASKS_FAILED = new AtomicInteger();
 

@@ -30,16 +30,16 @@ class ChangedInputWriteTest {
     private static final String JOIN = "SELECT a, b FROM t JOIN r ON t.k = r.k AND change(a, b)";
 
     @AutoClose
-    private static TestSession analyst;
+    private static TestSessions sessions;
 
-    private final SparkSession spark = analyst.newSession();
+    private final SparkSession spark = sessions.newSession();
 
     @TempDir
     private Path folder;
 
     @BeforeAll
     static void start(@TempDir Path tables) {
-        analyst = new TestSession(tables);
+        sessions = new TestSessions(tables);
     }
 
     @BeforeEach
@@ -77,8 +77,9 @@ class ChangedInputWriteTest {
         write(JOIN + " WHERE " + filter);
 
         assertThat(folder.resolve("t/day=0/more.parquet")).exists();
-        assertThat(TestSession.sorted(spark.read().parquet(folder.resolve("out").toString())))
-                .isEqualTo(analyst.sparksRows("SELECT a, b FROM l JOIN r USING (k) WHERE day = 0"));
+        assertThat(TestSessions.sorted(
+                        spark.read().parquet(folder.resolve("out").toString())))
+                .isEqualTo(sessions.sparksRows("SELECT a, b FROM l JOIN r USING (k) WHERE day = 0"));
         assertThat(folder.resolve("out/_manifest.json")).exists();
     }
 

@@ -34,14 +34,14 @@ class MetricsTest {
     @TempDir
     private static Path folder;
 
-    private static TestSession analyst;
+    private static TestSessions sessions;
     private static Observed stock;
     private static Observed ours;
 
     @BeforeAll
     static void start() throws Exception {
-        analyst = new TestSession(folder);
-        SparkSession session = analyst.newSession();
+        sessions = new TestSessions(folder);
+        SparkSession session = sessions.newSession();
         session.range(0, LEFT_ROWS, 1, 3)
                 .selectExpr("id k", "sha2(string(id), 512) a", "id % 3 day")
                 .write()
@@ -56,7 +56,7 @@ class MetricsTest {
 
     @AfterAll
     static void stop() {
-        analyst.close();
+        sessions.close();
     }
 
     /** The profile reads some of the keys beforehand, in tasks that shuffle nothing. */
@@ -126,7 +126,7 @@ class MetricsTest {
     }
 
     private static Observed write(String name, Map<String, String> settings, String... partitions) throws Exception {
-        SparkSession session = analyst.newSession();
+        SparkSession session = sessions.newSession();
         settings.forEach(session.conf()::set);
         session.conf().set(Setting.MIN_TASK_ROWS.key(), "4096");
         var joined = session.sql("SELECT l.*, b FROM parquet.`%s` l FULL JOIN parquet.`%s` r ON l.k = r.k"

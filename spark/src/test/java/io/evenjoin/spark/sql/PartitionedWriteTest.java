@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql;
 
-import static io.evenjoin.spark.sql.TestSession.sorted;
+import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.input_file_name;
 import static org.apache.spark.sql.functions.regexp_extract;
@@ -38,15 +38,15 @@ class PartitionedWriteTest {
               CAST(a % 3 / 2 AS DECIMAL(30, 2)) AS price, a % 3 = 0 AS flag, date'2027-01-01' + int(a % 3) AS date
             FROM l""";
 
-    private static TestSession analyst;
-    private final SparkSession spark = analyst.newSession();
-    private final SparkSession sparkAlone = analyst.newSession();
+    private static TestSessions sessions;
+    private final SparkSession spark = sessions.newSession();
+    private final SparkSession sparkAlone = sessions.newSession();
     private Path ours;
     private Path sparks;
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        analyst = new TestSession(folder);
+        sessions = new TestSessions(folder);
     }
 
     @BeforeEach
@@ -63,7 +63,7 @@ class PartitionedWriteTest {
 
     @AfterAll
     static void stop() {
-        analyst.close();
+        sessions.close();
     }
 
     @ParameterizedTest
@@ -170,7 +170,7 @@ class PartitionedWriteTest {
                 .isTrue();
         assertThat(spark.sql("SHOW PARTITIONS by_day").count()).isEqualTo(4);
         assertThat(sorted(spark.table("by_day").select("k", "a", "day", "text", "b")))
-                .isEqualTo(analyst.sparksRows(JOIN));
+                .isEqualTo(sessions.sparksRows(JOIN));
     }
 
     private void set(String key, String value) {

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.sql;
 
-import static io.evenjoin.spark.sql.TestSession.explain;
-import static io.evenjoin.spark.sql.TestSession.sorted;
+import static io.evenjoin.spark.sql.TestSessions.explain;
+import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,18 +35,18 @@ import scala.Option;
 
 /** Which joins of plain SQL run on our operator, and what the user is told of the others. */
 class StrategyTest {
-    private static TestSession analyst;
-    private final SparkSession spark = analyst.newSession();
+    private static TestSessions sessions;
+    private final SparkSession spark = sessions.newSession();
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        analyst = new TestSession(folder);
-        analyst.newSession().table("r").write().bucketBy(3, "k").saveAsTable("bucketed");
+        sessions = new TestSessions(folder);
+        sessions.newSession().table("r").write().bucketBy(3, "k").saveAsTable("bucketed");
     }
 
     @AfterAll
     static void stop() {
-        analyst.close();
+        sessions.close();
     }
 
     @ParameterizedTest
@@ -75,7 +75,7 @@ class StrategyTest {
                             .matcher(explain(spark, query))
                             .results())
                     .hasSize(joins);
-            assertThat(sorted(spark.sql(query))).isNotEmpty().isEqualTo(analyst.sparksRows(query));
+            assertThat(sorted(spark.sql(query))).isNotEmpty().isEqualTo(sessions.sparksRows(query));
         }
     }
 
@@ -149,7 +149,7 @@ class StrategyTest {
         String query = "SELECT * FROM l JOIN (SELECT b % 2 AS k, max(b) FROM r GROUP BY 1) USING (k)";
         Dataset<Row> joined = spark.sql(query);
 
-        assertThat(sorted(joined)).isEqualTo(analyst.sparksRows(query));
+        assertThat(sorted(joined)).isEqualTo(sessions.sparksRows(query));
         assertThat(joined.queryExecution().simpleString())
                 .containsSubsequence("Final Plan", "BroadcastHashJoin", "Initial Plan", "EvenJoin ");
     }
@@ -171,7 +171,7 @@ class StrategyTest {
         stream.stop();
 
         assertThat(lastExecution().physicalPlanDescription()).contains("Join").doesNotContain("EvenJoin");
-        assertThat(sorted(spark.table("streamed"))).isEqualTo(analyst.sparksRows("FROM l JOIN r USING (k)"));
+        assertThat(sorted(spark.table("streamed"))).isEqualTo(sessions.sparksRows("FROM l JOIN r USING (k)"));
     }
 
     @Test

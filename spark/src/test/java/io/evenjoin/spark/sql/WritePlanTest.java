@@ -29,8 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WritePlanTest {
     private static final String JOIN = "SELECT * FROM l FULL JOIN r USING (k)";
 
-    private static TestSession analyst;
-    private final SparkSession spark = analyst.newSession();
+    private static TestSessions sessions;
+    private final SparkSession spark = sessions.newSession();
     private String out;
 
     /** A fake object store. */
@@ -55,7 +55,7 @@ class WritePlanTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        analyst = new TestSession(folder);
+        sessions = new TestSessions(folder);
     }
 
     @BeforeEach
@@ -65,7 +65,7 @@ class WritePlanTest {
 
     @AfterAll
     static void stop() {
-        analyst.close();
+        sessions.close();
     }
 
     @ParameterizedTest
@@ -160,9 +160,9 @@ class WritePlanTest {
 
     @Test
     void explainSaysWhenAWriteIsNotPlannedYet() {
-        assertThat(TestSession.explain(spark, "CREATE TABLE later USING parquet AS " + JOIN))
+        assertThat(TestSessions.explain(spark, "CREATE TABLE later USING parquet AS " + JOIN))
                 .contains("planned when the command runs");
-        assertThat(TestSession.explain(spark, "CREATE TABLE later USING parquet AS SELECT * FROM l"))
+        assertThat(TestSessions.explain(spark, "CREATE TABLE later USING parquet AS SELECT * FROM l"))
                 .doesNotContain("planned when the command runs");
     }
 

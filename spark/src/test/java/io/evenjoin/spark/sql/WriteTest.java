@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql;
 
-import static io.evenjoin.spark.sql.TestSession.sorted;
+import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,13 +24,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WriteTest {
     private static final String JOIN = "SELECT * FROM l FULL JOIN r USING (k)";
 
-    private static TestSession analyst;
-    private final SparkSession spark = analyst.newSession();
+    private static TestSessions sessions;
+    private final SparkSession spark = sessions.newSession();
     private Path out;
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        analyst = new TestSession(folder);
+        sessions = new TestSessions(folder);
     }
 
     @BeforeEach
@@ -40,7 +40,7 @@ class WriteTest {
 
     @AfterAll
     static void stop() {
-        analyst.close();
+        sessions.close();
     }
 
     @ParameterizedTest
@@ -63,7 +63,7 @@ class WriteTest {
 
             assertThat(isOurs()).isTrue();
             assertThat(written().columns()).isEqualTo(spark.sql(query).columns());
-            assertThat(sorted(written())).isEqualTo(analyst.sparksRows(query));
+            assertThat(sorted(written())).isEqualTo(sessions.sparksRows(query));
         }
     }
 
@@ -100,7 +100,7 @@ class WriteTest {
 
     @Test
     void saveModesMeanWhatTheyDoInSpark() {
-        List<String> once = analyst.sparksRows(JOIN);
+        List<String> once = sessions.sparksRows(JOIN);
         spark.sql(JOIN).write().parquet(out.toString());
         assertThat(isOurs()).isTrue();
 
@@ -131,7 +131,7 @@ class WriteTest {
 
         spark.sql(query.formatted("own")).write().mode("overwrite").parquet(out.toString());
 
-        assertThat(sorted(written())).isEqualTo(analyst.sparksRows(query.formatted("l")));
+        assertThat(sorted(written())).isEqualTo(sessions.sparksRows(query.formatted("l")));
     }
 
     @Test
@@ -141,7 +141,7 @@ class WriteTest {
 
         cached.write().mode("overwrite").parquet(out.toString());
 
-        assertThat(sorted(written())).isEqualTo(analyst.sparksRows(JOIN));
+        assertThat(sorted(written())).isEqualTo(sessions.sparksRows(JOIN));
     }
 
     @Test
@@ -176,7 +176,7 @@ class WriteTest {
 
         spark.sql(JOIN).write().mode("overwrite").parquet(out.toString());
 
-        assertThat(cached.count()).isEqualTo(analyst.sparksRows(JOIN).size());
+        assertThat(cached.count()).isEqualTo(sessions.sparksRows(JOIN).size());
     }
 
     @Test
@@ -184,7 +184,7 @@ class WriteTest {
         spark.sql("CREATE TABLE joined USING parquet LOCATION '" + out + "' AS " + JOIN);
 
         assertThat(isOurs()).isTrue();
-        assertThat(sorted(spark.table("joined"))).isEqualTo(analyst.sparksRows(JOIN));
+        assertThat(sorted(spark.table("joined"))).isEqualTo(sessions.sparksRows(JOIN));
     }
 
     private boolean isOurs() {

@@ -8,12 +8,12 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** A session with the extension and little else, as an analyst has. Its tables l and r are skewed, and count as large. */
-final class TestSession implements AutoCloseable {
+/** Creates sessions with the extension and default settings. Their tables l and r are skewed, and count as large. */
+final class TestSessions implements AutoCloseable {
     private final SparkSession spark;
     private final Path folder;
 
-    TestSession(Path folder) {
+    TestSessions(Path folder) {
         this.folder = folder;
         spark = SparkSession.builder()
                 .master("local[4]")
