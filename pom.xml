@@ -276,6 +276,7 @@
                 <include>io/evenjoin/resilience/*/*Test.java</include>
                 <include>io/evenjoin/harness/**/*Test.java</include>
                 <include>**/ArchitectureTest.java</include>
+                <include>**/DocumentationTest.java</include>
                 <include>**/ReferencePagesTest.java</include>
               </includes>
               <excludes>

@@ -1,0 +1,62 @@
+# How long the tests take
+
+**Decision.** There are three sizes of run: `mvn -Dquick test` starts no Spark, `mvn verify` starts no cluster and tries an eighth of
+each property's cases, and the profile `all`, which CI runs, leaves nothing out. Maven and the tests that use Spark run without the
+JVM's optimising compiler. CI builds once, and then runs every module's tests side by side.
+
+## The problem
+
+On 0.1, `mvn verify` took 10 minutes on 32 cores and over 30 on two, and there was nothing smaller. Modules ran one after another,
+the Scala module was compiled whole each time, and a dozen tests that start daemons ran for anyone who changed a comment.
+
+## The times
+
+| | two cores, idle | CPU seconds there |
+| --- | --- | --- |
+| `mvn -Dquick test`, nothing changed | 82 s | 148 |
+| the same, after a change in `core` | 92 s | 162 |
+| the same, after a change of one Scala file | 91 s | 157 |
+| `mvn verify`, from clean | 9:04 minutes | 1,006 |
+
+Each is one run on a virtual machine with two AMD EPYC cores and 8 GB. In that `mvn verify`, three tests failed that have since been
+mended. A second run, with more tests, was in its last module when we stopped it after ten minutes.
+
+The 32-core machine was shared with other work, so the comparisons below that come from it are in CPU seconds, user and system,
+and again of one run each.
+
+## What was tried
+
+| option | result | kept |
+| --- | --- | --- |
+| Only the quick compiler (C1) and the parallel collector, for Maven | A checked build without tests: 430 CPU seconds, then 275. | yes |
+| The same for a test that uses Spark | `StrategyTest`: 219 CPU seconds, then 128, in the same time. A fork loads 30,000 classes, and few get hot. | yes |
+| The same for `core`'s simulations | A fifth less CPU, but `LoadBoundTest` took 35 s and not 23. | no |
+| Zinc for the `spark` module under `-Dquick` | A change of one Scala file compiles that file. A comment changed in `core` compiles no Scala at all. | yes |
+| An eighth of each property's cases | `JoinPropertyTest` alone costs 800 CPU seconds at its full size, and `LoadBoundTest` 330. | yes |
+| Two forks on two cores, and not one | `mvn verify`: 13:25 minutes, then 9:04. One fork keeps 1.4 cores busy. | yes |
+| Spark's isolation of each session's classes off | 110 CPU seconds and not 128, the latter under a profiler. It would no longer test what users run. | no |
+| Class data sharing | Not tried. It needs a class path of jars only, and a fork is reused for many classes. | no |
+| A Maven extension that starts a module before the tests of its dependencies end | Not tried. `.ci/tests` does that with stock Maven. | no |
+
+Without the optimising compiler, the few tests that join billions of pairs through Spark take about three times as long. They are
+tagged `slow`, and `-Dtest.jit=` gives them the compiler back. The fault runs and the README's examples use the real launcher, and so
+run with it.
+
+The checks that a property's cases have together reached every path need all the cases, so only the profile `all` makes them. CI finds
+a module's tests by their package, and then fails if any test class has left no report.
+
+## What went wrong
+
+- **`-Dquick` could switch the checks off for the next build.** Maven's compiler does not notice changed options, so it took classes
+  that Error Prone had never seen to be up to date. A checked build now empties the class folders first.
+- **A test that passed by luck.** `ProgressTest` failed now and then, and the cause was in the product: see [progress](progress.md).
+- **A test that spoiled the next one.** `JoinPropertyTest` lost task results, and we suspected that forks had raced for a port. But
+  after a fetch failure a local Spark unregisters its own block manager, and cannot register it again. From then on every task result
+  over 1 MB is lost, and our samples can be that large. The tests that delete map output now run last. A user of a local Spark can meet
+  the same, with or without our jar, but only after losing shuffle files.
+
+## The kernels' benchmarks
+
+`benchmarks/run` runs JMH on hashing and grouping keys, enumerating pairs, serialising batches, and the Parquet writer and reader.
+Every build compiles them, so that they cannot rot, but generates none of JMH's code. They replace a hand-made timer of the writer,
+which read a generated workload; so their figures cannot be compared with those in [the tile writer's entry](tile-writer.md).
