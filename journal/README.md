@@ -76,6 +76,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 - [Spark's private API](spark-shim.md): all of it is in shim packages, which a test checks; and all retries are in one table.
 - [Splitting the command line into three modules](modules.md): where the cluster launcher and the reference went, and what they share.
+- [Reading the code as a newcomer](newcomer-reading.md): three questions answered from ARCHITECTURE.md alone, and what stood in the way.
 
 ## Testing
 

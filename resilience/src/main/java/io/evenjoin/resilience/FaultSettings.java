@@ -18,7 +18,8 @@ public final class FaultSettings {
             "spark.network.timeoutInterval", "5s",
             "spark.shuffle.io.connectionCreationTimeout", "5s",
             "spark.shuffle.io.retryWait", "1s",
-            // A task asks a random holder for each broadcast, even one that is cut off, and only then the next.
+            // A task fetches a broadcast from a random executor that has it, even an excluded one, before it tries the
+            // next.
             "spark.shuffle.io.maxRetries", "1",
             // Each request to a new peer takes a thread, and each reader would ask hundreds of peers at once.
             "spark.reducer.maxReqsInFlight", "64",
@@ -31,7 +32,7 @@ public final class FaultSettings {
             hadoop("fs.hdfs.impl", ResilientFileSystem.class.getName()),
             hadoop("dfs.client.socket-timeout", 10_000),
             hadoop("dfs.datanode.socket.write.timeout", 10_000),
-            // A block with no copy in reach fails its task soon, which tells the watchdog.
+            // An HDFS block with no replica in reach fails its task soon, so that the job monitor learns of it.
             hadoop("dfs.client.max.block.acquire.failures", 1),
             hadoop("dfs.client.retry.window.base", 500),
             // A pipeline goes on with those that are left. We count them, and rerun the task if they are too few.

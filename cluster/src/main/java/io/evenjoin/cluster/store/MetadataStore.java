@@ -22,7 +22,7 @@ import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 
 /**
- * A coordinator's durable metadata: the name node's checkpoints, the journal and ZooKeeper's data.
+ * A coordinator's durable metadata: the name node's checkpoints, HDFS's edit journal and ZooKeeper's data.
  * It is formatted on request, once in a cluster's life, and never at a start: an empty disk may be
  * a lost one, and a name node that starts empty tells the data nodes to delete every HDFS block.
  */
@@ -59,16 +59,16 @@ public record MetadataStore(NodeFolder folder) {
         }
         // A single name node keeps its own edit log, three share the journal, and neither setup
         // reads the other's log.
-        Path record = folder.store().resolve("coordinators");
+        Path countFile = folder.store().resolve("coordinators");
         String count = Integer.toString(cluster.coordinators().size());
-        if (Files.exists(record) && !Files.readString(record).equals(count)) {
+        if (Files.exists(countFile) && !Files.readString(countFile).equals(count)) {
             throw new EvenJoinException(
                     BAD_OPTION,
-                    "The store in " + folder.root() + " belongs to a cluster of " + Files.readString(record)
+                    "The store in " + folder.root() + " belongs to a cluster of " + Files.readString(countFile)
                             + " coordinators, not " + count + ".",
                     "Keep the number. To change it, start a new cluster and copy the files over.");
         }
-        AtomicFiles.write(record, count);
+        AtomicFiles.write(countFile, count);
     }
 
     /**

@@ -24,6 +24,7 @@ final class MatchedRows {
         return rows;
     }
 
+    /** Returns the positions of the matched rows in each shuffle block, which a tile reports to the driver. */
     Map<ShuffleBlock.Id, RoaringBitmap> byBlock() {
         Map<ShuffleBlock.Id, RoaringBitmap> result = new HashMap<>();
         int start = 0;
@@ -41,6 +42,10 @@ final class MatchedRows {
         return result;
     }
 
+    /**
+     * Marks the rows that tiles have reported as matched. A block's whole bitmap is applied at its first frame,
+     * which relies on its frames being adjacent in the buffer.
+     */
     void addAll(Map<ShuffleBlock.Id, RoaringBitmap> byBlock) {
         int start = 0;
         for (Frame.Header frame : buffer.headers()) {

@@ -13,14 +13,16 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Runs one {@link TilePlan} on a worker. Every kind that joins or pads ends in the same {@link BufferJoin}; they differ
- * in who pads.
+ * Runs one {@link TilePlan} on a worker. All kinds but the last use {@link BufferJoin}, and {@link TileEmitter} emits
+ * the result.
  *
  * <pre>
- *   frames --+-- Bucket: in parts, as far as its budget goes --+--> pairs --+--> a side that it owns: padding
- *            +-- Chunks: if within their budget ---------------+            +--> a shared side: its matches
- *            +-- Padding: with the matches from other tiles ---+
- *            +-- Packed: stored as it is
+ *   kind      pairs                                     unmatched rows
+ *   Bucket    as many as its budget allows              padded here
+ *   Chunks    all, or none if they exceed the budget    padded here, unless other tiles have the same rows;
+ *                                                       then the matches are reported to the driver
+ *   Padding   none                                      padded here, from the matches that tiles reported
+ *   Packed    none: each row is stored once             there are none
  * </pre>
  */
 public final class TileJoin {

@@ -40,7 +40,10 @@ final class DeferredWork {
     private final RowAccounting accounting;
     private final Map<Long, KeyCount> keys = new LinkedHashMap<>();
     private final Map<Long, Both<long[]>> boundaries = new HashMap<>();
+
+    /** For each bucket, the {@link KeyOrder rank} below which this round joined its keys. The rest are deferred. */
     private final long[] joinedBelow;
+
     private final List<Source> sources = new ArrayList<>();
 
     DeferredWork(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting) {

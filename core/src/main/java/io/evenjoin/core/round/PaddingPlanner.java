@@ -28,8 +28,8 @@ import org.roaringbitmap.RoaringBitmap;
  *   union                   1 0 1 0   -->  one task, on the worker that has the block, pads b and d
  * </pre>
  *
- * The matched rows of a semi join are emitted in the same way. A block with no row to emit gets no task; in an outer
- * join without a condition, that is the rule for every block of a key that has partners.
+ * The matched rows of a semi join are emitted in the same way. A block with no row to emit gets no task. So an outer
+ * join without a condition needs none for a key that both sides have, since all its rows match.
  */
 final class PaddingPlanner {
     private final JoinType type;
@@ -46,6 +46,7 @@ final class PaddingPlanner {
         this.accounting = accounting;
     }
 
+    /** Adds blocks whose unpaired rows are to be emitted, unless the join type emits none of that side. */
     void add(Side side, List<ShuffleBlock> more) {
         if (type.tracksMatches(side)) {
             blocks.on(side).addAll(more);

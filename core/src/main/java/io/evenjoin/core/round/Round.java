@@ -99,7 +99,8 @@ final class Round {
         List<Task> tasks = new ArrayList<>(Task.merge(tiles, limits));
         tasks.sort(Comparator.comparingDouble(task -> -task.cost().load()));
         List<Task> buckets = bucketTasks();
-        // Buckets join the products' tasks only on one worker. Such a task is too heavy for a fast worker to take over.
+        // Buckets are merged into the hot keys' tasks only if the job has one worker. With several, a merged task
+        // would be too heavy for a fast worker to take over.
         return counts.isOnOneWorker()
                 ? Task.blend(tasks, buckets)
                 : Stream.concat(tasks.stream(), buckets.stream()).toList();

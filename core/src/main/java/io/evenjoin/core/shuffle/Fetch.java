@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * The shuffle blocks that a task reads from one round's shuffle.
  *
  * @param blocks how many blocks the spans cover
- * @param expected what they must add up to on each side
+ * @param expected the rows, bytes and checksum that the blocks must add up to on each side
  */
 public record Fetch(int round, List<Span> spans, int blocks, Both<RowStats> expected) implements Serializable {
     /** The blocks that mappers {@code [fromMapper, toMapper)} wrote for a partition. */
@@ -35,11 +35,11 @@ public record Fetch(int round, List<Span> spans, int blocks, Both<RowStats> expe
     }
 
     /** Passes every frame to the consumer, and then throws unless they add up to what the mappers first reported. */
-    public void receive(Iterator<Frame> frames, Consumer<Frame> taker) {
+    public void receive(Iterator<Frame> frames, Consumer<Frame> consumer) {
         Map<Side, RowStats> received = new EnumMap<>(Map.of(Side.LEFT, RowStats.NONE, Side.RIGHT, RowStats.NONE));
         frames.forEachRemaining(frame -> {
             received.merge(frame.header().side(), frame.header().stats(), RowStats::plus);
-            taker.accept(frame);
+            consumer.accept(frame);
         });
         received.forEach((side, stats) -> {
             if (!stats.equals(expected.on(side))) {

@@ -6,9 +6,9 @@ import io.evenjoin.core.batch.Side;
  * The join types. The planner and the kernels never test for a particular one. They ask two questions: does it emit the
  * matching pairs, and which rows of each side does it emit unpaired, that is once and beside padding?
  *
- * <p>To add a type, add a constant with its answers here. A type that emits no pairs must take its rows from the left
- * side. Then map Spark's type to it in {@code EvenJoinNode}, add it to the command line's {@code JoinKind}, and give
- * its definition in the simulation's {@code Job.trueResult}: {@code ExactnessTest} tries every constant.
+ * <p>A type that emits no pairs must take its rows from the left side: {@code PairEnumerator} stops at a left row's
+ * first match, and {@code EvenJoinNode.output} keeps the left columns. So a right semi join is {@link #SEMI} with the
+ * sides swapped. ARCHITECTURE.md has the steps for adding a type.
  */
 public enum JoinType {
     INNER(/* emitsPairs= */ true, Unpaired.NONE, Unpaired.NONE),

@@ -22,8 +22,11 @@ public sealed interface TilePlan extends Serializable {
     /**
      * A bucket of the hash shuffle. It has all the rows of its keys, so it pads them itself.
      *
-     * @param deferred the hashes of keys to defer whatever their size, when an earlier run is replayed
-     * @param joinedBelow likewise, the {@link KeyOrder rank} from which all keys are deferred
+     * <p>A bucket that runs again for its rows must defer exactly what it deferred while the plan was settled. The last
+     * two fields say what that was; in a first run they defer nothing.
+     *
+     * @param deferred the hashes of keys to defer whatever their size
+     * @param joinedBelow the {@link KeyOrder rank} from which all keys are deferred
      */
     record Bucket(Fetch fetch, Budget budget, List<Long> deferred, long joinedBelow) implements TilePlan {
         public Bucket(Fetch fetch, Budget budget) {

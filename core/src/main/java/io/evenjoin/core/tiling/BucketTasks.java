@@ -18,27 +18,27 @@ import java.util.stream.IntStream;
  * task: the next round hashes its keys again.
  */
 public final class BucketTasks {
-    /** A bucket may have the input and the load of this many tasks, which is half of a core's. */
-    private static final int MAX_TASKS = 4;
+    /** A bucket may be this many times as large as {@link TaskLimits} allow a task, which is half of a core's load. */
+    private static final int MAX_SIZE_IN_TASKS = 4;
 
     /**
-     * The least limits on input and output, as multiples of the mean bucket. An ordinary bucket must pass even if a
-     * core has only a few.
+     * The limits on input and output are at least these multiples of the mean bucket's input, so that an ordinary bucket
+     * passes even if each core has only a few buckets.
      */
-    private static final int MIN_INPUT = 3;
+    private static final int MIN_INPUT_IN_MEANS = 3;
 
-    private static final int MIN_OUTPUT = 6;
+    private static final int MIN_OUTPUT_IN_MEANS = 6;
 
     /**
-     * The least limit on output, as a multiple of {@link BucketPairs#median}. Even buckets emit about twice that, and
-     * the median of a few is rough.
+     * The limit on output is also at least this multiple of {@link BucketPairs#median}. A bucket without skew emits about
+     * twice that median, and the median of a few buckets is a rough estimate.
      */
-    private static final int MEDIANS = 16;
+    private static final int MIN_OUTPUT_IN_MEDIANS = 16;
 
-    /** From these rounds on, a bucket's output and then its input are unlimited, which bounds the number of rounds. */
-    private static final int LAST_OUTPUT_ROUND = 3;
+    /** The limits are lifted in later rounds, so that buckets cannot defer their rows for ever. */
+    private static final int UNLIMITED_OUTPUT_FROM_ROUND = 3;
 
-    private static final int LAST_INPUT_ROUND = 4;
+    private static final int UNLIMITED_INPUT_FROM_ROUND = 4;
 
     private final JoinSpec spec;
     private final TaskLimits limits;
@@ -70,8 +70,9 @@ public final class BucketTasks {
     }
 
     private boolean isTooHeavy(Fetch bucket) {
-        return round < LAST_INPUT_ROUND
-                && bucket.volume().exceeds(limits.taskInput().times(MAX_TASKS).atLeast(mean.times(MIN_INPUT)));
+        return round < UNLIMITED_INPUT_FROM_ROUND
+                && bucket.volume()
+                        .exceeds(limits.taskInput().times(MAX_SIZE_IN_TASKS).atLeast(mean.times(MIN_INPUT_IN_MEANS)));
     }
 
     private Budget budget() {
@@ -85,13 +86,14 @@ public final class BucketTasks {
         boolean emitsProducts = !spec.conditional() && !spec.packing().exists();
         double corePairs =
                 emitsProducts ? BucketPairs.atLeast(rows) / spec.tuning().cores() : 0;
-        double ordinaryPairs =
-                Math.max(MIN_OUTPUT * mean.rows(), spec.conditional() ? 0 : MEDIANS * BucketPairs.median(rows));
+        double ordinaryPairs = Math.max(
+                MIN_OUTPUT_IN_MEANS * mean.rows(),
+                spec.conditional() ? 0 : MIN_OUTPUT_IN_MEDIANS * BucketPairs.median(rows));
         return new Budget(
                 limits.bucketKeyPairs(corePairs),
                 limits.bucketKeyOutput(output(corePairs)),
-                round < LAST_OUTPUT_ROUND
-                        ? limits.taskLoad().times(MAX_TASKS).atLeast(output(ordinaryPairs))
+                round < UNLIMITED_OUTPUT_FROM_ROUND
+                        ? limits.taskLoad().times(MAX_SIZE_IN_TASKS).atLeast(output(ordinaryPairs))
                         : Volume.UNLIMITED);
     }
 

@@ -61,7 +61,8 @@ final class SqlCommand implements Callable<Integer> {
                 Store store = new Store(setup.coordinators(), runner.catalogFile())) {
             stock.install();
             testbed.startDaemon(StockSpark.MASTER, stock::master);
-            stockMachines.forEach(twin -> testbed.startDaemon(twin, disk -> stock.worker(twin, disk)));
+            stockMachines.forEach(
+                    stockMachine -> testbed.startDaemon(stockMachine, disk -> stock.worker(stockMachine, disk)));
             Client client = runner.client(testbed, CLIENT, List.of());
             play(new Cluster(setup, testbed, List.of(client), store, testbed.secret()), new SqlClient(client, stock));
         }

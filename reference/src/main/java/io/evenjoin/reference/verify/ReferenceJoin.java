@@ -31,7 +31,8 @@ import java.util.stream.IntStream;
  *           b    1     h4                                        -->   1 * 1  h4 * g(nulls)
  * </pre>
  *
- * Large inputs are hash-partitioned by key, so that the groups of one partition fit in memory.
+ * Here h and g hash a row's left and right columns; see {@link Fingerprint}. Large inputs are hash-partitioned by key,
+ * so that the groups of one partition fit in memory.
  */
 record ReferenceJoin(
         DuckDb duckDb,
@@ -157,7 +158,7 @@ record ReferenceJoin(
                 sums);
     }
 
-    /** What one side contributes to each of the three sums. A missing side counts as one row of nulls. */
+    /** What one side contributes to a fingerprint's row count and two sums. A missing side counts as one row of nulls. */
     private List<String> factors(Side side) {
         String padding = hashes.get(side).ofPadding();
         if (side == Side.RIGHT && !definition.how().hasRightColumns()) {

@@ -50,7 +50,11 @@ record ResultScan(DuckDb duckDb, TableFiles result, IndicatorColumn indicator) {
         return total;
     }
 
-    /** Reads on the workers. The manifest's files serve only to start those with the most rows first. */
+    /**
+     * Computes the fingerprint on the workers.
+     *
+     * @param stored the manifest's list of files, which is used only to read the files with the most rows first
+     */
     Fingerprint fingerprint(Map<Side, RowHash> hashes, DistributedDuckDb workers, List<DataFile> stored)
             throws IOException {
         Map<String, Long> rows = stored.stream().collect(toMap(DataFile::baseName, DataFile::rows, Math::max));

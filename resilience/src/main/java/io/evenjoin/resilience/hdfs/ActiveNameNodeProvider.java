@@ -28,7 +28,7 @@ import org.apache.hadoop.ipc.RemoteException;
  * frozen name node that was sent a rename could carry it out long afterwards.
  */
 public final class ActiveNameNodeProvider extends ConfiguredFailoverProxyProvider<ClientProtocol> {
-    private static final long GRACE_SECONDS = 1;
+    private static final long WAIT_AFTER_STANDBY_SECONDS = 1;
 
     private enum State {
         ACTIVE,
@@ -59,7 +59,7 @@ public final class ActiveNameNodeProvider extends ConfiguredFailoverProxyProvide
         }
     }
 
-    /** An active name node that was too busy to answer within the last grace keeps its answer. */
+    /** Asks each name node that has no question open. A late answer is kept only if it says "active". */
     private void askAll() {
         answers.removeIf(late -> late.state() != State.ACTIVE && asked.remove(late.nameNode()));
         for (NNProxyInfo<ClientProtocol> nameNode : proxies) {
@@ -75,7 +75,8 @@ public final class ActiveNameNodeProvider extends ConfiguredFailoverProxyProvide
     private ProxyInfo<ClientProtocol> awaitBest() throws InterruptedException {
         ProxyInfo<ClientProtocol> standby = null;
         while (!asked.isEmpty()) {
-            Answer answer = standby == null ? answers.take() : answers.poll(GRACE_SECONDS, TimeUnit.SECONDS);
+            Answer answer =
+                    standby == null ? answers.take() : answers.poll(WAIT_AFTER_STANDBY_SECONDS, TimeUnit.SECONDS);
             if (answer == null) {
                 break;
             }

@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * All that evenjoin tries again, on top of Spark's own retries of tasks and lost map output. A failure that one level gives
  * up on goes to the next. "Timeout" is {@link Setting#TIMEOUT_SECONDS}; "input timeout" is {@link #inputTimeout}.
+ * "Input with no copy in reach" is an HDFS block of which no replica can be read. A monitored job is one that runs under a
+ * {@link JobMonitor}, as our write does.
  *
  * <pre>
  *   what is tried again      after                          how often, or for how long

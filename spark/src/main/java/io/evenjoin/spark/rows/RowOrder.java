@@ -27,19 +27,19 @@ public record RowOrder(StructType schema, List<Expression> sortedBy, long seed) 
     public Iterator<InternalRow> sort(Iterator<InternalRow> rows) {
         UnsafeProjection projection = UnsafeProjection.create(schema);
         try {
-            return RowSorter.byPrefix(schema, new RowHash(Expressions.projection(sortedBy), seed))
+            return RowSorter.byPrefix(schema, new HashPrefix(Expressions.projection(sortedBy), seed))
                     .sort(rows.map(projection::apply));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot sort a side of the join", e);
         }
     }
 
-    private static final class RowHash extends PrefixComputer {
+    private static final class HashPrefix extends PrefixComputer {
         private final Prefix prefix = new Prefix();
         private final UnsafeProjection columns;
         private final long seed;
 
-        RowHash(UnsafeProjection columns, long seed) {
+        HashPrefix(UnsafeProjection columns, long seed) {
             this.columns = columns;
             this.seed = seed;
         }

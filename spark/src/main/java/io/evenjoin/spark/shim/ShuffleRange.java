@@ -25,11 +25,11 @@ public final class ShuffleRange<V> {
     private final int partition;
     private final int fromMapper;
     private final int toMapper;
-    private final Map<Integer, Location> locationByMapper = new HashMap<>();
+    private final Map<Integer, MapOutput> locationByMapper = new HashMap<>();
     private long bytes;
     private ShuffleReadMetricsReporter metrics;
 
-    private record Location(BlockManagerId executor, long mapId) {}
+    private record MapOutput(BlockManagerId executor, long mapId) {}
 
     /** Asks the map output tracker where the blocks are, and fetches nothing yet. */
     public ShuffleRange(ShuffleHandle shuffle, int partition, int fromMapper, int toMapper) {
@@ -42,7 +42,7 @@ public final class ShuffleRange<V> {
                         .getMapSizesByExecutorId(shuffle.shuffleId(), fromMapper, toMapper, partition, partition + 1))
                 .forEachRemaining(executor -> asJava(executor._2()).forEach(block -> {
                     locationByMapper.put(
-                            (Integer) block._3(), new Location(executor._1(), ((ShuffleBlockId) block._1()).mapId()));
+                            (Integer) block._3(), new MapOutput(executor._1(), ((ShuffleBlockId) block._1()).mapId()));
                     bytes += (Long) block._2();
                 }));
     }
@@ -73,7 +73,7 @@ public final class ShuffleRange<V> {
 
     /** Fails the task with a fetch failure, so that Spark runs that mapper again. */
     public void failFetch(int mapper, String message) {
-        Location location = locationByMapper.get(mapper);
+        MapOutput location = locationByMapper.get(mapper);
         Platform.throwException(new FetchFailedException(
                 location.executor, shuffle.shuffleId(), location.mapId, mapper, partition, message, null));
     }

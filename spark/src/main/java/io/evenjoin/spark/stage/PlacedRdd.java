@@ -36,7 +36,10 @@ final class PlacedRdd<T> extends RDD<T> {
 
     private static final int MAX_DELAY_STEPS = 10;
 
-    /** Half an hour's worth. It ends the wait should the driver have missed the end of a task, and so wait for it for ever. */
+    /**
+     * After this many attempts, about half an hour, a task runs wherever it is offered. Otherwise a driver that had missed the
+     * end of another task could have it declined for ever.
+     */
     private static final int MAX_DECLINES = 1800;
 
     private final transient TaskPlacement placement;

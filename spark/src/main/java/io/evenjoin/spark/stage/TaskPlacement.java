@@ -23,13 +23,14 @@ import java.util.stream.Stream;
  * The driver's view of one running stage, from which it says which executors must decline a task; see {@link PlacedRdd}.
  *
  * <p>A task waits only for workers that are available: those that run a task of this stage, or lately did. So a worker
- * that Spark has excluded, or that another query keeps busy, delays a stage by no more than the given wait.
+ * that Spark has excluded, or that another query keeps busy, delays a stage by no more than the given wait. A worker that has
+ * died is no longer live, and the tasks that preferred it become urgent at once: {@link LoadCap#admitsUrgently} has a higher cap.
  */
 final class TaskPlacement {
     /** Spark's listener bus normally reports a launch sooner than this. */
     private static final long USUAL_LAG_MILLIS = 50;
 
-    /** A launch that it has not reported after this long was dropped from a full queue. */
+    /** A launch that the listener bus has not reported after this long was dropped from its full queue. */
     private static final long MAX_LAG_MILLIS = 5000;
 
     private static final long STALL_MILLIS = 500;
@@ -74,7 +75,12 @@ final class TaskPlacement {
         return declining;
     }
 
-    /** @param tooFew whether the workers are fewer than the job's quorum. Then they all decline, or they would get all the load. */
+    /**
+     * Replaces the list of live workers.
+     *
+     * @param tooFew whether they are fewer than the job's quorum. Then they decline every task, so that a minority does not
+     *     take the whole load.
+     */
     synchronized void setWorkers(List<Worker> workers, boolean tooFew) {
         live.clear();
         for (Worker worker : workers) {
@@ -124,7 +130,7 @@ final class TaskPlacement {
                 .toList();
     }
 
-    /** Whether, since the last such answer, the stage has for a while done nothing but occupy cores with declined tasks. */
+    /** Whether the stage has for a while launched only tasks that were declined. Each such stall is reported once. */
     synchronized boolean takeStall() {
         boolean stalled = !paused
                 && stalledSinceMillis.isPresent()
@@ -156,7 +162,10 @@ final class TaskPlacement {
                 : loadCap.get().admits(task, live.size());
     }
 
-    /** Then the loads are not known, and a fast worker could take many tasks before the first is counted. */
+    /**
+     * Whether Spark's listener bus is late in reporting launches. The loads are then out of date, and a fast worker could take
+     * many tasks before the first is counted, so only a task's preferred worker may run it.
+     */
     private boolean isListenerLagging() {
         long now = clockMillis.getAsLong();
         unreportedLaunchMillis.values().removeIf(millis -> now - millis > MAX_LAG_MILLIS);

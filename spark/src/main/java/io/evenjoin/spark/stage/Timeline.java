@@ -59,7 +59,8 @@ public final class Timeline implements AutoCloseable {
     StageProgress begin(String stage, List<TaskCost> costs) {
         failedAttempts.followThisThread();
         current = new StageSpan(stage, elapsedMillis(), 0, costs.size(), 0);
-        // A spread tile counts only the pairs that pass. Each stands for those that failed too, so it weighs as a row.
+        // The costs of a "spread" stage count only the pairs that pass the condition. Finding each of them also takes
+        // the time of the pairs that fail, so progress counts it as a whole row.
         boolean spread = stage.startsWith("spread");
         running = new StageProgress(costs, spread ? 1 : pairsPerRow, visitsAllPairs);
         // The tiles of a "spread" stage were counted in the stage before, which did not join them.

@@ -6,9 +6,9 @@ import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression,
 import org.apache.spark.sql.types._
 
 /**
- * Evaluates one of Spark's aggregate functions from basic aggregates. It rebuilds the aggregation
- * buffer that Spark would have ended with and applies the function's own `evaluateExpression`, so
- * types, nulls, rounding and errors are Spark's.
+ * Evaluates one of Spark's aggregate functions from [[BasicAggregate]]s, such as an average from a
+ * sum and a count. It rebuilds the aggregation buffer that Spark would have ended with and
+ * applies the function's own `evaluateExpression`, so types, nulls, rounding and errors are Spark's.
  */
 private final class FinalProjection private (function: DeclarativeAggregate, argument: Expression, kinds: Seq[Kind]) {
   val aggregates: Seq[BasicAggregate] = kinds.map(BasicAggregate(_, argument))
@@ -28,6 +28,7 @@ private final class FinalProjection private (function: DeclarativeAggregate, arg
     case _ => buffers.flatten
   }
 
+  /** The integer sum. If it overflows outside legacy mode, an addition that overflows too gives Spark's own outcome. */
   private def long(buffer: Seq[Expression], mode: EvalMode.Value): Expression = {
     val overflow = Add(Literal(Long.MaxValue), If(IsNull(buffer.last), Literal(0L), Literal(1L)), mode)
     if (mode == EvalMode.LEGACY) buffer(1) else If(WideSum.call("isLong", BooleanType, buffer: _*), buffer(1), overflow)

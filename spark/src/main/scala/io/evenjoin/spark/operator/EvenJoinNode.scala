@@ -7,8 +7,9 @@ import org.apache.spark.sql.catalyst.plans
 import org.apache.spark.sql.catalyst.plans.logical.{BinaryNode, LogicalPlan}
 
 /**
- * A logical join that the optimizer's join rules do not match: its condition and children are
- * optimised, and it stays in place.
+ * A logical join that the optimizer's join rules do not match. [[ForcedJoin]] puts it in place of
+ * Spark's `Join`, so that the condition and the children are optimised, but the join is not
+ * rewritten. A join that `EvenJoinStrategy` plans has no such node, and uses only the companion.
  */
 case class EvenJoinNode(joinType: JoinType, condition: Expression, left: LogicalPlan, right: LogicalPlan)
     extends BinaryNode {
@@ -26,6 +27,7 @@ object EvenJoinNode {
     if (joinType.emitsPairs) paddedFor(Side.RIGHT, left) ++ paddedFor(Side.LEFT, right) else left
   }
 
+  /** Our join type for one of Spark's, or none if the operator does not support it. */
   def typeOf(sparkType: plans.JoinType): Option[JoinType] = Some(sparkType).collect {
     case _: plans.InnerLike => JoinType.INNER
     case plans.LeftOuter => JoinType.LEFT

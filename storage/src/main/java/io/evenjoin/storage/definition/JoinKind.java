@@ -7,7 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** The kinds of join, under the names that Polars, Spark and DuckDB share. */
+/**
+ * The values of the command line's {@code --how}. Their names are passed as they are to Spark, and to DuckDB by
+ * {@code verify}, so both must know them. The operator's own type is {@code JoinType}, which it derives from Spark's plan.
+ */
 public enum JoinKind {
     INNER,
     LEFT,

@@ -4,7 +4,8 @@ import java.util.Arrays;
 import org.apache.parquet.schema.PrimitiveType;
 
 /**
- * A dictionary for the inner rows of a large slice of a tile, with ids chosen so that their page compresses.
+ * A Parquet dictionary whose ids are chosen so that a page of all of them compresses. It serves the inner side of a
+ * tile, whose rows repeat in the same order for each outer row; {@link TileWriter} has the picture.
  *
  * <p>Every page of an inner column has to list all the rows once before the compressor can copy the list. The ids 0, 1,
  * 2, ... do not compress at all. But a de Bruijn cycle of 2^w bits contains every word of w bits once, and when w is

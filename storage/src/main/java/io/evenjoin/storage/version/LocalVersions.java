@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
-/** Takes the versions of local files. Hadoop's {@code FileStatus} has neither the inode nor the change time. */
+/**
+ * Reads the {@link FileVersion} of a local file. It asks the operating system, because Hadoop's {@code FileStatus} has
+ * neither the inode nor the change time.
+ */
 final class LocalVersions {
     /** Identifies this process's view of the disks: on Linux, the boot and the mount namespace. */
     static final String MOUNTS = mounts();
@@ -34,9 +37,9 @@ final class LocalVersions {
     static FileVersion of(org.apache.hadoop.fs.Path file) throws IOException {
         Path path = Path.of(file.toUri().getPath());
         Map<String, Object> found = Files.readAttributes(path, ATTRIBUTES);
-        boolean numbered =
+        boolean hasStableInode =
                 KEEPS_INODES_BY_DEVICE.computeIfAbsent(found.getOrDefault("dev", 0), device -> keepsInodes(path));
-        String identity = (numbered ? found.get("ino") : "") + " " + found.get("ctime");
+        String identity = (hasStableInode ? found.get("ino") : "") + " " + found.get("ctime");
         long modifiedMillis = ((FileTime) found.get("lastModifiedTime")).toMillis();
         return new FileVersion((Long) found.get("size"), modifiedMillis, identity, MOUNTS);
     }

@@ -34,7 +34,7 @@ final class NameNodeProxy {
     private static final int BUFFER_BYTES = 1 << 16;
 
     private final Random random;
-    private volatile Optional<List<CountDownLatch>> gates = Optional.empty();
+    private volatile Optional<List<CountDownLatch>> barriers = Optional.empty();
 
     NameNodeProxy(long seed) {
         random = new Random(seed);
@@ -42,20 +42,20 @@ final class NameNodeProxy {
 
     /** Returns the port at which the target can be reached, for as long as the harness runs. */
     int open(String targetHost, int targetPort) throws IOException {
-        ServerSocket door = new ServerSocket(0);
+        ServerSocket server = new ServerSocket(0);
         inBackground(() -> {
             while (true) {
-                Socket client = door.accept();
+                Socket client = server.accept();
                 inBackground(() -> serve(client, targetHost, targetPort));
             }
         });
-        return door.getLocalPort();
+        return server.getLocalPort();
     }
 
     /** Holds the first two renames of each job until all have come, and every rename for a while. Returns what ends that. */
     Runnable delayRenames(int jobs) {
-        gates = Optional.of(List.of(new CountDownLatch(jobs), new CountDownLatch(jobs)));
-        return () -> gates = Optional.empty();
+        barriers = Optional.of(List.of(new CountDownLatch(jobs), new CountDownLatch(jobs)));
+        return () -> barriers = Optional.empty();
     }
 
     private Void serve(Socket client, String targetHost, int targetPort) throws IOException, InterruptedException {
@@ -88,29 +88,29 @@ final class NameNodeProxy {
     }
 
     private void hold() throws InterruptedException {
-        Optional<List<CountDownLatch>> race = gates;
+        Optional<List<CountDownLatch>> race = barriers;
         if (race.isPresent()) {
             awaitOthers(race.get());
             Thread.sleep(LEAST_DELAY_MILLIS + (random.nextBoolean() ? 0 : random.nextInt(MOST_DELAY_MILLIS)));
         }
     }
 
-    private static void awaitOthers(List<CountDownLatch> gates) throws InterruptedException {
-        for (CountDownLatch gate : gates) {
-            if (gate.getCount() > 0) {
-                gate.countDown();
-                if (!gate.await(GATHERING_SECONDS, TimeUnit.SECONDS)) {
+    private static void awaitOthers(List<CountDownLatch> barriers) throws InterruptedException {
+        for (CountDownLatch barrier : barriers) {
+            if (barrier.getCount() > 0) {
+                barrier.countDown();
+                if (!barrier.await(GATHERING_SECONDS, TimeUnit.SECONDS)) {
                     // One of them has died, and will reach no barrier.
-                    gates.forEach(NameNodeProxy::lift);
+                    barriers.forEach(NameNodeProxy::release);
                 }
                 return;
             }
         }
     }
 
-    private static void lift(CountDownLatch gate) {
-        while (gate.getCount() > 0) {
-            gate.countDown();
+    private static void release(CountDownLatch barrier) {
+        while (barrier.getCount() > 0) {
+            barrier.countDown();
         }
     }
 }
