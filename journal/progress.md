@@ -22,7 +22,7 @@ share approaches 100% without reaching it: it still advances, and is not taken f
 
 A spread tile counts only the pairs that pass, and there each weighs as a whole row. At 1/8, its planned work was mostly the rows
 that it reads, which the heartbeats showed only at the task's end: a twentieth of the join showed as a fiftieth. `ProgressTest` then
-passed only where the stage before had happened to show some progress. It missed in 11 of 56 runs in warm JVMs, and now in none.
+passed only where the stage before had happened to show some progress. It missed in 10 of 56 runs in warm JVMs, and now in none.
 
 Heartbeats come every second in embedded Spark, where we set that, and every 5 or 10 s on a cluster. Hence the 15 s.
 
