@@ -26,5 +26,10 @@
       <version>${hadoop.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.evenjoin</groupId>
+      <artifactId>evenjoin-spark</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

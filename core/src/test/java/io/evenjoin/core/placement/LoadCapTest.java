@@ -2,6 +2,7 @@ package io.evenjoin.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.task.TaskCost;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +23,16 @@ class LoadCapTest {
     void aFastWorkerTakesOverTasksUpToTheCap() {
         assertThat(tasksTakenOver(1, (cap, task) -> cap.admits(task, 4))).isEqualTo(3);
         assertThat(tasksTakenOver(1, urgently(4, WORKERS))).isEqualTo(12);
+    }
+
+    /** The fast worker gets fewer tasks than the others, yet has no room for theirs. */
+    @Test
+    void theLoadOfEarlierStagesCountsTowardsTheCap() {
+        List<TaskCost> tasks = Collections.nCopies(80, new TaskCost(100, 0, List.of()));
+        LoadCap cap = new LoadCap(tasks, WORKERS, 1, Map.of(FAST.name(), new Volume(2000, 0)));
+        assertThat(IntStream.range(0, 80).mapToObj(cap::preferred).filter(FAST::equals))
+                .hasSizeLessThan(20);
+        assertThat(tasksTakenOver(cap, (same, task) -> same.admits(task, 4))).isZero();
     }
 
     @Test
@@ -54,7 +65,10 @@ class LoadCapTest {
 
     /** Returns how many of 80 equal tasks the fast worker takes over, beyond its own 20. */
     private static int tasksTakenOver(int coresPerWorker, BiFunction<LoadCap, Integer, Predicate<Worker>> rule) {
-        LoadCap cap = equalTasks(80, coresPerWorker);
+        return tasksTakenOver(equalTasks(80, coresPerWorker), rule);
+    }
+
+    private static int tasksTakenOver(LoadCap cap, BiFunction<LoadCap, Integer, Predicate<Worker>> rule) {
         int taken = 0;
         for (int task = 0; task < 80; task++) {
             if (!cap.preferred(task).equals(FAST) && rule.apply(cap, task).test(FAST)) {

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * allows it.
  */
 final class Scheduler {
-    /** A worker that has declined this many tasks asks for no more. */
+    /** Unless the tasks are urgent, a worker that has declined this many asks for no more. */
     private static final int OFFERS = 8;
 
     private final List<Worker> workers;
@@ -70,7 +70,7 @@ final class Scheduler {
                     .filter(waiting::contains)
                     .findFirst()
                     .or(() -> waiting.stream()
-                            .limit(OFFERS)
+                            .limit(urgent ? waiting.size() : OFFERS)
                             .filter(task -> (urgent
                                             ? loadCap.admitsUrgently(task, workers.size(), available)
                                             : loadCap.admits(task, workers.size()))

@@ -1,6 +1,7 @@
 package io.evenjoin.resilience.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -8,12 +9,14 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.ipc.RemoteException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +70,19 @@ class DataNodeExclusionTest {
 
         assertThat(newPipeline()).containsExactly("a", "b", "c");
         assertThat(openBlocks).isOne();
+    }
+
+    /** The commit tells a lost race and a held lease from other failures by their types. */
+    @Test
+    void passesTheNameNodesRefusalsOnUnchanged() {
+        IOException refusal = new RemoteException(FileAlreadyExistsException.class.getName(), "/out exists");
+        ClientProtocol refusing = proxy(new DataNodeExclusion(proxy((self, method, arguments) -> {
+            throw refusal;
+        })));
+        assertThatThrownBy(() -> refusing.rename2("/staging", "/out")).isSameAs(refusal);
+        assertThatThrownBy(() -> refusing.getBlockLocations("/file", 0, 1)).isSameAs(refusal);
+        assertThatThrownBy(() -> refusing.addBlock("/file", "client", null, null, 1, null, null))
+                .isSameAs(refusal);
     }
 
     private List<String> newPipeline() throws IOException {

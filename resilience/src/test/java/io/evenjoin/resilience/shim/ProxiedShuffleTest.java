@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.resilience.LocalCluster;
 import io.evenjoin.resilience.ResiliencePlugin;
 import io.evenjoin.resilience.fetch.FetchRoutes;
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.api.java.JavaPairRDD;
@@ -20,6 +23,9 @@ import org.apache.spark.api.plugin.SparkPlugin;
 import org.apache.spark.network.shuffle.BlockFetchingListener;
 import org.apache.spark.network.shuffle.BlockStoreClient;
 import org.apache.spark.network.shuffle.DownloadFileManager;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -121,6 +127,22 @@ class ProxiedShuffleTest {
     @Test
     void sorts() {
         assertThat(rows().sortByKey().keys().collect()).hasSize(ROWS).isSorted();
+    }
+
+    /** The join has a serializer of its own, and fetches ranges of blocks from chosen mappers. */
+    @Test
+    void joins() {
+        SparkSession session = SparkSession.builder()
+                .withExtensions(new EvenJoinExtensions())
+                .config(Setting.MODE.key(), "always")
+                .config(Setting.MIN_TASK_ROWS.key(), 100)
+                .getOrCreate();
+        Dataset<Long> side = session.range(0, ROWS, 1, 2 * EXECUTORS);
+        Dataset<Row> joined = side.join(side, "id");
+
+        assertThat(joined.queryExecution().executedPlan().toString()).contains("EvenJoin");
+        assertThat(joined.collectAsList().stream().map(row -> row.getLong(0)).sorted())
+                .isEqualTo(LongStream.range(0, ROWS).boxed().toList());
     }
 
     private static JavaPairRDD<Integer, Integer> rows() {

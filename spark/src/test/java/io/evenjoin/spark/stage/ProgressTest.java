@@ -8,7 +8,9 @@ import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.operator.PlannedJoin;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,13 +24,13 @@ class ProgressTest {
 
     /**
      * The running task stops after a twentieth of the join's pairs, until the driver has shown about that much of the way
-     * from 45% to 94%. The band's key is cut by range, and so is joined only in the second round.
+     * from the start of its stage to 94%. The band's key is cut by range, and so is joined only in the second round.
      */
     @ParameterizedTest
     @CsvSource({"r.t <= l.t, 4501500", "(l.t + r.t) % 100 = 0, 90000"})
     void followsThePairsInsideARunningTask(String condition, long pairs) throws Exception {
         List<Double> shown = new ArrayList<>();
-        SEEN.drainPermits();
+        Map<String, Double> stageStarts = new HashMap<>();
         ROWS_TO_PAUSE.set(pairs / 20);
         try (SparkSession spark = SparkSession.builder()
                 .master("local[1]")
@@ -41,7 +43,11 @@ class ProgressTest {
                             spark.sql("FROM %1$s l JOIN %1$s r ON l.k = r.k AND %2$s".formatted(side, condition)))
                     .run((attempt, memoryBytes) -> new PausingSink(), (stage, fraction) -> {
                         shown.add(fraction);
-                        if (stage.matches("(join|spread) .*") && fraction > 0.468 && fraction < 0.5) {
+                        double advance = fraction - stageStarts.computeIfAbsent(stage, first -> fraction);
+                        if (stage.matches("(join|spread) .*")
+                                && fraction > 0.468
+                                && advance > 0.015
+                                && advance < 0.028) {
                             SEEN.release();
                         }
                     });
@@ -58,6 +64,7 @@ class ProgressTest {
         public void accept(OutputBatch output) {
             long rowsToPause = ROWS_TO_PAUSE.getAndAdd(-output.rows());
             if (rowsToPause > 0 && rowsToPause <= output.rows()) {
+                SEEN.drainPermits();
                 seen = Uninterruptibles.tryAcquireUninterruptibly(SEEN, 30, TimeUnit.SECONDS);
             }
         }
