@@ -201,6 +201,13 @@
                     <fileset>
                       <directory>${project.build.testOutputDirectory}</directory>
                     </fileset>
+                    <!-- By this file the Scala compiler would take the deleted classes to be up to date. -->
+                    <fileset>
+                      <directory>${project.build.directory}</directory>
+                      <includes>
+                        <include>classes.*.timestamp</include>
+                      </includes>
+                    </fileset>
                   </filesets>
                 </configuration>
               </execution>
