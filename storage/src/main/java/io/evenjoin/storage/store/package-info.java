@@ -5,7 +5,7 @@
  *
  * <pre>
  *                 forces files to disk with          a job's lease is a
- *   LocalStore    WriteBehindStream                  LocalLease
+ *   LocalStore    ForcedFileStream                   LocalLease
  *   HdfsStore     ForcedBlockStream, ReplicaCheck    HdfsLease
  * </pre>
  */
