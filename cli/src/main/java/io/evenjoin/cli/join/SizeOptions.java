@@ -63,7 +63,7 @@ final class SizeOptions {
                                 quoteIfNeeded(join.rightKeys().get(part))))
                 .collect(Collectors.joining(" AND "));
         words.addAll(List.of("--table", "l=" + join.left(), "--table", "r=" + join.right()));
-        words.add("SELECT COLUMN, count(*) FROM l %s JOIN r ON %s GROUP BY ALL"
+        words.add("SELECT /*+ EVENJOIN */ COLUMN, count(*) FROM l %s JOIN r ON %s GROUP BY ALL"
                 .formatted(join.how().name(), on));
         return words;
     }

@@ -36,7 +36,7 @@ class RefusalTest {
                         "--max-output-rows=1000999 --packed",
                         "--never-match 'no device'",
                         "evenjoin sql '--master=local[3]' --table l=" + work.path("left"),
-                        "FROM l INNER JOIN r ON l.k = r.k GROUP BY ALL'");
+                        "/*+ EVENJOIN */ COLUMN, count(*) FROM l INNER JOIN r ON l.k = r.k GROUP BY ALL'");
         assertThat(work.folder().toFile().list()).containsExactlyInAnyOrder("left", "right");
         work.join("--on=k", "--max-output-rows=1.001e6").succeeded();
     }

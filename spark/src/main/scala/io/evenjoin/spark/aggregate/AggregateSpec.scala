@@ -8,15 +8,11 @@ import org.apache.spark.sql.execution.datasources.LogicalRelation
 /**
  * An aggregation to compute over some plan: its grouping expressions, its aggregates, and the
  * filters that come before them.
- *
- * @param isOfSide whether it pre-aggregates one side of a join, as a step towards the user's
- *   aggregate
  */
 private final case class AggregateSpec(
     groups: Seq[Expression],
     aggregates: Seq[BasicAggregate],
-    filters: Seq[Expression] = Nil,
-    isOfSide: Boolean = false)
+    filters: Seq[Expression] = Nil)
     extends PredicateHelper {
 
   /** The partial result without any pushdown: one buffer for each row. */

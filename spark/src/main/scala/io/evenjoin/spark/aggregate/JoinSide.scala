@@ -33,7 +33,7 @@ private final class JoinSide(
       .flatMap(earlyInputs)
 
   private val kept = (keys ++ earlyPredicates ++ spec.groups.filter(canComputeEarly) ++ lateInputs).distinctBy(_.canonicalized)
-  private val own = AggregateSpec(kept, (aggregated :+ BasicAggregate.Rows).distinct, isOfSide = true)
+  private val own = AggregateSpec(kept, (aggregated :+ BasicAggregate.Rows).distinct)
   private lazy val pushedFurther = if (canPreAggregate) own.pushedDown(plan) else None
 
   def computes(expression: Expression): Boolean = expression.references.subsetOf(plan.outputSet)

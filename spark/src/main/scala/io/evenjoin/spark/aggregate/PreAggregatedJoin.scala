@@ -1,8 +1,7 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.operator.JoinPolicy
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.Join
 
 /**
  * Computes an aggregate over a join by aggregating its sides first (Yan and Larson's eager
@@ -21,34 +20,19 @@ import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
  * rows, and the other side stays as it is.
  */
 private object PreAggregatedJoin {
-  /** Two tables of this size can make a product that takes minutes, however little there is to shuffle. */
-  private val MinTableBytes = 4L << 20
-
   def partialResult(query: AggregateOverJoin): Option[PartialResult] =
-    Some(worthPreAggregating(query.sides, mayBeLarge(query)))
+    Some(worthPreAggregating(query.sides, query.isOurs))
       .filter(sides => sides.nonEmpty && sides.forall(_.canPreAggregate))
       .map(sides => joinPreAggregated(query.spec, query.join, sides.map(_.preAggregated)))
 
   /**
-   * True for a join that we take, or a query over just two sizeable tables. The many small joins of
-   * a star query are left alone.
-   */
-  private def mayBeLarge(query: AggregateOverJoin): Boolean = {
-    def isSizeableTable(side: LogicalPlan) = side.collectLeaves() match {
-      case Seq(table) => table.stats.sizeInBytes >= MinTableBytes
-      case _ => false
-    }
-    query.isOurs ||
-      !query.spec.isOfSide && JoinPolicy.permits(query.join) && query.join.children.forall(isSizeableTable)
-  }
-
-  /**
    * The sides to pre-aggregate. A side in which the aggregate can be pushed into a further join is
-   * always among them.
+   * always among them. Any other is left alone if the join is Spark's, where the extra aggregate
+   * usually costs more than the join.
    */
-  private def worthPreAggregating(sides: Seq[JoinSide], mayBeLarge: Boolean): Seq[JoinSide] = {
+  private def worthPreAggregating(sides: Seq[JoinSide], isOurs: Boolean): Seq[JoinSide] = {
     val (deep, plain) = sides.partition(_.canPushFurther)
-    if (!mayBeLarge || sides.exists(_.hasUniqueKeys) || deep.exists(_.shrinksToItsKeys)) deep
+    if (!isOurs || sides.exists(_.hasUniqueKeys) || deep.exists(_.shrinksToItsKeys)) deep
     else plain.filter(_.shrinksToItsKeys).minByOption(_.plan.stats.sizeInBytes).fold(sides)(deep :+ _)
   }
 

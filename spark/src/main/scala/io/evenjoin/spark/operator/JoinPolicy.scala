@@ -36,9 +36,6 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   def fallbackReasonUnderOurWrite(join: Join): Option[String] =
     unsupported(join).orElse(disabled(join)).orElse(alreadyExchanged(join))
 
-  /** Whether the join would be ours but for the size or the bucketing of its sides. */
-  def permits(join: Join): Boolean = fallbackReasonUnderOurWrite(join).forall(sparkDoesBetter(join).contains)
-
   private def unsupported(join: Join): Option[String] = {
     if (join.isStreaming) Some("it is a streaming join")
     else if (EvenJoinNode.typeOf(join.joinType).isEmpty) Some("evenjoin has no such type of join")

@@ -160,11 +160,17 @@ class AggregateBeforeJoinTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"600000, '', true", "600000, /*+ BROADCAST(b) */, false", "1000, '', false"})
-    void byDefaultOnlyASmallTableOrAHintKeepsTheOrdinaryPlan(int rows, String hint, boolean rewritten) {
+    @CsvSource({
+        "6000000, '', true",
+        "600000, /*+ EVENJOIN */, true",
+        "600000, '', false",
+        "6000000, /*+ BROADCAST(b) */, false",
+        "1000, '', false"
+    })
+    void byDefaultOnlyAJoinThatWeTakeIsRewritten(int rows, String hint, boolean rewritten) {
         SparkSession session = session(true);
         session.conf().unset(Setting.MODE.key());
-        String query = "SELECT %s count(*) FROM range(700000) a JOIN range(%d) b ON a.id %% 9 = b.id %% 7";
+        String query = "SELECT %s count(*) FROM range(7000000) a JOIN range(%d) b ON a.id %% 9 = b.id %% 7";
         assertThat(isRewritten(session, query.formatted(hint, rows))).isEqualTo(rewritten);
     }
 
