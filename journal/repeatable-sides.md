@@ -23,6 +23,7 @@ These are two problems: the same rows in another order, and other rows.
 | **Sort each partition with Spark's sorter** | Chosen. It is what Spark does before a round-robin repartition: 50 lines, and it spills and encrypts. |
 
 The sort is a radix sort on a seeded hash of the row's bytes. Stock Spark's sort-merge join sorts both sides too. Files are never sorted.
+With two `SELECT DISTINCT` sides, the query took [about 5% longer](mechanisms.md) than on 0.1, which is within the noise.
 A map task now has one kind of checksum, over every byte and position.
 
 ## Other rows

@@ -4,6 +4,8 @@
 inside the join, on column batches. Otherwise a logical rewrite pre-aggregates the sides by key and group (eager aggregation).
 Spark's own functions finish both.
 
+**Since 0.1.** Only the joins that our operator takes are rewritten, because the others [became slower](mechanisms.md).
+
 ## The problem
 
 A *report* is an aggregate over a join, such as cost per campaign. Over the [`three-percent`](../workloads/README.md) workload,

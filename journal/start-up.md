@@ -3,6 +3,8 @@
 **Decision.** The command line uses a class-data archive of its libraries, initialises Spark's and Hadoop's classes in parallel,
 and runs a few small warm-up joins while Spark starts. It uses the parallel collector, with the whole heap from the start.
 
+**Since 0.1.** [Each part was measured by itself](mechanisms.md), and the parallel deletion of shuffle files is gone.
+
 ## The problem
 
 A join of 13,000 rows took over 10 s, which is as long as the work of a real one. And within one JVM, the stages of the

@@ -1,0 +1,67 @@
+# Which mechanisms earn their place
+
+**Decision.** We switched each doubtful mechanism off, and measured. Three are deleted: the parallel deletion of shuffle files,
+forcing files in the background, and the rewriting of aggregates over joins that fall back to Spark. The rest stay.
+
+## The problem
+
+Several mechanisms had been argued for but never measured, or measured only together and on a busy machine. And the many fixes since
+0.1 might have cost speed. [The plugin's mechanisms](resilience-plugin.md) have their own entry.
+
+## Method
+
+Times are seconds of the whole process on 32 idle cores, as the median (range). One build, `958aa23` with a temporary switch for each
+mechanism, ran the variants in random order, six times each unless the table says otherwise. Each [workload](../workloads/README.md)
+had one new seed. All variants gave the same row counts, and the aggregates the same checksum. A gain counts only if it exceeds the range.
+
+## Results
+
+| mechanism | workload, measure | with | without | |
+| --- | --- | --- | --- | --- |
+| class-data archive | `nightly` 0.01 | 3.65 (3.52-4.02) | 5.21 (5.12-5.70) | kept |
+| class preloading | `nightly` 0.01 | 3.65 (3.52-4.02) | 4.58 (4.22-5.44) | kept |
+| warm-up joins | `nightly` 1 | 5.61 (5.14-6.40) | 6.78 (6.13-7.42) | |
+| | its CPU seconds | 78 (72-87) | 110 (101-122) | kept |
+| warm-up joins in a local Spark session | `nightly` 1, the first statement, 3 runs | 9.7 (9.3-9.9) | 10.9 (10.0-11.1) | kept |
+| compiler directives | `nightly` 1 | 5.61 (5.14-6.40) | 6.15 (5.64-6.88) | |
+| | its CPU seconds | 78 (72-87) | 101 (91-104) | kept |
+| de Bruijn dictionary ids | `three-percent` 0.5, 3 runs | 6.1 (5.7-6.3) | 5.9 (5.8-6.3) | |
+| | the result's MB | 615 (615-615) | 855 (853-856) | kept |
+| `BucketCache` | bytes sent, over a hash shuffle's, 3 runs | 1.04 (1.04-1.09) | 2.01 (1.98-2.01) | kept |
+| `BucketPairs` | 150,000 keys of 2,000 x 2,000: rounds; tasks; bytes sent | 1; 1,738; 1.00 | 2; 5,290; 1.12 | kept |
+| a bucket in each product's task | the longest task of a reader, [measured before](tile-writer.md) | 1.7-2.2 | 3.3-4.3 | kept |
+| deleting shuffle files in parallel | `uniform` 5 | 9.8 (9.4-10.4) | 10.1 (9.6-10.6) | **deleted** |
+| forcing files in the background | `uniform` 5 | 9.8 (9.4-10.4) | 9.8 (9.3-10.1) | **deleted** |
+| rewriting aggregates over Spark's joins | `uniform` 0.1, a warm statement, 3 runs | 8.0 (7.5-8.0) | 2.1 (2.1-2.7) | **deleted** |
+| | 20 M x 0.4 M rows, grouped by one side | 8.3 (7.5-8.8) | 3.4 (2.9-3.9) | |
+| | the same, grouped by both sides | 13.5 (13.3-15.1) | 5.3 (4.5-5.6) | |
+| | `three-percent` 0.1 | 6.9 (6.9-8.3) | 18.8 (17.2-21.4) | |
+
+The last commit that has all three deleted mechanisms is `7301705`.
+
+**The rewrite was our worst guess.** We had extended it to small tables because those can make a giant product, and never timed it on
+tables that do not. There it made a query 2.4 to 3.8 times slower than Spark's own plan. The planner cannot see a giant key, and our jar must not
+slow a query down. So a small table with a giant key now needs the hint `EVENJOIN`, which the query that a refusal suggests has.
+
+**Forcing files.** A task now forces its file when it closes it. The result was 2.9 GB on a fast disk; a slow disk was not tried.
+
+**`BucketCache`** ran on six workers of one busy machine, so only bytes were compared: 300 keys of 300 x 300 among 1.2 million rows a side,
+with a sample made to miss them. The promise is at most 1.5.
+
+**`BucketPairs`** is the narrowest. It changes one of the 13 cases of `FullScaleTest`, which counts and does not time. There it saves a round,
+and raises the load ratio from 1.15 to 1.31. Its median term, switched off alone, changed none of the 13; that needs a case of its own.
+
+Within class preloading, the two-row shuffle and the other optional steps gave 3.65 against 4.21 (3.83-4.87), which is not beyond doubt.
+
+## The fixes since 0.1 cost no speed that shows
+
+Four runs of each, alternately. Row counts were equal, and DuckDB verified the new results of `uniform` and `attribution`.
+
+| | 0.1, `d87c592` | `8db5608` |
+| --- | --- | --- |
+| `nightly` 5 | 11.8 (11.1-16.3) | 11.6 (9.9-12.3) |
+| `uniform` 5 | 11.0 (10.2-11.9) | 10.7 (9.1-11.7) |
+| `attribution` 5 | 12.8 (11.8-13.5) | 12.8 (10.5-13.4) |
+| `nightly` 2 in Spark SQL, both sides `SELECT DISTINCT *` | 34.6 (28.6-42.1) | 36.5 (32.0-38.4) |
+
+The last row includes [the new sort](repeatable-sides.md). The machine grew faster from run to run, so a loss of 5% could hide in these ranges.
