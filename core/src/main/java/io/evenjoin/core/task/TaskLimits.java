@@ -46,14 +46,14 @@ public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volum
 
     /** Adds the limits in bytes, once the mappers have counted the input. */
     public TaskLimits measured(Tuning tuning, Volume input, Volume load) {
-        double part = 1.0 / (tuning.cores() * TASKS_PER_CORE);
-        Volume least = new Volume(minTaskRows, (double) minTaskRows * Long.BYTES);
-        return new TaskLimits(
-                taskRows,
-                taskPairs,
-                minTaskRows,
-                input.times(part).atLeast(least),
-                load.times(part).atLeast(least));
+        return new TaskLimits(taskRows, taskPairs, minTaskRows, partOf(input, tuning), partOf(load, tuning));
+    }
+
+    /** Returns a task's part of a whole, which is at least {@link #minTaskRows} rows of its average width. */
+    private Volume partOf(Volume whole, Tuning tuning) {
+        double rowBytes = Math.max(Long.BYTES, whole.bytes() / Math.max(1, whole.rows()));
+        return whole.times(1.0 / (tuning.cores() * TASKS_PER_CORE))
+                .atLeast(new Volume(minTaskRows, minTaskRows * rowBytes));
     }
 
     public TaskLimits withPairsTimes(int factor) {
