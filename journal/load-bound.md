@@ -91,8 +91,41 @@ had no part in the mending, reach 1.82.
 
 `uniform`, `nightly`, `attribution` and `lopsided` at scale 0.15, planned for eight cores, have the same stages as in 0.1.
 
+A later search, on eight one-core workers only, made 10,752 joins from the seeds 1,000,000 to 1,000,671. Its median climb ends at 1.31, and
+**one climb breaks the bound, at 2.28**. That is not mended, and this command fails:
+
+    mvn test -pl core -Dtest='WorstLoadTest#hill*' -Dseed=1000004 -Dsteps=15
+
+The join has a band, eight hot keys with a burst, and a worker 1,000 times as fast as the others. A band's tile has its output estimated from
+samples; here tiles emit from 0.4 to 1.9 times the estimate, and stay within their budgets. `LoadCap` takes the estimates as certain, and
+does not correct them as tasks finish. So the fast worker fills its cap of 1.6, largely with tiles that were underestimated.
+
+### On real workers
+
+We wrote that search's four worst cases, and four of the test's fixed attacks, as Parquet. Each ran once from the command line, on eight
+one-core workers on one busy machine, and `verify` confirmed each result. A cell has the ratio in rows, then in bytes.
+
+| case | one fast worker | scaled by | simulated | real |
+| --- | --- | --- | --- | --- |
+| seed 1000004: overlapping intervals, hot keys with a burst | yes | 27 | **2.14, 2.28** | 1.21, 1.18 |
+| seed 1000415: no condition, wide rows with many partners | yes | 35 | 1.48, 1.96 | 1.49, 1.42 |
+| seed 1000639: a window, keys in one bucket whose times are all equal | yes | 25 | 1.74, 1.92 | 1.25, 1.20 |
+| seed 1000263: overlapping intervals, hot keys and some wide rows | yes | 27 | 1.58, 1.80 | 1.44, 1.43 |
+| wide rows at the start of a hot key | no | 15 | 1.09, 1.12 | 1.29, 1.21 |
+| a burst inside a hot key | no | 8 | 1.06, 1.07 | 1.13, 1.14 |
+| wide rows that a window cuts again and pads | no | 23 | 1.20, 1.14 | 1.07, 1.23 |
+| a fast worker and much unforeseen output | yes | 6 | 1.53, 1.52 | 1.37, 1.36 |
+
+Every worker had over 190,000 rows of load. Keys that were aimed at one bucket were aimed again, with the real hash under
+`spark.evenjoin.seed=7`. The real runs are milder than the simulated ones in three ways, so they do not show that 2.28 cannot happen:
+
+- The fast worker was about five times as fast: the other seven executors were stopped for 0.4 s of every 0.5 s. The simulation also treats every task as urgent.
+- Scaling multiplied a set's keys, or if it had fewer than 64, the rows of its larger side. That changes the tiles and the samples.
+- In the seeds 1000415 and 1000639 the simulated profile misses every key. The real one was left as it is.
+
 ## What is left
 
+- A much faster worker can end above 2 where the estimates under a band are wrong, as in [the search](#the-search).
 - A task cannot be smaller than a row, and the scan cannot see inside a plain page, which DuckDB makes up to 100 MB.
 - A side that Spark scans for us keeps Spark's partitions. Later stages give a worker that scanned much less to do, but cannot undo it.
 - The tasks of a partial aggregate have no budget, because a lost one runs again on its own. Its heavy buckets are hashed anew like any other.
