@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
@@ -31,7 +32,10 @@ final class DriverAgent implements DriverPlugin {
     private final HealthCoordinator coordinator = new HealthCoordinator();
     private SparkContext spark;
     private Set<String> excluded = Set.of();
-    private volatile Set<String> dead = Set.of();
+    private Set<String> dead = Set.of();
+
+    /** The executors whose map output no reader should wait for. */
+    private volatile Set<String> withoutOutput = Set.of();
 
     /** Spark makes its shuffle manager after this call, and hands the setting on to the executors. */
     @Override
@@ -55,7 +59,7 @@ final class DriverAgent implements DriverPlugin {
 
     @Override
     public Object receive(Object message) throws IOException, ClassNotFoundException {
-        return Messages.serialize(coordinator.respond(Messages.deserialize(message, Heartbeat.class), dead));
+        return Messages.serialize(coordinator.respond(Messages.deserialize(message, Heartbeat.class), withoutOutput));
     }
 
     @Override
@@ -87,5 +91,11 @@ final class DriverAgent implements DriverPlugin {
         }
         excluded = nowExcluded;
         dead = nowDead;
+        // An external shuffle service goes on serving the output of an executor that was removed.
+        boolean outputOutlives = spark.conf().getBoolean("spark.shuffle.service.enabled", false);
+        withoutOutput = outputOutlives
+                ? nowDead
+                : Stream.concat(nowDead.stream(), coordinator.removed().stream())
+                        .collect(toSet());
     }
 }

@@ -23,6 +23,7 @@ public final class HealthCoordinator {
     /** An id is forgotten with its executor: a restarted master may give it out again on another machine. */
     private final Map<String, Peer> peersById = new HashMap<>();
 
+    private final Set<String> removed = new HashSet<>();
     private final Set<String> addressesEverSeen = new HashSet<>();
     private List<Peer> peers = List.of();
     private List<Peer> probeTargets = List.of();
@@ -51,6 +52,8 @@ public final class HealthCoordinator {
 
     /** @param registered the executors that Spark still has */
     public synchronized void tick(Set<String> registered) {
+        removed.addAll(peersById.keySet());
+        removed.removeAll(registered);
         peersById.keySet().retainAll(registered);
 
         detector.tick(registered);
@@ -72,6 +75,11 @@ public final class HealthCoordinator {
 
     public synchronized Set<String> dead() {
         return detector.dead();
+    }
+
+    /** The executors that Spark once had and has removed. The port of one whose disk hangs may stay open, and never answer. */
+    public synchronized Set<String> removed() {
+        return Set.copyOf(removed);
     }
 
     public synchronized Set<String> excluded() {

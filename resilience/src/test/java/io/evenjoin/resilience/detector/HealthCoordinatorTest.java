@@ -26,6 +26,20 @@ class HealthCoordinatorTest {
         assertThat(coordinator.addressesToAvoid()).containsExactly("127.0.0.2");
     }
 
+    @Test
+    void remembersAnExecutorThatSparkHasRemovedUntilItsIdIsGivenOutAgain() {
+        heartbeat(new Peer("1", "127.0.0.2", 1));
+        coordinator.tick(Set.of("1"));
+        assertThat(coordinator.removed()).isEmpty();
+
+        coordinator.tick(Set.of());
+        coordinator.tick(Set.of());
+        assertThat(coordinator.removed()).containsExactly("1");
+
+        coordinator.tick(Set.of("1"));
+        assertThat(coordinator.removed()).isEmpty();
+    }
+
     private HeartbeatResponse heartbeat(Peer from) {
         return coordinator.respond(
                 new Heartbeat(from, new Proxy(from.id(), from.address(), 2), Set.of(), Set.of(), false), Set.of());
