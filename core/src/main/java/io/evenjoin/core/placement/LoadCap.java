@@ -131,7 +131,7 @@ public final class LoadCap {
         int added = worker.equals(owners[task]) ? copies - 1 : copies;
         double ratio = 0;
         for (int measure = 0; measure < totals.length; measure++) {
-            double load = loadOf(worker)[measure] + added * size(task, measure);
+            double load = loadOf(worker)[measure] + added * size(task, measure, worker);
             ratio = Math.max(ratio, load * sharers / Math.max(1, totals[measure]));
         }
         return ratio;
@@ -150,11 +150,14 @@ public final class LoadCap {
     private void charge(int task, int sign) {
         stageRows.merge(owners[task], sign * (double) tasks.get(task).rows(), Double::sum);
         double[] load = loadOf(owners[task]);
-        Arrays.setAll(load, measure -> load[measure] + sign * size(task, measure));
+        Arrays.setAll(load, measure -> load[measure] + sign * size(task, measure, owners[task]));
     }
 
-    private double size(int task, int measure) {
-        return MEASURES.get(measure).applyAsDouble(tasks.get(task));
+    /** The output of a task that is taken over counts twice, since it may be an estimate that is only half the truth. */
+    private double size(int task, int measure, Worker worker) {
+        TaskCost cost = tasks.get(task);
+        double margin = worker.equals(preferred(task)) ? 0 : cost.pairs() / Math.max(1, cost.load());
+        return (1 + margin) * MEASURES.get(measure).applyAsDouble(cost);
     }
 
     private double[] loadOf(Worker worker) {
