@@ -34,6 +34,9 @@ final class DriverAgent implements DriverPlugin {
     private Set<String> excluded = Set.of();
     private Set<String> dead = Set.of();
 
+    /** An external shuffle service goes on serving the output of an executor that was removed. */
+    private boolean hasShuffleService;
+
     /** The executors whose map output no reader should wait for. */
     private volatile Set<String> withoutOutput = Set.of();
 
@@ -41,6 +44,7 @@ final class DriverAgent implements DriverPlugin {
     @Override
     public Map<String, String> init(SparkContext spark, PluginContext context) {
         this.spark = spark;
+        hasShuffleService = context.conf().getBoolean("spark.shuffle.service.enabled", false);
         if (!spark.isLocal()) {
             context.conf().setIfMissing("spark.shuffle.manager", ResilientShuffleManager.class.getName());
         }
@@ -91,9 +95,7 @@ final class DriverAgent implements DriverPlugin {
         }
         excluded = nowExcluded;
         dead = nowDead;
-        // An external shuffle service goes on serving the output of an executor that was removed.
-        boolean outputOutlives = spark.conf().getBoolean("spark.shuffle.service.enabled", false);
-        withoutOutput = outputOutlives
+        withoutOutput = hasShuffleService
                 ? nowDead
                 : Stream.concat(nowDead.stream(), coordinator.removed().stream())
                         .collect(toSet());

@@ -16,8 +16,9 @@ final class Seeds {
     /** Returns the result of each case. A failure says how to replay it. */
     static <T> List<T> check(int cases, Function<Random, T> property) {
         Long only = Long.getLong("seed");
+        long first = Long.getLong("firstSeed", 0);
         return (only == null
-                        ? LongStream.range(0, Integer.getInteger("cases", cases / ONE_CASE_IN))
+                        ? LongStream.range(first, first + Integer.getInteger("cases", cases / ONE_CASE_IN))
                         : LongStream.of(only))
                 .parallel()
                 .mapToObj(seed -> check(seed, property))
