@@ -5,7 +5,113 @@ explains the checks, and [the audits of 0.1](audits-0.1.md) have the earlier run
 
 ## The final audit
 
-The code has changed since the runs below, and has not yet been audited again.
+An auditor who wrote none of the engine or the harness ran it on 16 virtual machines of 8 cores, each run within one machine. The harness's
+limits are those of 0.1. The auditor read each job's load in bytes from the histories as well, since `EVEN_LOAD` checks only rows.
+
+| commit | joins (faulted) | statements (faulted) | highest load ratio: rows, bytes | slowest join that had to survive | violations |
+| --- | --- | --- | --- | --- | --- |
+| `04daadf` | 195 (140) | 28 (18) | 1.45, 1.48 | 78 s, against 20 s when calm | none; but see [the statement that Spark fails by chance](#a-statement-that-spark-fails-by-chance) |
+| `8936dc4` | 372 (280) | 68 (46) | 1.56, 1.70 | 179 s, against 17 s | `BOUNDED_DELAY` in two episodes with a hung disk; `NO_WORSE` twice, on that statement |
+
+`04daadf` mends the hung disk and tightens the load cap. After it, `5756846` changed how the plugin reads one setting, and was not audited.
+
+### A hung disk
+
+One worker's disk hung early in the join stage, and the job took 156 s (seed 49001, in a rehearsal at `d805eba`), 129 s (the same seed at `8936dc4`) and
+175 s (seed 50004). The limits were 105, 92 and 86 s. The job behind it was late too. Every answer was exact.
+
+After about 25 s the node killed its daemons, and Spark removed the executor. But its port stayed open and silent, presumably because a thread of the killed process
+was stuck on the disk. The failure detector forgot executors that Spark had removed, so it never told readers to give up on this one. Each
+fetch waited 30 s twice, and then again through a proxy.
+
+`18906aa` tells them. With the same seeds and harness, the two jobs then took 39 and 43 s, and 17 more hung disks broke no limit. A hung disk is
+still the costliest fault: writers wait 15 to 20 s for its data node, at times twice, and the job behind that of seed 50004 took 75 s of about 84 allowed.
+
+### A statement that Spark fails by chance
+
+Seeds 103 and 50103 each had an `INSERT OVERWRITE` over a side with a sum of doubles, and lost machines halfway through it. With the jar it failed ("A shuffle
+map stage with indeterminate output was failed and retried"), and the control finished. That breaks `NO_WORSE` as it is written. But such a join falls back to Spark,
+and the two plans of seed 103 differ only in the lines that say so.
+
+To tell chance from harm, we ran 25 such pairs at `04daadf`. **With the jar 9 failed, and without it 9,** all with that error. The check flagged the 5 in which only the jar's run failed.
+
+    harness/run faults sql --out DIR --seed N --episodes 5 --scenarios LOST_EXECUTORS,SHRINKING --sides SUMMED --sinks INSERT_OVERWRITE
+
+N was 62803, 63001, 63178, 63573 and 64003, picked beforehand so that every episode kills halfway. These 25 are not counted above. The check is unchanged: one
+control cannot excuse a failure that comes by chance, so it will flag this statement again.
+
+### On separate machines
+
+At `8936dc4` only, one run each: a coordinator and 8 workers of 4 cores, started with `evenjoin node`. The join is `nightly` at scale 10, full, with 7,179,941,798
+result rows. `verify --on-workers` found all six results exact. The machines' processors may differ by a factor of two, and their network uses their cores.
+
+| what | seconds | load ratio, in rows and in bytes |
+| --- | --- | --- |
+| calm | 52 | 1.01 |
+| 10 s into the join stage, one worker is cut off and loses power, and another is frozen; neither returns | 69 | 1.02 |
+| all nine lose power about 2 s after that commit; the result is verified after they restart | 17, until all serve | |
+| a calm `batch` of four such joins, three at a time | 136 | 1.01 each; one has 1.02 in bytes |
+
+At `d805eba`, before `c4a4401` mended the livelock of declined tasks, that batch took 143 s, with ratios of 1.04, 1.40, 1.11 and 1.02.
+
+**A local disk.** Each of the 8 workers also ran an embedded join of about 27 million rows onto its own disk, and then lost power. All 8 results verified. A plain copy of each, made
+just after the commit and not forced to disk, was lost in all 8.
+
+### Every run
+
+Each row is `harness/run faults COMMAND --seed N --episodes E` with its options. Seeds 1, 103 and 3103 had failed or come close before. Seeds 51119, 52072 and 53206 were picked
+beforehand for having many batches. A load ratio is the higher of rows and bytes.
+
+**At `04daadf`.** 16 joins of batches ran during a fault, 8 of them with slow workers; the highest ratio in a batch was 1.36. One statement fell back to Spark, as documented.
+
+| command | seed | episodes | options | jobs (faulted) | highest load ratio | slowest that had to survive, s | flagged |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `run` | 1 | 4 | `--workers 3 --scenarios MINORITY,DRIVER,BLACKOUT` | 9 (4) | 1.14 | 54 | |
+| `run` | 3103 | 6 | `--scenarios FULL_DISK,COORDINATOR,STAGGERED,CALM` | 13 (9) | 1.08 | 38 | |
+| `run` | 49001 | 5 | `--scenarios MINORITY,SLOW_WORKERS,BLACKOUT,HUNG_DISK,DRIVER` | 12 (6) | 1.08 | 53 | |
+| `run` | 50004 | 6 | `--workers 3` | 12 (10) | 1.48 | 75 | |
+| `run` | 51119 | 6 | `--scenarios SLOW_WORKERS,STRAGGLER,MINORITY` | 15 (13) | 1.36 | 73 | |
+| `run` | 60001 | 8 | `--scenarios HUNG_DISK` | 18 (13) | 1.45 | 66 | |
+| `run` | 60002 | 8 | `--workers 3 --scenarios HUNG_DISK` | 19 (14) | 1.17 | 76 | |
+| `run` | 60003 | 7 | `--workers 3 --scenarios MINORITY,STAGGERED,HUNG_DISK` | 17 (13) | 1.13 | 78 | |
+| `run` | 60004 | 8 | `--coordinators 3 --scenarios COORDINATOR,MINORITY` | 20 (15) | 1.22 | 40 | |
+| `run` | 60005 | 9 | `--workers 3 --scenarios SLOW_WORKERS,STRAGGLER` | 24 (17) | 1.42 | 63 | |
+| `run` | 60006 | 8 | `--scenarios MINORITY,STAGGERED,SECOND_ROUND` | 20 (14) | 1.28 | 54 | |
+| `run` | 60007 | 7 | | 16 (12) | 1.24 | 53 | |
+| `sql` | 60101 | 6 | | 7 (4) | | | |
+| `sql` | 60102 | 5 | `--scenarios SQL_COMMAND` | 10 (5) | | | |
+| `sql` | 60103 | 5 | `--scenarios LOST_EXECUTORS,SHRINKING,ALL_EXECUTORS,DECOMMISSIONING --sinks WRITE` | 5 (5) | | | |
+| `sql` | 60104 | 6 | `--scenarios LOST_EXECUTORS,SHRINKING,DYNAMIC_ALLOCATION --sides DISTINCT,GROUPED,REPARTITIONED` | 6 (4) | | | |
+
+Not repeated at this commit: the separate machines, seed 103, ten workers, a lost majority, restored disks, hidden input, and overwrites that race or replace partitions.
+
+**At `8936dc4`.** 42 joins of batches ran during a fault, 16 of them with slow workers; the highest ratio in a batch was 1.40. Twelve statements fell back to Spark, as documented.
+Seed 103's report, which had fallen back needlessly, is now ours. Every scenario, side and sink was drawn.
+
+| command | seed | episodes | options | jobs (faulted) | highest load ratio | slowest that had to survive, s | flagged |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `run` | 1 | 4 | `--workers 3 --scenarios MINORITY,DRIVER,BLACKOUT` | 9 (4) | 1.15 | 48 | |
+| `run` | 3103 | 6 | `--scenarios FULL_DISK,COORDINATOR,STAGGERED,CALM` | 13 (9) | 1.40 | 34 | |
+| `run` | 49001 | 5 | `--scenarios MINORITY,SLOW_WORKERS,BLACKOUT,HUNG_DISK,DRIVER` | 12 (6) | 1.11 | 129 | `BOUNDED_DELAY` |
+| `run` | 50001 | 16 | | 35 (27) | 1.38 | 48 | |
+| `run` | 50002 | 6 | | 13 (10) | 1.17 | 30 | |
+| `run` | 50003 | 17 | `--workers 3` | 44 (29) | 1.17 | 62 | |
+| `run` | 50004 | 11 | `--workers 3` | 25 (17) | 1.43 | 179 | `BOUNDED_DELAY` |
+| `run` | 50005 | 18 | `--coordinators 3` | 43 (32) | 1.52 | 39 | |
+| `run` | 50006 | 10 | `--workers 10 --scenarios BROKEN_LINKS,STRAGGLER,SECOND_ROUND,HIDDEN_INPUT` | 21 (17) | 1.70 | 77 | |
+| `run` | 50007 | 10 | `--scenarios OVERWRITE_RACE --clients 3` | 34 (27) | 1.06 | 25 | |
+| `run` | 50008 | 7 | `--scenarios SECOND_ROUND,HIDDEN_INPUT,BLACKOUT,MAJORITY,EMPTY_DISK,RESTORED_DISK` | 17 (13) | 1.25 | 50 | |
+| `run` | 51119 | 13 | `--scenarios SLOW_WORKERS,STRAGGLER,MINORITY` | 33 (30) | 1.48 | 89 | |
+| `run` | 52072 | 14 | `--workers 3 --scenarios SLOW_WORKERS,FULL_DISK,STAGGERED,STRAGGLER` | 38 (31) | 1.52 | 76 | |
+| `run` | 53206 | 14 | `--scenarios FULL_DISK,HUNG_DISK,STAGGERED,STANDSTILL,DRIVER,BRIEF_MAJORITY` | 35 (28) | 1.16 | 47 | |
+| `sql` | 103 | 10 | | 11 (7) | | | `NO_WORSE` |
+| `sql` | 50101 | 13 | | 15 (9) | | | |
+| `sql` | 50102 | 14 | `--workers 5` | 16 (10) | | | |
+| `sql` | 50103 | 11 | `--scenarios LOST_EXECUTORS,SHRINKING,ALL_EXECUTORS,DECOMMISSIONING,EXCLUSION --sides NUMBERED,SUMMED,REPARTITIONED,RANKED --sinks WRITE,INSERT_OVERWRITE` | 11 (11) | | | `NO_WORSE` |
+| `sql` | 50104 | 12 | `--scenarios SQL_COMMAND,LOST_EXECUTORS,SHRINKING,DYNAMIC_ALLOCATION --sinks AGGREGATE,SLOW_EXPRESSION` | 15 (9) | | | |
+
+No time is promised with only the jar. On these small tables, which it takes only because `minJoinBytes` is 0, a statement took a median of 1.3 and 1.4 times as long as its control
+at the two commits, and at most 2.1 times.
 
 ## Statements
 
