@@ -92,13 +92,24 @@ had no part in the mending, reach 1.82.
 `uniform`, `nightly`, `attribution` and `lopsided` at scale 0.15, planned for eight cores, have the same stages as in 0.1.
 
 A later search, on eight one-core workers only, made 10,752 joins from the seeds 1,000,000 to 1,000,671. Its median climb ends at 1.31, and
-**one climb breaks the bound, at 2.28**. That is not mended, and this command fails:
-
-    mvn test -pl core -Dtest='WorstLoadTest#hill*' -Dseed=1000004 -Dsteps=15
+**one climb broke the bound, at 2.28** (seed 1000004).
 
 The join has a band, eight hot keys with a burst, and a worker 1,000 times as fast as the others. A band's tile has its output estimated from
-samples; here tiles emit from 0.4 to 1.9 times the estimate, and stay within their budgets. `LoadCap` takes the estimates as certain, and
-does not correct them as tasks finish. So the fast worker fills its cap of 1.6, largely with tiles that were underestimated.
+samples; here tiles emit from 0.4 to 1.9 times the estimate, and stay within their budgets. `LoadCap` took the estimates as certain,
+so the fast worker filled its cap of 1.6 with tiles that were underestimated. The output of a task that is taken over now counts twice, and that
+climb ends at 1.59.
+
+**Two climbs still break the bound, in bytes.** They are the only ones above 1.9 among 1,000 more, on 3 to 32 workers (16,000 joins, median 1.30):
+
+    mvn test -pl core -Dtest='WorstLoadTest#hill*' -DfirstSeed=1000000 -Dcases=1000 -Dsteps=15
+
+| seed | rows, bytes | the join | with a cap of 1.4 for urgent tasks |
+| --- | --- | --- | --- |
+| 1000468 | 1.33, **2.21** | a condition and wide rows, on three workers of which one hardly moves | under 1.9 |
+| 1000725 | 1.20, **2.56** | a window, on 32 equal workers; two keys have 2,671 left rows, of which 2% are 6.8 KB wide, and one right row | 2.57 |
+
+So the first is a matter of the cap, which we have not lowered because its cost under slow workers is not measured. The second is not. The profile
+misses every key in both. We have not found the second one's cause, and neither has run on real workers.
 
 ### On real workers
 
@@ -125,7 +136,7 @@ Every worker had over 190,000 rows of load. Keys that were aimed at one bucket w
 
 ## What is left
 
-- A much faster worker can end above 2 where the estimates under a band are wrong, as in [the search](#the-search).
+- Two joins with a condition and wide rows end above 2 in bytes, in [the search](#the-search).
 - A task cannot be smaller than a row, and the scan cannot see inside a plain page, which DuckDB makes up to 100 MB.
 - A side that Spark scans for us keeps Spark's partitions. Later stages give a worker that scanned much less to do, but cannot undo it.
 - The tasks of a partial aggregate have no budget, because a lost one runs again on its own. Its heavy buckets are hashed anew like any other.

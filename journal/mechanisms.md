@@ -53,7 +53,7 @@ and raises the load ratio from 1.15 to 1.31. Its median term, switched off alone
 
 Within class preloading, the two-row shuffle and the other optional steps gave 3.65 against 4.21 (3.83-4.87), which is not beyond doubt.
 
-## The fixes since 0.1 cost no speed that shows
+## Speed against 0.1
 
 Four runs of each, alternately. Row counts were equal, and DuckDB verified the new results of `uniform` and `attribution`.
 
@@ -65,3 +65,15 @@ Four runs of each, alternately. Row counts were equal, and DuckDB verified the n
 | `nightly` 2 in Spark SQL, both sides `SELECT DISTINCT *` | 34.6 (28.6-42.1) | 36.5 (32.0-38.4) |
 
 The last row includes [the new sort](repeatable-sides.md). The machine grew faster from run to run, so a loss of 5% could hide in these ranges.
+
+A later comparison, of `8936dc4`, was steadier, and suggests that there is such a loss. It too has four runs of each, alternately, on a new seed; DuckDB
+verified one result of each build and workload. The command is `./evenjoin join data/left data/right --on device_id --how full --out out`.
+
+| | 0.1, `d87c592` | `8936dc4` |
+| --- | --- | --- |
+| `nightly` 5 | 9.96 (9.45-11.64) | 10.82 (10.59-11.00) |
+| `uniform` 5 | 9.34 (9.12-10.23) | 10.05 (9.97-10.33) |
+| CPU seconds of both | 409 (391-452) | 425 (422-437) |
+
+The medians are 8 to 9% higher, though inside 0.1's ranges; the newer build was slower in three pairs of four. We have not profiled it. The seeded
+hash, the counting of bytes, and the two deletions above are the first things to look at.
