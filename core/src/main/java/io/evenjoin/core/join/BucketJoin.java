@@ -12,8 +12,8 @@ import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.task.TilePlan;
-import io.evenjoin.core.task.TilePlan.Budget;
+import io.evenjoin.core.task.WorkUnit;
+import io.evenjoin.core.task.WorkUnit.Budget;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -32,14 +32,14 @@ final class BucketJoin {
 
     private final JoinSpec spec;
     private final PairFilter filter;
-    private final TilePlan.Bucket bucket;
+    private final WorkUnit.Bucket bucket;
     private final TaskResources resources;
     private final TileEmitter emitter;
     private final GracePartitioner partitioner;
     private final List<KeyCount> deferred = new ArrayList<>();
     private Remainder remainder = Remainder.NONE;
 
-    BucketJoin(JoinSpec spec, PairFilter filter, TilePlan.Bucket bucket, TaskResources resources, TileEmitter emitter) {
+    BucketJoin(JoinSpec spec, PairFilter filter, WorkUnit.Bucket bucket, TaskResources resources, TileEmitter emitter) {
         this.spec = spec;
         this.filter = filter;
         this.bucket = bucket;

@@ -8,7 +8,7 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.task.TilePlan.Budget;
+import io.evenjoin.core.task.WorkUnit.Budget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -14,7 +14,7 @@ import io.evenjoin.core.result.PackedTile;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -26,7 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Emits the pairs of one tile and the padding that it owns, and counts them for its {@link TileOutcome}. */
 final class TileEmitter {
     private final JoinSpec spec;
-    private final TilePlan tile;
+    private final WorkUnit tile;
     private final Both<RowCounter> counters = Both.of(side -> new RowCounter());
     private final Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
     private List<KeyCount> deferred = List.of();
@@ -43,7 +43,7 @@ final class TileEmitter {
         long deferred;
     }
 
-    TileEmitter(JoinSpec spec, TilePlan tile) {
+    TileEmitter(JoinSpec spec, WorkUnit tile) {
         this.spec = spec;
         this.tile = tile;
     }

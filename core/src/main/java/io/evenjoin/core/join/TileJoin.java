@@ -7,13 +7,13 @@ import io.evenjoin.core.join.TileOutcome.Remainder;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Runs one {@link TilePlan} on a worker. All kinds but the last use {@link BufferJoin}, and {@link TileEmitter} emits
+ * Runs one {@link WorkUnit} on a worker. All kinds but the last use {@link BufferJoin}, and {@link TileEmitter} emits
  * the result.
  *
  * <pre>
@@ -28,11 +28,11 @@ import java.util.Optional;
 public final class TileJoin {
     private final JoinSpec spec;
     private final PairFilter filter;
-    private final TilePlan tile;
+    private final WorkUnit tile;
     private final TaskResources resources;
     private final TileEmitter emitter;
 
-    public TileJoin(JoinSpec spec, PairFilter filter, TilePlan tile, TaskResources resources) {
+    public TileJoin(JoinSpec spec, PairFilter filter, WorkUnit tile, TaskResources resources) {
         this.spec = spec;
         this.filter = filter;
         this.tile = tile;
@@ -42,7 +42,7 @@ public final class TileJoin {
 
     public OutputBatches join(Iterator<Frame> frames) {
         return emitter.measuring(
-                tile instanceof TilePlan.Bucket bucket
+                tile instanceof WorkUnit.Bucket bucket
                         ? new BucketJoin(spec, filter, bucket, resources, emitter).join(frames)
                         : join(SpillableBuffer.receive(spec, tile.fetch(), frames, resources)));
     }
@@ -54,21 +54,21 @@ public final class TileJoin {
 
     private OutputBatches join(Both<SpillableBuffer> buffers) {
         emitter.received(buffers);
-        if (tile instanceof TilePlan.Packed chunk) {
+        if (tile instanceof WorkUnit.Packed chunk) {
             return OutputBatches.ofEach(
                     List.of(Side.values()), side -> emitter.store(chunk.product(), side, buffers.on(side)));
         }
-        return tile instanceof TilePlan.Chunks chunks ? join(chunks, buffers) : pad((TilePlan.Padding) tile, buffers);
+        return tile instanceof WorkUnit.Chunks chunks ? join(chunks, buffers) : pad((WorkUnit.Padding) tile, buffers);
     }
 
-    private OutputBatches join(TilePlan.Chunks chunks, Both<SpillableBuffer> buffers) {
+    private OutputBatches join(WorkUnit.Chunks chunks, Both<SpillableBuffer> buffers) {
         BufferJoin join = new BufferJoin(spec, filter, buffers, chunks.share(), resources);
         Optional<Volume> tooMuch = join.outputAbove(chunks.budget(), chunks.budget());
         tooMuch.ifPresent(output -> emitter.leaveUndone(List.of(), new Remainder(0, output)));
         return tooMuch.isPresent() ? OutputBatches.NONE : emitter.emit(join, buffers);
     }
 
-    private OutputBatches pad(TilePlan.Padding padding, Both<SpillableBuffer> buffers) {
+    private OutputBatches pad(WorkUnit.Padding padding, Both<SpillableBuffer> buffers) {
         BufferJoin join = new BufferJoin(spec, filter, buffers, resources);
         join.matches(Side.LEFT).addAll(padding.matched());
         join.matches(Side.RIGHT).addAll(padding.matched());

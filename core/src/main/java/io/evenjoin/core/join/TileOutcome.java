@@ -6,7 +6,7 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.ShuffleBlock;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -57,13 +57,13 @@ public record TileOutcome(
      * Returns the plan that emits the same rows again, or nothing if the tile was left undone. What the tile deferred
      * depended on its memory and on a sample, so this plan has those decisions fixed, and no budget.
      */
-    public Optional<TilePlan> replayOf(TilePlan tile) {
-        if (tile instanceof TilePlan.Bucket) {
+    public Optional<WorkUnit> replayOf(WorkUnit tile) {
+        if (tile instanceof WorkUnit.Bucket) {
             List<Long> hashes = deferred.stream().map(KeyCount::hash).toList();
             return Optional.of(
-                    new TilePlan.Bucket(tile.fetch(), TilePlan.Budget.UNLIMITED, hashes, remainder.fromRank()));
+                    new WorkUnit.Bucket(tile.fetch(), WorkUnit.Budget.UNLIMITED, hashes, remainder.fromRank()));
         }
-        TilePlan unlimited = tile instanceof TilePlan.Chunks chunks ? chunks.withBudget(Volume.UNLIMITED) : tile;
+        WorkUnit unlimited = tile instanceof WorkUnit.Chunks chunks ? chunks.withBudget(Volume.UNLIMITED) : tile;
         return remainder.exists() ? Optional.empty() : Optional.of(unlimited);
     }
 

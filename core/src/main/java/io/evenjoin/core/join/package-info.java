@@ -3,7 +3,7 @@
  * {@link TileJoin}.
  *
  * <pre>
- *   TileJoin                runs one TilePlan
+ *   TileJoin                runs one WorkUnit
  *     BucketJoin            partitions a bucket (GracePartitioner, RadixPartitioner), and defers what is over its budget
  *     BufferJoin            joins two SpillableBuffers, slice by slice
  *       PairEnumerator      the kernel: the pairs of two batches (BandWindows under a band)

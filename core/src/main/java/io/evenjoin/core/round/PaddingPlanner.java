@@ -7,7 +7,7 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.core.tiling.Chunking;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Plans the tasks that pad unmatched rows which no single tile owns, above all those of a hot key that is split over
  * several tiles. Such a row may have its only match in any of them, so no tile may pad it. Each tile reports a bitmap
  * of its matched rows instead, and this class gives every shuffle block, with the union of its bitmaps, to exactly one
- * {@link TilePlan.Padding} task. That task emits the rows through {@code UnpairedRows}.
+ * {@link WorkUnit.Padding} task. That task emits the rows through {@code UnpairedRows}.
  *
  * <pre>
  *   rows of a left block    a b c d
@@ -85,7 +85,7 @@ final class PaddingPlanner {
                 .forEach(id -> ofChunk.put(id, matched.get(id)));
         long rows = chunk.stream().mapToLong(block -> unpairedRows(side, block)).sum();
         return Task.of(
-                new TilePlan.Padding(counts.fetch(side, chunk), ofChunk),
+                new WorkUnit.Padding(counts.fetch(side, chunk), ofChunk),
                 (double) rows,
                 List.of(counts.location(chunk.get(0))));
     }

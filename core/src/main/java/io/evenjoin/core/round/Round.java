@@ -13,7 +13,7 @@ import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.core.tiling.BroadcastPolicy;
 import io.evenjoin.core.tiling.BucketTasks;
 import io.evenjoin.core.tiling.TileBudgets;
@@ -56,7 +56,7 @@ final class Round {
     private final List<OverBudget> overBudget = new ArrayList<>();
 
     /** A tile that emitted nothing because its estimated output was over its budget. */
-    private record OverBudget(TilePlan.Chunks tile, Volume output) {}
+    private record OverBudget(WorkUnit.Chunks tile, Volume output) {}
 
     Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting) {
         this.planner = planner;
@@ -136,7 +136,7 @@ final class Round {
      * Returns the shares of a tile, and moves the tile's padding to the stage "pad": no share sees all of a row's
      * partners.
      */
-    private List<Task> padAfterShares(TilePlan.Chunks tile, List<Task> shares) {
+    private List<Task> padAfterShares(WorkUnit.Chunks tile, List<Task> shares) {
         for (Side side : Side.values()) {
             if (shares.size() > 1 && tile.owns(side)) {
                 paddingAfterTiles.add(side, counts.blocks(tile.fetch()).on(side));
@@ -171,7 +171,7 @@ final class Round {
         }
         List<Task> tasks = new ArrayList<>();
         for (Task task : tiling.tasks()) {
-            TilePlan.Chunks tile = (TilePlan.Chunks) task.tiles().get(0);
+            WorkUnit.Chunks tile = (WorkUnit.Chunks) task.units().get(0);
             tasks.addAll(padAfterShares(tile, budgets.plan(tile, task.cost())));
         }
         return tasks;
@@ -194,19 +194,19 @@ final class Round {
             for (int tile = 0; tile < result.outcomes().size(); tile++) {
                 accept(
                         result.worker(),
-                        tasks.get(task).tiles().get(tile),
+                        tasks.get(task).units().get(tile),
                         result.outcomes().get(tile));
             }
         }
     }
 
-    private void accept(String worker, TilePlan tile, TileOutcome outcome) {
+    private void accept(String worker, WorkUnit tile, TileOutcome outcome) {
         accounting.joined(worker, tile, outcome);
         paddingAfterTiles.addMatches(outcome.matched());
         jobSize.addEmitted(outcome);
         if (outcome.defersRows()) {
             deferredWork.addRemainder(tile.fetch(), outcome, worker);
-        } else if (tile instanceof TilePlan.Chunks chunks && outcome.remainder().exists()) {
+        } else if (tile instanceof WorkUnit.Chunks chunks && outcome.remainder().exists()) {
             overBudget.add(new OverBudget(chunks, outcome.remainder().output()));
         }
     }

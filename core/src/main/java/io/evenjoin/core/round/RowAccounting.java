@@ -11,7 +11,7 @@ import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -91,24 +91,24 @@ public final class RowAccounting {
         rowsDeferred[side.ordinal()] += rows;
     }
 
-    void joined(String worker, TilePlan tile, TileOutcome outcome) {
+    void joined(String worker, WorkUnit tile, TileOutcome outcome) {
         Both<TileOutcome.Rows> rows = outcome.rows();
         for (Side side : Side.values()) {
             decided(side, rows.on(side).unpaired() + rows.on(side).omitted());
             deferred(side, rows.on(side).deferred());
             unpairedRows += rows.on(side).unpaired();
         }
-        if (tile instanceof TilePlan.Chunks chunks && !outcome.remainder().exists()) {
+        if (tile instanceof WorkUnit.Chunks chunks && !outcome.remainder().exists()) {
             uncoveredPairs = uncoveredPairs.subtract(
                     BigInteger.valueOf(chunks.share().area(rows.map(TileOutcome.Rows::received))));
-        } else if (tile instanceof TilePlan.Bucket) {
+        } else if (tile instanceof WorkUnit.Bucket) {
             expectedBucketRows -= rows.left().received() + rows.right().received();
-        } else if (tile instanceof TilePlan.Packed) {
+        } else if (tile instanceof WorkUnit.Packed) {
             expectedPackedRows -= outcome.packed().stored();
         }
         packed = packed.plus(outcome.packed());
         pairs.merge(
-                tile instanceof TilePlan.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
+                tile instanceof WorkUnit.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
         spilledBytes += outcome.spilledBytes();
         sentBytes += rounds.get(rounds.size() - 1).bytesSent(tile.fetch(), worker);
         loads.addTile(worker, tile, outcome);

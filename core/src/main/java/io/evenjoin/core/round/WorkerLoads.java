@@ -6,7 +6,7 @@ import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.core.shuffle.ShuffleCounts;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,7 +39,7 @@ public final class WorkerLoads {
         routings.add(counts);
     }
 
-    void addTile(String worker, TilePlan tile, TileOutcome outcome) {
+    void addTile(String worker, WorkUnit tile, TileOutcome outcome) {
         add(
                 worker,
                 new Load(

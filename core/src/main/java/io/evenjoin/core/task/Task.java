@@ -10,29 +10,29 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One task of a join stage: tiles that a worker joins one after another, and their expected cost. */
-public record Task(List<TilePlan> tiles, TaskCost cost) {
+/** One task of a join stage: units that a worker joins one after another, and their expected cost. */
+public record Task(List<WorkUnit> units, TaskCost cost) {
     /** The most shuffle blocks in a merged task. A remote block takes about a millisecond, however few rows it has. */
     private static final int MAX_MERGED_BLOCKS = 1024;
 
-    public static Task of(TilePlan tile, double pairs, List<String> locations) {
-        return of(tile, RowStats.output(tile.fetch().expected(), pairs), locations);
+    public static Task of(WorkUnit unit, double pairs, List<String> locations) {
+        return of(unit, RowStats.output(unit.fetch().expected(), pairs), locations);
     }
 
-    public static Task of(TilePlan tile, Volume output, List<String> locations) {
-        Fetch fetch = tile.fetch();
+    public static Task of(WorkUnit unit, Volume output, List<String> locations) {
+        Fetch fetch = unit.fetch();
         return new Task(
-                List.of(tile),
+                List.of(unit),
                 new TaskCost(fetch.rows(), output.rows(), (double) fetch.bytes() + output.bytes(), locations));
     }
 
     /** Returns a task whose output is a guess, so that only its input is certain. */
-    public static Task ofGuessed(TilePlan tile, Volume output, List<String> locations) {
-        TaskCost guess = of(tile, output, locations).cost();
+    public static Task ofGuessed(WorkUnit unit, Volume output, List<String> locations) {
+        TaskCost guess = of(unit, output, locations).cost();
         return new Task(
-                List.of(tile),
+                List.of(unit),
                 new TaskCost(
-                        guess.rows(), guess.pairs(), guess.bytes(), tile.fetch().volume(), locations));
+                        guess.rows(), guess.pairs(), guess.bytes(), unit.fetch().volume(), locations));
     }
 
     /** Merges small tasks that prefer the same workers, because each task costs a launch and a file. */
@@ -75,12 +75,12 @@ public record Task(List<TilePlan> tiles, TaskCost cost) {
     }
 
     private int blocks() {
-        return tiles.stream().mapToInt(tile -> tile.fetch().blocks()).sum();
+        return units.stream().mapToInt(unit -> unit.fetch().blocks()).sum();
     }
 
     private Task plus(Task other) {
-        List<TilePlan> both = new ArrayList<>(tiles);
-        both.addAll(other.tiles);
+        List<WorkUnit> both = new ArrayList<>(units);
+        both.addAll(other.units);
         return new Task(both, cost.plus(other.cost));
     }
 }

@@ -15,7 +15,7 @@ import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -108,7 +108,7 @@ final class BandTiler {
         Both<Boolean> shared = Both.of(side -> !whole);
         List<Task> tasks = tiles.stream()
                 .map(tile -> Task.of(
-                        new TilePlan.Chunks(counts.fetch(tile.blocks()), path, shared), tile.pairs(), List.of()))
+                        new WorkUnit.Chunks(counts.fetch(tile.blocks()), path, shared), tile.pairs(), List.of()))
                 .toList();
         Both<Integer> chunks = Both.of(side -> (int)
                 tiles.stream().map(tile -> tile.blocks().on(side)).distinct().count());

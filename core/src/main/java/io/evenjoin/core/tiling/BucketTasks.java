@@ -8,8 +8,8 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
-import io.evenjoin.core.task.TilePlan;
-import io.evenjoin.core.task.TilePlan.Budget;
+import io.evenjoin.core.task.WorkUnit;
+import io.evenjoin.core.task.WorkUnit.Budget;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -60,7 +60,7 @@ public final class BucketTasks {
         Budget budget = budget();
         return all.stream()
                 .filter(fetch -> fetch.rows() > 0 && !isTooHeavy(fetch))
-                .map(fetch -> Task.ofGuessed(new TilePlan.Bucket(fetch, budget), fetch.volume(), List.of()))
+                .map(fetch -> Task.ofGuessed(new WorkUnit.Bucket(fetch, budget), fetch.volume(), List.of()))
                 .toList();
     }
 

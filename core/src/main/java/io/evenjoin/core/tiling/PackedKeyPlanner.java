@@ -9,7 +9,7 @@ import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,7 +34,7 @@ record PackedKeyPlanner(TaskLimits limits, ShuffleCounts counts) {
             for (List<ShuffleBlock> chunk : chunks.on(side).chunks()) {
                 Fetch fetch = counts.fetch(side, chunk);
                 tasks.add(Task.of(
-                        new TilePlan.Packed(fetch, product),
+                        new WorkUnit.Packed(fetch, product),
                         (double) fetch.rows(),
                         List.of(counts.location(chunk.get(0)))));
             }

@@ -8,8 +8,8 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.core.task.TaskLimits;
-import io.evenjoin.core.task.TilePlan.Chunks;
 import io.evenjoin.core.task.TileShare;
+import io.evenjoin.core.task.WorkUnit.Chunks;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -16,7 +16,7 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +94,7 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
                 List<String> location = stays.map(side ->
                                 List.of(counts.location(side.of(left, right).get(0))))
                         .orElseGet(() -> onlyLocation(left, right));
-                tiles.add(Task.of(new TilePlan.Chunks(fetch, path, shared), pairs, location));
+                tiles.add(Task.of(new WorkUnit.Chunks(fetch, path, shared), pairs, location));
             }
         }
         HotKey report = counts.describe(key, path, stays.isPresent(), chunks.map(Chunking::count));

@@ -23,7 +23,7 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -139,15 +139,15 @@ final class CountingCluster implements Stages {
         Finished[] finished = new Finished[tasks.size()];
         scheduler.run(tasks.stream().map(Task::cost).toList(), (index, worker) -> {
             Task task = tasks.get(index);
-            List<Fetch> fetches = task.tiles().stream().map(TilePlan::fetch).toList();
+            List<Fetch> fetches = task.units().stream().map(WorkUnit::fetch).toList();
             traffic.add(
                     worker,
                     fetches.stream().mapToInt(fetch -> fetch.spans().size()).sum(),
                     fetches.stream().flatMap(fetch -> locations(fetch).stream()).toList());
             finished[index] = new Finished(
                     worker,
-                    task.tiles().stream()
-                            .map(tile -> tile instanceof TilePlan.Bucket bucket ? outcome(bucket) : outcome(tile))
+                    task.units().stream()
+                            .map(tile -> tile instanceof WorkUnit.Bucket bucket ? outcome(bucket) : outcome(tile))
                             .toList());
             return task.cost().load();
         });
@@ -163,7 +163,7 @@ final class CountingCluster implements Stages {
     }
 
     /** A cold row has one partner. */
-    private TileOutcome outcome(TilePlan.Bucket bucket) {
+    private TileOutcome outcome(WorkUnit.Bucket bucket) {
         int partition = bucket.fetch().spans().get(0).partition();
         List<KeyCount> keys = keysByBucket.getOrDefault(partition, List.of());
         List<KeyCount> heavy = keys.stream()
@@ -187,7 +187,7 @@ final class CountingCluster implements Stages {
                 TileOutcome.Remainder.NONE);
     }
 
-    private TileOutcome outcome(TilePlan tile) {
+    private TileOutcome outcome(WorkUnit tile) {
         Both<Long> received = tile.fetch().expected().map(RowStats::rows);
         Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
         if (!tile.owns(LEFT) || !tile.owns(RIGHT)) {
@@ -206,7 +206,7 @@ final class CountingCluster implements Stages {
                 List.of(),
                 0,
                 new PackedRowCounts(
-                        tile instanceof TilePlan.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO),
+                        tile instanceof WorkUnit.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO),
                 0,
                 TileOutcome.Remainder.NONE);
     }

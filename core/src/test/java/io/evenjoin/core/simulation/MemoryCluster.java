@@ -26,7 +26,7 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,7 +152,7 @@ final class MemoryCluster implements Stages {
         Finished[] finished = new Finished[tasks.size()];
         scheduler.run(tasks.stream().map(Task::cost).toList(), (task, worker) -> {
             List<TileOutcome> outcomes =
-                    tasks.get(task).tiles().stream().map(this::joinAndReplay).toList();
+                    tasks.get(task).units().stream().map(this::joinAndReplay).toList();
             finished[task] = new Finished(worker, outcomes);
             long emitted = outcomes.stream().mapToLong(TileOutcome::rowsEmitted).sum();
             return (double) tasks.get(task).cost().rows() + PAIR_TIME * (double) emitted;
@@ -161,7 +161,7 @@ final class MemoryCluster implements Stages {
     }
 
     /** Half the tiles emit their rows only when they are replayed, with other memory, as when Spark's operators read them. */
-    private TileOutcome joinAndReplay(TilePlan tile) {
+    private TileOutcome joinAndReplay(WorkUnit tile) {
         if (!replays || random.nextBoolean()) {
             return join(tile, result);
         }
@@ -170,7 +170,7 @@ final class MemoryCluster implements Stages {
         return outcome;
     }
 
-    private TileOutcome join(TilePlan tile, Consumer<OutputBatch> sink) {
+    private TileOutcome join(WorkUnit tile, Consumer<OutputBatch> sink) {
         try (TaskResources resources = resources()) {
             TileJoin join = new TileJoin(spec, job.condition()::retain, tile, resources);
             OutputBatches outputs = join.join(read(tile.fetch()));
@@ -180,15 +180,15 @@ final class MemoryCluster implements Stages {
             }
             cover(
                     CodePath.SPLIT,
-                    tile instanceof TilePlan.Bucket
+                    tile instanceof WorkUnit.Bucket
                             && tile.fetch().bytes() > job.tuning().taskMemoryBytes());
             cover(CodePath.DEFERRED_BY_BUCKET, !join.outcome().deferred().isEmpty());
             cover(
-                    tile instanceof TilePlan.Bucket ? CodePath.BUCKET_STOPPED : CodePath.TILE_OVER_BUDGET,
+                    tile instanceof WorkUnit.Bucket ? CodePath.BUCKET_STOPPED : CodePath.TILE_OVER_BUDGET,
                     join.outcome().remainder().exists());
             cover(
                     CodePath.SHARES,
-                    tile instanceof TilePlan.Chunks chunks && chunks.share().count() > 1);
+                    tile instanceof WorkUnit.Chunks chunks && chunks.share().count() > 1);
             return join.outcome();
         }
     }

@@ -7,7 +7,7 @@ import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.result.OutputBatches;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.JavaSerialized;
@@ -67,9 +67,9 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
     }
 
     @Override
-    public MappedRdd<Object, Attempt<Boolean>> attempts(RDD<TilePlan> tasks, TaskWork work) {
+    public MappedRdd<Object, Attempt<Boolean>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
         PartialAggregate shipped = aggregate;
-        RDD<Object> cached = new MappedRdd<TilePlan, Object>(
+        RDD<Object> cached = new MappedRdd<WorkUnit, Object>(
                         tasks, (tiles, context) -> aggregate(shipped, work, tiles, context))
                 .persist(StorageLevel.DISK_ONLY());
         stages.add(cached);
@@ -96,7 +96,7 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
     }
 
     private static Iterator<Object> aggregate(
-            PartialAggregate aggregate, TaskWork work, Iterator<TilePlan> tiles, TaskContext context) {
+            PartialAggregate aggregate, TaskWork work, Iterator<WorkUnit> tiles, TaskContext context) {
 
         List<TileOutcome> outcomes = new ArrayList<>();
         OutputBatches outputs = work.join(tiles, outcomes::add, context);

@@ -4,7 +4,7 @@ import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
@@ -17,13 +17,13 @@ import org.apache.spark.rdd.RDD;
 /** Gives the output of each task attempt to a sink of its own. */
 record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializable {
     @Override
-    public MappedRdd<TilePlan, Attempt<R>> attempts(RDD<TilePlan> tasks, TaskWork work) {
+    public MappedRdd<WorkUnit, Attempt<R>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
         return new MappedRdd<>(
                 tasks,
                 (tiles, context) -> List.of(attempt(work, tiles, context)).iterator());
     }
 
-    private Attempt<R> attempt(TaskWork work, Iterator<TilePlan> tiles, TaskContext context) {
+    private Attempt<R> attempt(TaskWork work, Iterator<WorkUnit> tiles, TaskContext context) {
         List<TileOutcome> outcomes = new ArrayList<>();
         String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
         OutputBatches outputs = work.join(tiles, outcomes::add, context);

@@ -11,7 +11,7 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.execution.TaskOutput.Attempt;
 import io.evenjoin.spark.execution.TaskWork.Rows;
 import io.evenjoin.spark.rows.Operands;
@@ -46,7 +46,7 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final Setup<R> setup;
     private final List<ShuffleDependency<Integer, Frame, Frame>> shuffles = new ArrayList<>();
     private final List<R> taskResults = new ArrayList<>();
-    private final List<List<TilePlan>> replay = new ArrayList<>();
+    private final List<List<WorkUnit>> replay = new ArrayList<>();
     private final BucketCache bucketCache;
     private long shuffledBytes;
 
@@ -107,7 +107,7 @@ final class SparkStages<R extends Serializable> implements Stages {
         MappedRdd<?, Attempt<R>> attempts = setup.taskOutput()
                 .attempts(
                         new ListRdd<>(
-                                spark, shuffles, tasks.stream().map(Task::tiles).toList()),
+                                spark, shuffles, tasks.stream().map(Task::units).toList()),
                         work());
         List<Attempt<R>> winners =
                 runner.collect(stage, attempts, tasks.stream().map(Task::cost).toList());
@@ -115,7 +115,7 @@ final class SparkStages<R extends Serializable> implements Stages {
             taskResults.add(winners.get(task).result());
             shuffledBytes += winners.get(task).fetchedBytes();
             replay.add(replayOf(
-                    tasks.get(task).tiles(), winners.get(task).finished().outcomes()));
+                    tasks.get(task).units(), winners.get(task).finished().outcomes()));
         }
         return winners.stream().map(Attempt::finished).toList();
     }
@@ -133,7 +133,7 @@ final class SparkStages<R extends Serializable> implements Stages {
     }
 
     /** The tiles of every round and stage as one RDD. Joining them again gives the same rows. */
-    RDD<TilePlan> replay() {
+    RDD<WorkUnit> replay() {
         return new ListRdd<>(spark, shuffles, replay);
     }
 
@@ -184,12 +184,12 @@ final class SparkStages<R extends Serializable> implements Stages {
                 Collections.frequency(paths, KeyPath.HOT_IN_BOTH),
                 Collections.frequency(paths, KeyPath.HOT_IN_ONE),
                 tasks.stream()
-                        .flatMap(task -> task.tiles().stream())
-                        .filter(tile -> tile instanceof TilePlan.Chunks || tile instanceof TilePlan.Packed)
+                        .flatMap(task -> task.units().stream())
+                        .filter(tile -> tile instanceof WorkUnit.Chunks || tile instanceof WorkUnit.Packed)
                         .count());
     }
 
-    private static List<TilePlan> replayOf(List<TilePlan> tiles, List<TileOutcome> outcomes) {
+    private static List<WorkUnit> replayOf(List<WorkUnit> tiles, List<TileOutcome> outcomes) {
         return IntStream.range(0, tiles.size())
                 .boxed()
                 .flatMap(tile -> outcomes.get(tile).replayOf(tiles.get(tile)).stream())

@@ -2,7 +2,7 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.round.Stages.Finished;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
@@ -13,7 +13,7 @@ import org.apache.spark.rdd.RDD;
 /** Where the output of a stage's tiles goes. */
 interface TaskOutput<R> {
     /** An RDD that joins the tiles of each task, and has one {@link Attempt} in each partition. */
-    MappedRdd<?, Attempt<R>> attempts(RDD<TilePlan> tasks, TaskWork work);
+    MappedRdd<?, Attempt<R>> attempts(RDD<WorkUnit> tasks, TaskWork work);
 
     /** What a successful task attempt reports to the driver. */
     record Attempt<R>(Finished finished, R result, long fetchedBytes) implements Serializable {

@@ -15,7 +15,7 @@ import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.ExecutorDisk;
@@ -86,7 +86,7 @@ record TaskWork(
     }
 
     /** Joins the tiles one after another, as their output is read. */
-    OutputBatches join(Iterator<TilePlan> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
+    OutputBatches join(Iterator<WorkUnit> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
         PairFilter condition = operands.filter();
 
         long kept = keepMinimum(context);
@@ -101,7 +101,7 @@ record TaskWork(
             // If the tile got all the memory that it wanted, its frames fit until it ends, and can then be cached.
             List<Frame> held = new ArrayList<>();
             if (bucketCache.enabled()
-                    && tile instanceof TilePlan.Bucket
+                    && tile instanceof WorkUnit.Bucket
                     && tile.fetch().round() == 1
                     && kept + memory.getUsed() >= wantedBytes) {
                 frames.forEachRemaining(held::add);
@@ -119,9 +119,9 @@ record TaskWork(
     }
 
     /** Counts pairs for the progress report as the plan did: the candidates, or the output if that was known and has no budget. */
-    private PairFilter counting(PairFilter condition, TilePlan tile) {
+    private PairFilter counting(PairFilter condition, WorkUnit tile) {
         boolean byOutput =
-                tile instanceof TilePlan.Chunks chunks && chunks.budget().equals(Volume.UNLIMITED);
+                tile instanceof WorkUnit.Chunks chunks && chunks.budget().equals(Volume.UNLIMITED);
         return candidates -> {
             int passed = condition.retain(candidates);
             pairsTried.add(byOutput ? passed : candidates.count());

@@ -27,7 +27,7 @@ import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.Task;
-import io.evenjoin.core.task.TilePlan;
+import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultWriter;
 import io.evenjoin.storage.scan.InputFile;
@@ -128,7 +128,7 @@ public final class WarmUp implements Stages {
             List<Finished> finished = tasks.stream()
                     .map(task -> new Finished(
                             WORKER,
-                            task.tiles().stream()
+                            task.units().stream()
                                     .map(tile -> join(tile, writer))
                                     .toList()))
                     .toList();
@@ -152,7 +152,7 @@ public final class WarmUp implements Stages {
         return sampler.profile();
     }
 
-    private TileOutcome join(TilePlan tile, ResultWriter writer) {
+    private TileOutcome join(WorkUnit tile, ResultWriter writer) {
         Iterator<Frame> frames = tile.fetch().spans().stream()
                 .flatMap(span -> shuffle.stream()
                         .filter(frame -> frame.header().partition() == span.partition()

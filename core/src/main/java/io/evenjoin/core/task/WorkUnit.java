@@ -13,10 +13,10 @@ import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * A unit of work: some shuffle blocks, and what to do with their rows. Besides the tile of a hot key, which gives it
- * its name, it may be a bucket, rows to pad, or a chunk to store. {@code TileJoin} runs each of them.
+ * A unit of work: some shuffle blocks, and what to do with their rows. It is a bucket, a tile of a hot key,
+ * rows to pad, or a chunk to store. {@code TileJoin} runs each of them.
  */
-public sealed interface TilePlan extends Serializable {
+public sealed interface WorkUnit extends Serializable {
     Fetch fetch();
 
     /**
@@ -28,7 +28,7 @@ public sealed interface TilePlan extends Serializable {
      * @param deferred the hashes of keys to defer whatever their size
      * @param joinedBelow the {@link KeyOrder rank} from which all keys are deferred
      */
-    record Bucket(Fetch fetch, Budget budget, List<Long> deferred, long joinedBelow) implements TilePlan {
+    record Bucket(Fetch fetch, Budget budget, List<Long> deferred, long joinedBelow) implements WorkUnit {
         public Bucket(Fetch fetch, Budget budget) {
             this(fetch, budget, List.of(), KeyOrder.END);
         }
@@ -53,7 +53,7 @@ public sealed interface TilePlan extends Serializable {
      * @param share the part of the tile's pairs to join, usually all
      * @param budget the most output; a tile that estimates more emits nothing and reports its estimate
      */
-    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, TileShare share, Volume budget) implements TilePlan {
+    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, TileShare share, Volume budget) implements WorkUnit {
         public Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared) {
             this(fetch, path, shared, TileShare.WHOLE, Volume.UNLIMITED);
         }
@@ -69,12 +69,12 @@ public sealed interface TilePlan extends Serializable {
      *
      * @param matched the rows of each shuffle block that found a match
      */
-    record Padding(Fetch fetch, Map<ShuffleBlock.Id, RoaringBitmap> matched) implements TilePlan {}
+    record Padding(Fetch fetch, Map<ShuffleBlock.Id, RoaringBitmap> matched) implements WorkUnit {}
 
     /** One chunk of a packed key, which is stored without being paired. All its rows have partners. */
-    record Packed(Fetch fetch, long product) implements TilePlan {}
+    record Packed(Fetch fetch, long product) implements WorkUnit {}
 
-    /** Whether this tile alone decides the padding of its rows on that side. */
+    /** Whether this unit alone decides the padding of its rows on that side. */
     default boolean owns(Side side) {
         return !(this instanceof Chunks chunks && chunks.shared().on(side));
     }
