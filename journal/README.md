@@ -40,7 +40,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Spilling](spilling.md): a shuffle partition that does not fit in memory is partitioned again as it arrives.
 - [JVM start-up](start-up.md): a class-data archive, class preloading, warm-up joins and the choice of collector.
 - [JIT compiler directives](compiler.md): the optimising compiler takes only the packages that matter.
-- [Which mechanisms earn their place](mechanisms.md): each was switched off and measured, and three were deleted.
+- [Which mechanisms earn their place](mechanisms.md): each was switched off and measured, one was deleted, and two more were deleted by mistake.
 
 ## The commit
 

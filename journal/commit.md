@@ -5,7 +5,7 @@ files by one rename. An overwrite takes two renames, and is rolled back after a 
 writers are fenced by renames, not by locks.
 
 **Since 0.1.** [Appends](appends-and-readers.md) use the same protocol, and [Iceberg tables](iceberg.md) have their own. The job
-also [checks its inputs' versions](input-versions.md) before it commits. Forcing files in the background [gained nothing](mechanisms.md), and is gone.
+also [checks its inputs' versions](input-versions.md) before it commits.
 
 ## The problem
 

@@ -1,7 +1,8 @@
 # Which mechanisms earn their place
 
-**Decision.** We switched each doubtful mechanism off, and measured. Three are deleted: the parallel deletion of shuffle files,
-forcing files in the background, and the rewriting of aggregates over joins that fall back to Spark. The rest stay.
+**Decision.** We switched each doubtful mechanism off, and measured. One is deleted: the rewriting of aggregates over joins that fall
+back to Spark. We also deleted the parallel deletion of shuffle files and forcing files in the background, and [had to bring both
+back](#two-deletions-were-wrong).
 
 ## The problem
 
@@ -30,20 +31,18 @@ had one new seed. All variants gave the same row counts, and the aggregates the 
 | `BucketCache` | bytes sent, over a hash shuffle's, 3 runs | 1.04 (1.04-1.09) | 2.01 (1.98-2.01) | kept |
 | `BucketPairs` | 150,000 keys of 2,000 x 2,000: rounds; tasks; bytes sent | 1; 1,738; 1.00 | 2; 5,290; 1.12 | kept |
 | a bucket in each product's task | the longest task of a reader, [measured before](tile-writer.md) | 1.7-2.2 | 3.3-4.3 | kept |
-| deleting shuffle files in parallel | `uniform` 5 | 9.8 (9.4-10.4) | 10.1 (9.6-10.6) | **deleted** |
-| forcing files in the background | `uniform` 5 | 9.8 (9.4-10.4) | 9.8 (9.3-10.1) | **deleted** |
+| deleting shuffle files in parallel | `uniform` 5 | 9.8 (9.4-10.4) | 10.1 (9.6-10.6) | kept, [see below](#two-deletions-were-wrong) |
+| forcing files in the background | `uniform` 5 | 9.8 (9.4-10.4) | 9.8 (9.3-10.1) | kept, likewise |
 | rewriting aggregates over Spark's joins | `uniform` 0.1, a warm statement, 3 runs | 8.0 (7.5-8.0) | 2.1 (2.1-2.7) | **deleted** |
 | | 20 M x 0.4 M rows, grouped by one side | 8.3 (7.5-8.8) | 3.4 (2.9-3.9) | |
 | | the same, grouped by both sides | 13.5 (13.3-15.1) | 5.3 (4.5-5.6) | |
 | | `three-percent` 0.1 | 6.9 (6.9-8.3) | 18.8 (17.2-21.4) | |
 
-The last commit that has all three deleted mechanisms is `7301705`.
+The last commit that has the deleted rewrite is `7301705`.
 
 **The rewrite was our worst guess.** We had extended it to small tables because those can make a giant product, and never timed it on
 tables that do not. There it made a query 2.4 to 3.8 times slower than Spark's own plan. The planner cannot see a giant key, and our jar must not
 slow a query down. So a small table with a giant key now needs the hint `EVENJOIN`, which the query that a refusal suggests has.
-
-**Forcing files.** A task now forces its file when it closes it. The result was 2.9 GB on a fast disk; a slow disk was not tried.
 
 **`BucketCache`** ran on six workers of one busy machine, so only bytes were compared: 300 keys of 300 x 300 among 1.2 million rows a side,
 with a sample made to miss them. The promise is at most 1.5.
@@ -75,5 +74,19 @@ verified one result of each build and workload. The command is `./evenjoin join 
 | `uniform` 5 | 9.34 (9.12-10.23) | 10.05 (9.97-10.33) |
 | CPU seconds of both | 409 (391-452) | 425 (422-437) |
 
-The medians are 8 to 9% higher, though inside 0.1's ranges; the newer build was slower in three pairs of four. We have not profiled it. The seeded
-hash, the counting of bytes, and the two deletions above are the first things to look at.
+The medians are 8 to 9% higher, though inside 0.1's ranges; the newer build was slower in three pairs of four. Both `8db5608` and `8936dc4`
+lack the two mechanisms of the next section.
+
+## Two deletions were wrong
+
+The table measured the parallel deletion and the forcing in the background at scale 5, where the result has 2.9 GB. It showed no gain, so
+`95e569d` and `4dd3fec` removed them. But both save time in proportion to the bytes, and that size hid it. At scale 15:
+
+| `uniform` 15 | seconds |
+| --- | --- |
+| 0.1, `d87c592`; five runs, alternately with the next | 22.9 |
+| `ca96c7b`, with neither mechanism, at the same CPU time; the ranges do not meet | 31.5 |
+| on another machine: `ca96c7b` | 20.8-21.6 |
+| the same with both brought back, which is as fast as 0.1 there | 16.2-18.1 |
+
+The two were brought back together, so we do not know how the gain divides between them. A mechanism must be measured at the size that it is meant for.

@@ -3,7 +3,7 @@
 **Decision.** The command line uses a class-data archive of its libraries, initialises Spark's and Hadoop's classes in parallel,
 and runs a few small warm-up joins while Spark starts. It uses the parallel collector, with the whole heap from the start.
 
-**Since 0.1.** [Each part was measured by itself](mechanisms.md), and the parallel deletion of shuffle files is gone.
+**Since 0.1.** [Each part was measured by itself](mechanisms.md).
 
 ## The problem
 
@@ -68,7 +68,7 @@ young generation. On `uniform` at scale 2.5, in single runs under differing mach
 On an idle machine, `uniform` at scale 15 took 31-32 s with such flags, against 36-37 s without.
 
 **The exit.** Spark deletes shuffle files one by one. Together with unmapping the heap, that took 2.5-4.5 s after `uniform` at
-scale 15. We delete them in parallel, starting when the last task ends. The gain has not been measured.
+scale 15. We delete them in parallel, starting when the last task ends. [The gain shows at that scale](mechanisms.md#two-deletions-were-wrong), and not at scale 5.
 
 ## What failed, or was set aside
 

@@ -35,6 +35,10 @@ public record DurableFolder(Store store) {
             @Override
             public void close() throws IOException {
                 out.close();
+                if (store instanceof LocalStore) {
+                    WriteBehindStream.awaitForced(
+                            java.nio.file.Path.of(store.root()).resolve(name));
+                }
                 store.force("");
             }
         };

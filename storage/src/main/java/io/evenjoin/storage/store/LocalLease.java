@@ -61,6 +61,11 @@ final class LocalLease implements Closeable {
         }
     }
 
+    /** Whether this process holds a lease. True in a driver, and false in an executor that is a separate process. */
+    static synchronized boolean anyHeld() {
+        return !HELD.isEmpty();
+    }
+
     @Override
     public void close() throws IOException {
         synchronized (LocalLease.class) {

@@ -101,7 +101,7 @@ final class LocalStore implements Store {
 
     @Override
     public OutputStream create(String file) throws IOException {
-        return ForcedFileStream.create(root.resolve(file));
+        return WriteBehindStream.create(root.resolve(file));
     }
 
     @Override
@@ -126,6 +126,7 @@ final class LocalStore implements Store {
         makeFolder(to);
         for (String name : names) {
             Path file = root.resolve(from).resolve(name);
+            WriteBehindStream.awaitForced(file);
             Files.move(file, root.resolve(to).resolve(name), ATOMIC_MOVE);
         }
     }
@@ -137,6 +138,7 @@ final class LocalStore implements Store {
             if (entry.folder()) {
                 listDurable(folder + "/" + entry.name()).forEach(inner -> files.add(inner.in(entry.name())));
             } else {
+                WriteBehindStream.awaitForced(root.resolve(folder).resolve(entry.name()));
                 files.add(entry);
             }
         }

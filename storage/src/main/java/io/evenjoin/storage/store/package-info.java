@@ -5,7 +5,7 @@
  *
  * <pre>
  *                 forces files to disk with          a job's lease is a
- *   LocalStore    ForcedFileStream                   LocalLease
+ *   LocalStore    WriteBehindStream                  LocalLease
  *   HdfsStore     ForcedBlockStream, ReplicaCheck    HdfsLease
  * </pre>
  */
