@@ -81,6 +81,30 @@ class LauncherIT {
         finish(demo.start()).failed(2, "MISSING_TOOL", "apt install maven");
     }
 
+    /** The JVM is a script that tells when it is asked for an archive, because making one takes half a minute. */
+    @Test
+    void checksTheClassArchiveAgainAfterACopyOrAChangeOfJarsOrJava() throws Exception {
+        String script = """
+                mkdir -p a/bin a/conf a/jars jdk/bin && touch a/jars/spark.jar a/conf/classes.txt.gz && cp "$0" a/bin
+                echo '[ "${!#}" != archive-classes ] || echo -n " checked" >&2' >jdk/bin/java
+                chmod +x jdk/bin/java
+                join() { echo -n " $1:" >&2; (cd $2 && JAVA_HOME=$PWD/../jdk bin/evenjoin join); }
+                join first a; join again a
+                mv a b; join moved b; join again b
+                cp -r b c; rm -r b; mv c b; join copied b
+                touch -t 202001010000 b/jars/spark.jar; join jar b
+                echo >>jdk/bin/java; join java b; join again b
+                """;
+
+        Run run = finish(new ProcessBuilder("bash", "-c", script, LAUNCHER.toString())
+                .directory(work.folder().toFile())
+                .start());
+
+        assertThat(run.err())
+                .isEqualTo(" first: checked again: moved: checked again: copied: checked jar: checked"
+                        + " java: checked again:");
+    }
+
     @Test
     void completesCommandsAndOptions() throws Exception {
         String script = "source <(" + LAUNCHER + " completion); COMP_WORDS=(evenjoin join --nul); COMP_CWORD=2;"
