@@ -144,7 +144,7 @@ public final class JoinRun implements AutoCloseable {
             check.run();
             return new JoinOutcome<>(stages.taskResults(), report(stages));
         } finally {
-            stages.removeShuffles();
+            stages.tables().close();
         }
     }
 
@@ -154,7 +154,7 @@ public final class JoinRun implements AutoCloseable {
      */
     public RDD<InternalRow> rows(List<Attribute> output, Consumer<JoinReport> reader) {
         SparkStages<Boolean> stages = runAndClose(new SinkOutput<>((attempt, memoryBytes) -> new Discard()), reader);
-        TaskWork work = stages.work();
+        TaskWork work = stages.tables().work();
         return new MappedRdd<>(
                 stages.replay(),
                 (tiles, context) -> new OutputRows(
@@ -220,17 +220,11 @@ public final class JoinRun implements AutoCloseable {
 
     private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> taskOutput) {
         InputScan scan = InputScan.of(spark, inputs, operands.layouts(), spec.tuning(), Coverage.ALL);
+        RoutedTables tables = new RoutedTables(spark, runner, spec, operands, scan, scan.costs(rowsByScanTask));
         return new SparkStages<>(
-                spark,
                 runner,
-                new SparkStages.Setup<>(
-                        spec,
-                        operands,
-                        scan,
-                        scan.costs(rowsByScanTask),
-                        taskOutput,
-                        pairsListener.andThen(timeline::expect),
-                        this::hotKeys));
+                tables,
+                new SparkStages.Setup<>(taskOutput, pairsListener.andThen(timeline::expect), this::hotKeys));
     }
 
     public Planner planner(Profile profile) {
@@ -255,7 +249,7 @@ public final class JoinRun implements AutoCloseable {
                 accounting.rounds(),
                 accounting.spilledBytes(),
                 stages.shuffledBytes(),
-                accounting.sentRatio(stages.bucketCache().refetchedBytes()),
+                accounting.sentRatio(stages.tables().refetchedBytes()),
                 spec.hash().seed());
         report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
         return report;

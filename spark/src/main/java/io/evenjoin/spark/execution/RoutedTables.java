@@ -1,0 +1,133 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.round.Stages.Source;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.rows.Operands;
+import io.evenjoin.spark.shim.ShuffleFiles;
+import io.evenjoin.spark.shuffle.BucketCache;
+import io.evenjoin.spark.shuffle.MapReports;
+import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.stage.ListRdd;
+import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.StageProgress;
+import io.evenjoin.spark.stage.StageRunner;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.RDD;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import scala.Product2;
+
+/**
+ * Both inputs of a join as they lie in Spark's shuffle: one shuffle for each round. It runs the map stages and owns what they
+ * leave on the executors, until it is closed. What is then done with the rows is the business of {@link SparkStages}.
+ */
+final class RoutedTables implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RoutedTables.class);
+
+    private final SparkContext spark;
+    private final StageRunner runner;
+    private final JoinSpec spec;
+    private final Operands operands;
+    private final InputScan scan;
+    private final List<TaskCost> scanCosts;
+    private final List<ShuffleDependency<Integer, Frame, Frame>> shuffles = new ArrayList<>();
+    private final BucketCache bucketCache;
+
+    RoutedTables(
+            SparkContext spark,
+            StageRunner runner,
+            JoinSpec spec,
+            Operands operands,
+            InputScan scan,
+            List<TaskCost> scanCosts) {
+        this.spark = spark;
+        this.runner = runner;
+        this.spec = spec;
+        this.operands = operands;
+        this.scan = scan;
+        this.scanCosts = scanCosts;
+        bucketCache = BucketCache.of(spark);
+    }
+
+    ShuffleCounts routeInput(Routes routes) {
+        return route(
+                routes,
+                new MappedRdd<>(
+                        scan.partitions(),
+                        (rows, context) -> List.of(List.of(rows.next())).iterator()),
+                scanCosts);
+    }
+
+    ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
+        TaskWork work = work();
+        RDD<Fetch> fetches =
+                tasks(sources.stream().map(source -> List.of(source.fetch())).toList());
+        ShuffleCounts counts = route(
+                routes,
+                new MappedRdd<>(
+                        fetches,
+                        (fetch, context) ->
+                                List.of(work.reread(fetch.next(), context)).iterator()),
+                sources.stream().map(Source::cost).toList());
+        bucketCache.removeAll();
+        return counts;
+    }
+
+    /** Returns an RDD with one partition for each list of work. Spark makes the shuffles' lost blocks again for it. */
+    <T> RDD<T> tasks(List<List<T>> work) {
+        return new ListRdd<>(spark, shuffles, work);
+    }
+
+    int rounds() {
+        return shuffles.size();
+    }
+
+    /** The bytes that later rounds fetched a second time. */
+    long refetchedBytes() {
+        return bucketCache.refetchedBytes();
+    }
+
+    TaskWork work() {
+        return new TaskWork(
+                spec,
+                operands,
+                new Shuffles(
+                        shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()),
+                bucketCache,
+                spark.longAccumulator(StageProgress.PAIRS_TRIED));
+    }
+
+    @Override
+    public void close() {
+        bucketCache.removeAll();
+        ShuffleFiles.remove(
+                spark, shuffles.stream().map(ShuffleDependency::shuffleId).toList());
+    }
+
+    private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> costs) {
+        LOG.info(
+                "Round {} routes cold keys to {} buckets, and {} hot keys to {} sub-partitions",
+                routes.round(),
+                routes.buckets(),
+                routes.hotRoutes().size(),
+                routes.partitions() - Routes.firstHotPartition(routes.buckets()));
+        ShuffleCounts counts = new ShuffleCounts(routes, costs.size());
+        MapReports reports = new MapReports(counts);
+        spark.register(reports);
+        TaskWork work = work();
+        MappedRdd<List<Rows>, Product2<Integer, Frame>> mappers =
+                new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
+        shuffles.add(runner.shuffle(
+                "route " + routes.round(), mappers, costs, placed -> Shuffles.of(placed, routes.partitions())));
+        return counts;
+    }
+}
