@@ -30,14 +30,19 @@ public record Workload(String name, String script) implements Serializable {
             "three-percent",
             "attribution",
             "composite",
+            "day-window",
+            "long-text",
             "lopsided",
             "mid-keys",
             "mid-products",
             "nested",
             "placeholder",
+            "small-groups",
             "time-sorted",
+            "uuids",
             "wide",
-            "zipf");
+            "zipf",
+            "zipf-both");
     private static final Pattern JOIN_OPTION =
             Pattern.compile("^-- (on|left-on|right-on|how|where|select): (.+)$", Pattern.MULTILINE);
     private static final Pattern SIZE = Pattern.compile("SET VARIABLE (clicks|impressions) = .+;");
