@@ -49,9 +49,9 @@ folder, and only then the catalog's journal. No test cuts the power under a tabl
 
 - **Files have field ids, and the table no name mapping.** A table has one mapping for all its snapshots, and an overwrite may
   give an old name to a new column.
-- **Column bounds come from the footers, which the client reads back.** That costs a read for each file, and proves that each is
-  whole. A column chunk with a NaN has no bounds, and Iceberg must not take the other chunks' bounds for the file's, so such a
-  column gets none.
+- **Column bounds travel in the tasks' results.** At first the client read every footer back, which costs a request for each file.
+  A column chunk with a NaN has no bounds, and Iceberg's footer reader takes that to mean that it holds only nulls. The other chunks' bounds
+  then applied to the whole file, and readers skipped matching rows. So a column with a NaN has no bounds in that file.
 - **The job's report is in the snapshot's summary,** compressed: 972 characters for one worker. Iceberg's own clean-up would take
   a file beside the metadata for an orphan.
 - **There is no second S3 client.** `hadoop-aws` wants the SDK's whole bundle. So a bare `s3://` folder cannot be an input, but a

@@ -8,13 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.iceberg.catalog.FooterReader;
 import io.evenjoin.spark.write.WriteRequest;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.parquet.ParquetUtil;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +76,37 @@ class ColumnsTest {
                 .hasSize(1);
         assertThat(records(IcebergGenerics.read(table).where(Expressions.equal("score", 21.0))))
                 .hasSize(1);
+    }
+
+    @Test
+    void theBoundsAreThoseThatIcebergTakesFromTheFooters() throws IOException {
+        commit(
+                "id % 2 = 0 AS flag",
+                "int(id) AS number",
+                "float(id + 1) AS single",
+                "cast(id - 50 AS decimal(5, 2)) AS small",
+                "cast(id - 50 AS decimal(15, 2)) AS medium",
+                "cast(id - 50 AS decimal(30, 2)) AS large",
+                "repeat(concat('é', id), 40) AS text",
+                "binary(repeat(string(id), 20)) AS bytes",
+                "timestamp_seconds(id) AS instant",
+                "array(id, 1) AS list",
+                "named_struct('p', id, 'q', named_struct('r', 's')) AS nested");
+        Table table = warehouse.result();
+
+        try (var tasks = table.newScan().includeColumnStats().planFiles()) {
+            assertThat(tasks).isNotEmpty().allSatisfy(task -> {
+                var footer =
+                        FooterReader.read(table.io().newInputFile(task.file().location()));
+                Metrics expected = ParquetUtil.footerMetrics(footer, Stream.empty(), MetricsConfig.forTable(table));
+                assertThat(task.file().lowerBounds()).isEqualTo(expected.lowerBounds());
+                assertThat(task.file().upperBounds()).isEqualTo(expected.upperBounds());
+                assertThat(task.file().nullValueCounts()).isEqualTo(expected.nullValueCounts());
+                assertThat(task.file().valueCounts()).isEqualTo(expected.valueCounts());
+                assertThat(task.file().columnSizes()).isEqualTo(expected.columnSizes());
+                assertThat(task.file().splitOffsets()).isEqualTo(ParquetUtil.getSplitOffsets(footer));
+            });
+        }
     }
 
     @Test

@@ -20,7 +20,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -87,8 +90,9 @@ final class TableCommit implements PendingCommit {
     /** Adds the table's field ids to the schema. Readers find a column by its id, which survives a rename. */
     @Override
     public ResultLayout adaptLayout(ResultLayout layout) {
-        return layout.annotated(schema -> ParquetSchemaUtil.applyNameMapping(
-                schema, MappingUtil.create(pending.table().schema())));
+        return layout.withStatistics()
+                .annotated(schema -> ParquetSchemaUtil.applyNameMapping(
+                        schema, MappingUtil.create(pending.table().schema())));
     }
 
     @Override
@@ -98,7 +102,7 @@ final class TableCommit implements PendingCommit {
         Manifest manifest = Manifest.of(jobId, job, winners, report);
         keepOnly(winners);
         steps.accept(CommitStep.STAGED);
-        var listed = new DataFileFactory(folder, pending.table()).describe(winners);
+        var listed = entries(winners);
         Map<String, String> summary = SnapshotManifest.summary(manifest);
         for (int attempt = 1; ; attempt++) {
             Optional<Table> found = reload();
@@ -125,6 +129,20 @@ final class TableCommit implements PendingCommit {
         if (!swapSent) {
             Uninterrupted.run(this::deleteFiles);
         }
+    }
+
+    private List<org.apache.iceberg.DataFile> entries(List<DataFile> files) {
+        Table table = pending.table();
+        FileMetrics metrics = new FileMetrics(table.schema(), MetricsConfig.forTable(table));
+        return files.stream()
+                .map(file -> DataFiles.builder(table.spec())
+                        .withPath(folder.location(file.name()))
+                        .withFormat(FileFormat.PARQUET)
+                        .withFileSizeInBytes(file.bytes())
+                        .withMetrics(metrics.of(file))
+                        .withSplitOffsets(file.statistics().rowGroupOffsets())
+                        .build())
+                .toList();
     }
 
     private void deleteFiles() {

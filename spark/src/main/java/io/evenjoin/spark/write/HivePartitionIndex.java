@@ -94,10 +94,17 @@ final class HivePartitionIndex implements FolderIndex {
 
     @Override
     public String path(int folder) {
-        return IntStream.range(0, spec.names().size())
-                .mapToObj(i -> ExternalCatalogUtils.getPartitionPathString(
-                        spec.names().get(i),
-                        Objects.toString(spec.texts().get(i).eval(byNumber.get(folder)), null)))
+        List<String> texts = values(folder);
+        return IntStream.range(0, texts.size())
+                .mapToObj(i ->
+                        ExternalCatalogUtils.getPartitionPathString(spec.names().get(i), texts.get(i)))
                 .collect(Collectors.joining("/"));
+    }
+
+    @Override
+    public List<String> values(int folder) {
+        return spec.texts().stream()
+                .map(text -> Objects.toString(text.eval(byNumber.get(folder)), null))
+                .toList();
     }
 }

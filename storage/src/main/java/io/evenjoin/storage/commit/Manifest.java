@@ -80,7 +80,7 @@ public record Manifest(
                 job.right(),
                 job.options(),
                 report.counts().result(),
-                files,
+                files.stream().map(DataFile::asListed).toList(),
                 report);
     }
 

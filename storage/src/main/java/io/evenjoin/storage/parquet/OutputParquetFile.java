@@ -19,14 +19,16 @@ final class OutputParquetFile {
 
     private final NewFile file;
     private final OutputStream out;
+    private final ResultLayout layout;
     private final FileMetaData footer;
     private long bytes;
     private long chunks;
 
-    OutputParquetFile(NewFile file, FileMetaData emptyFooter) throws IOException {
+    OutputParquetFile(NewFile file, ResultLayout layout) throws IOException {
         this.file = file;
         this.out = new BufferedOutputStream(file.stream(), BUFFER_BYTES);
-        this.footer = emptyFooter;
+        this.layout = layout;
+        this.footer = layout.newFooter();
         write(MAGIC);
     }
 
@@ -75,7 +77,7 @@ final class OutputParquetFile {
         write(MAGIC);
         out.flush();
         file.stream().close();
-        return new DataFile(file.name(), rows(), bytes);
+        return new DataFile(file.name(), rows(), bytes, List.of(), layout.statisticsOf(footer));
     }
 
     /** Closes the file without a footer, so that no reader takes it for Parquet. */

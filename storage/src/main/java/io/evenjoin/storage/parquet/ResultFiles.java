@@ -88,7 +88,7 @@ final class ResultFiles implements AutoCloseable {
             finishOpenFile();
         }
         if (open.isEmpty()) {
-            open = Optional.of(new OutputParquetFile(source.create(), layout.newFooter()));
+            open = Optional.of(new OutputParquetFile(source.create(), layout));
         }
         return open.get();
     }

@@ -26,9 +26,15 @@ public final class ResultLayout implements Serializable {
 
     private final List<ResultField> fields;
     private final int leaves;
+    private final boolean reportsStatistics;
 
     /** Takes one of {@code fields} for each top-level field of the schema. Those are all optional, for padding. */
     public ResultLayout(MessageType schema, Map<String, String> metadata, List<ResultField> fields) {
+        this(schema, metadata, fields, false);
+    }
+
+    private ResultLayout(
+            MessageType schema, Map<String, String> metadata, List<ResultField> fields, boolean reportsStatistics) {
         if (schema.getFieldCount() != fields.size()
                 || !schema.getFields().stream().allMatch(field -> field.isRepetition(Type.Repetition.OPTIONAL))) {
             throw new IllegalArgumentException("Expected " + fields.size() + " optional fields: " + schema);
@@ -38,15 +44,22 @@ public final class ResultLayout implements Serializable {
                 new ParquetMetadataConverter().toParquetMetadata(FORMAT_VERSION, new ParquetMetadata(file, List.of()));
         this.fields = List.copyOf(fields);
         this.leaves = schema.getPaths().size();
+        this.reportsStatistics = reportsStatistics;
     }
 
     /**
      * Returns this layout with an annotated schema. The function may add field ids, and must change no name or type.
      */
     public ResultLayout annotated(UnaryOperator<MessageType> annotate) {
-        Map<String, String> metadata = new HashMap<>();
-        emptyFooter.getKey_value_metadata().forEach(entry -> metadata.put(entry.getKey(), entry.getValue()));
-        return new ResultLayout(annotate.apply(schema()), metadata, fields);
+        return new ResultLayout(annotate.apply(schema()), metadata(), fields, reportsStatistics);
+    }
+
+    /**
+     * Returns this layout for an output that needs each file's {@link FileStatistics}. Others go without, because the
+     * driver holds about 150 bytes for each column of each file.
+     */
+    public ResultLayout withStatistics() {
+        return new ResultLayout(schema(), metadata(), fields, true);
     }
 
     /** The heap that one {@link ResultWriter} takes at most, apart from a few copies of the largest row. */
@@ -66,7 +79,19 @@ public final class ResultLayout implements Serializable {
         return emptyFooter.deepCopy();
     }
 
-    MessageType schema() {
+    FileStatistics statisticsOf(FileMetaData footer) {
+        return reportsStatistics ? FileStatistics.of(footer, schema()) : FileStatistics.NONE;
+    }
+
+    private Map<String, String> metadata() {
+        Map<String, String> metadata = new HashMap<>();
+        if (emptyFooter.isSetKey_value_metadata()) {
+            emptyFooter.getKey_value_metadata().forEach(entry -> metadata.put(entry.getKey(), entry.getValue()));
+        }
+        return metadata;
+    }
+
+    public MessageType schema() {
         try {
             return new ParquetMetadataConverter()
                     .fromParquetMetadata(emptyFooter)

@@ -69,7 +69,7 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     /** Writes one file with the schema and no rows. */
     public static DataFile writeEmpty(ResultLayout layout, FileSource files) {
         try {
-            return new OutputParquetFile(files.create(), layout.newFooter()).finish();
+            return new OutputParquetFile(files.create(), layout).finish();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

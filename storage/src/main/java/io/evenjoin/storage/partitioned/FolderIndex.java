@@ -2,6 +2,7 @@ package io.evenjoin.storage.partitioned;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.result.RowPairs;
+import java.util.List;
 
 /**
  * Numbers the distinct values of a result's partition columns from zero, in order of occurrence. For use in one task.
@@ -15,4 +16,7 @@ public interface FolderIndex {
      * do.
      */
     String path(int folder);
+
+    /** A folder's values as text, unescaped, with null for SQL's NULL. */
+    List<String> values(int folder);
 }

@@ -79,7 +79,8 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
                 writer.accept(output);
             });
             String path = folders.path(folder);
-            writer.finish().forEach(file -> files.add(file.in(path)));
+            List<String> values = folders.values(folder);
+            writer.finish().forEach(file -> files.add(file.in(path).withPartition(values)));
             open = Optional.empty();
             writer.close();
         }

@@ -77,16 +77,38 @@ record ReadBack(SampleResult sample, Path folder, List<DataFile> files) {
             assertThat(folder.resolve(file.name())).hasSize(file.bytes());
             try (ParquetFileReader reader = open(file)) {
                 assertThat(reader.getRecordCount()).isEqualTo(file.rows());
+                MessageType schema = reader.getFileMetaData().getSchema();
+                List<Group> all = new ArrayList<>();
                 for (BlockMetaData rowGroup : reader.getRowGroups()) {
-                    List<Group> records = records(reader.getFileMetaData().getSchema(), reader.readNextRowGroup());
+                    List<Group> records = records(schema, reader.readNextRowGroup());
+                    all.addAll(records);
                     records.forEach(row -> rows.merge(texts(row), 1L, Long::sum));
                     for (int field = 0; field < sample.fields.size(); field++) {
                         assertStatistics(rowGroup.getColumns().get(field).getStatistics(), records, field);
                     }
                 }
+                if (!file.statistics().equals(FileStatistics.NONE)) {
+                    assertThat(file.statistics().rowGroupOffsets())
+                            .isEqualTo(reader.getRowGroups().stream()
+                                    .map(BlockMetaData::getStartingPos)
+                                    .toList());
+                    for (int field = 0; field < sample.fields.size(); field++) {
+                        assertStatistics(reported(file, schema, field), all, field);
+                    }
+                }
             }
         }
         return rows;
+    }
+
+    /** The statistics that the writer reported for a whole file. */
+    private static Statistics<?> reported(DataFile file, MessageType schema, int field) {
+        FileStatistics.Column column = file.statistics().columns().get(field);
+        return Statistics.getBuilderForReading(schema.getColumns().get(field).getPrimitiveType())
+                .withNumNulls(column.nulls())
+                .withMin(column.min())
+                .withMax(column.max())
+                .build();
     }
 
     private static List<Group> records(MessageType schema, PageReadStore pages) {

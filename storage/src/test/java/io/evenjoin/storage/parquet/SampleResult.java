@@ -92,7 +92,7 @@ final class SampleResult {
     }
 
     List<DataFile> write(Path folder, WriterLimits limits) throws IOException {
-        try (ResultWriter writer = new ResultWriter(layout(), filesIn(folder), limits)) {
+        try (ResultWriter writer = new ResultWriter(layout().withStatistics(), filesIn(folder), limits)) {
             outputs.forEach(writer::accept);
             return writer.finish();
         }

@@ -1,0 +1,129 @@
+package io.evenjoin.iceberg.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.FileStatistics;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.MetricsModes;
+import org.apache.iceberg.MetricsModes.MetricsMode;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.BinaryUtil;
+import org.apache.iceberg.util.UnicodeUtil;
+
+/** Turns a file's statistics into Iceberg's metrics, keeping for each column what the table's metrics mode asks for. */
+public final class FileMetrics {
+    private final List<Leaf> leaves = new ArrayList<>();
+
+    /** A leaf column. One inside a list or a map is repeated, and Iceberg keeps only its size. */
+    private record Leaf(int id, Type type, MetricsMode mode, boolean repeated) {}
+
+    /** @param schema of the files, whose leaf columns are in its order */
+    public FileMetrics(Schema schema, MetricsConfig wanted) {
+        schema.columns().forEach(column -> addLeaves(column, false, schema, wanted));
+    }
+
+    public Metrics of(DataFile file) {
+        Metrics metrics = new Metrics(
+                file.rows(),
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashMap<>());
+        for (int i = 0; i < leaves.size(); i++) {
+            add(leaves.get(i), file.statistics().columns().get(i), metrics);
+        }
+        return metrics;
+    }
+
+    private void addLeaves(Types.NestedField field, boolean repeated, Schema schema, MetricsConfig wanted) {
+        Type type = field.type();
+        if (type.isNestedType()) {
+            type.asNestedType()
+                    .fields()
+                    .forEach(inner -> addLeaves(inner, repeated || !type.isStructType(), schema, wanted));
+        } else {
+            leaves.add(new Leaf(
+                    field.fieldId(), type, wanted.columnMode(schema.findColumnName(field.fieldId())), repeated));
+        }
+    }
+
+    private static void add(Leaf leaf, FileStatistics.Column column, Metrics metrics) {
+        if (leaf.mode() instanceof MetricsModes.None) {
+            return;
+        }
+        metrics.columnSizes().put(leaf.id(), column.bytes());
+        if (leaf.repeated()) {
+            return;
+        }
+        metrics.valueCounts().put(leaf.id(), column.values());
+        metrics.nullValueCounts().put(leaf.id(), column.nulls());
+        boolean floating = leaf.type() instanceof Types.FloatType || leaf.type() instanceof Types.DoubleType;
+        // A column with a NaN has no bounds, and its NaNs were not counted.
+        if (floating && (column.bounds().isPresent() || column.nulls() == column.values())) {
+            metrics.nanValueCounts().put(leaf.id(), 0L);
+        }
+        if (!(leaf.mode() instanceof MetricsModes.Counts)) {
+            column.bounds().ifPresent(bounds -> addBounds(leaf, bounds, metrics));
+        }
+    }
+
+    private static void addBounds(Leaf leaf, FileStatistics.Bounds bounds, Metrics metrics) {
+        int length = leaf.mode() instanceof MetricsModes.Truncate truncate ? truncate.length() : Integer.MAX_VALUE;
+        Object lower = ByteBuffer.wrap(bounds.min());
+        Object upper = ByteBuffer.wrap(bounds.max());
+        Type type = leaf.type();
+        if (type instanceof Types.DecimalType decimal) {
+            lower = decimal(bounds.min(), decimal);
+            upper = decimal(bounds.max(), decimal);
+        } else if (type instanceof Types.StringType) {
+            if (!isUtf8(bounds.min()) || !isUtf8(bounds.max())) {
+                return;
+            }
+            lower = UnicodeUtil.truncateStringMin(new String(bounds.min(), UTF_8), length);
+            upper = UnicodeUtil.truncateStringMax(new String(bounds.max(), UTF_8), length);
+        } else if (type instanceof Types.BinaryType) {
+            lower = BinaryUtil.truncateBinaryMin(ByteBuffer.wrap(bounds.min()), length);
+            upper = BinaryUtil.truncateBinaryMax(ByteBuffer.wrap(bounds.max()), length);
+        }
+        put(metrics.lowerBounds(), leaf, lower);
+        put(metrics.upperBounds(), leaf, upper);
+    }
+
+    /** A bound is null if no shorter value is greater. Parquet and Iceberg encode all other types alike. */
+    private static void put(Map<Integer, ByteBuffer> bounds, Leaf leaf, Object bound) {
+        if (bound != null) {
+            bounds.put(
+                    leaf.id(),
+                    bound instanceof ByteBuffer bytes ? bytes : Conversions.toByteBuffer(leaf.type(), bound));
+        }
+    }
+
+    /** Parquet stores up to 9 digits as an int, up to 18 as a long, and more as big-endian bytes. */
+    private static BigDecimal decimal(byte[] bytes, Types.DecimalType type) {
+        if (type.precision() > 18) {
+            return new BigDecimal(new BigInteger(bytes), type.scale());
+        }
+        ByteBuffer number = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        return BigDecimal.valueOf(type.precision() > 9 ? number.getLong() : number.getInt(), type.scale());
+    }
+
+    private static boolean isUtf8(byte[] bytes) {
+        return Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8));
+    }
+}
