@@ -34,6 +34,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 ## Speed
 
+- [One data path](data-path.md): the interfaces between the scan, the shuffle, the projection, the writer and the commit.
 - [Our own Parquet reader](scan.md): it decodes straight into our batches, in tasks of equal rows.
 - [The tile writer](tile-writer.md): a Cartesian product is written as ordinary Parquet without being expanded.
 - [Parquet encodings](encodings.md): each column chunk tries three, and zstd runs at level 1.

@@ -26,9 +26,7 @@ public record Batch(int rows, List<Column> columns) {
     public long sizeBytes(int from, int to) {
         long bytes = 0;
         for (Column column : columns) {
-            bytes += column instanceof BytesColumn values
-                    ? (long) (to - from) * Integer.BYTES + values.offsets()[to] - values.offsets()[from]
-                    : (long) (to - from) * Long.BYTES;
+            bytes += column.sizeBytes(from, to);
         }
         return bytes;
     }
@@ -37,11 +35,7 @@ public record Batch(int rows, List<Column> columns) {
     public long sizeBytes(int[] positions, int from, int to) {
         long bytes = 0;
         for (Column column : columns) {
-            if (column instanceof BytesColumn values) {
-                bytes += (long) (to - from) * Integer.BYTES + totalLength(values.offsets(), positions, from, to);
-            } else {
-                bytes += (long) (to - from) * Long.BYTES;
-            }
+            bytes += column.sizeBytes(positions, from, to);
         }
         return bytes;
     }
@@ -50,24 +44,8 @@ public record Batch(int rows, List<Column> columns) {
     public long maxRowBytes() {
         long bytes = 0;
         for (Column column : columns) {
-            bytes += column instanceof BytesColumn values ? Integer.BYTES + maxLength(values.offsets()) : Long.BYTES;
+            bytes += column.maxValueBytes(rows);
         }
         return bytes;
-    }
-
-    private int maxLength(int[] offsets) {
-        int length = 0;
-        for (int row = 0; row < rows; row++) {
-            length = Math.max(length, offsets[row + 1] - offsets[row]);
-        }
-        return length;
-    }
-
-    private static long totalLength(int[] offsets, int[] positions, int from, int to) {
-        long length = 0;
-        for (int i = from; i < to; i++) {
-            length += offsets[positions[i] + 1] - offsets[positions[i]];
-        }
-        return length;
     }
 }

@@ -3,8 +3,9 @@ package io.evenjoin.core.batch;
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
-/** Builds a {@link BytesColumn}. */
+/** Builds a {@link BytesColumn}. It replaces the ids of a {@link DictionaryColumn} by their values. */
 public final class BytesColumnBuilder extends ColumnBuilder {
     /**
      * Caps the growth that is guessed from the rows so far, so that one long value early on does not reserve gigabytes.
@@ -45,6 +46,10 @@ public final class BytesColumnBuilder extends ColumnBuilder {
 
     @Override
     void append(Column source, int count) {
+        if (source instanceof DictionaryColumn encoded) {
+            decode(encoded, row -> row, 0, count);
+            return;
+        }
         BytesColumn column = (BytesColumn) source;
         int[] from = column.offsets();
         int length = from[count] - from[0];
@@ -61,6 +66,10 @@ public final class BytesColumnBuilder extends ColumnBuilder {
 
     @Override
     void gather(Column source, int[] positions, int from, int to) {
+        if (source instanceof DictionaryColumn encoded) {
+            decode(encoded, i -> positions[i], from, to);
+            return;
+        }
         BytesColumn column = (BytesColumn) source;
         reserve(to - from);
         gatherNulls(source, positions, from, to);
@@ -75,6 +84,26 @@ public final class BytesColumnBuilder extends ColumnBuilder {
             Words.copy(column.bytes(), column.offsets()[positions[i]], bytes, start, offsets[row + 1] - start);
         }
         rows += to - from;
+    }
+
+    private void decode(DictionaryColumn source, IntUnaryOperator rowAt, int from, int to) {
+        BytesColumn entries = source.dictionary().entries();
+        for (int i = from; i < to; i++) {
+            int row = rowAt.applyAsInt(i);
+            int id = source.ids()[row];
+            if (id != Dictionary.ABSENT) {
+                appendValue(entries, id);
+            } else if (source.isNull(row)) {
+                appendNull();
+            } else {
+                appendValue(source.others(), row);
+            }
+        }
+    }
+
+    private void appendValue(BytesColumn source, int row) {
+        int at = appendValue(source.length(row));
+        Words.copy(source.bytes(), source.offsets()[row], bytes, at, source.length(row));
     }
 
     @Override

@@ -3,6 +3,8 @@ package io.evenjoin.spark.rows;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.result.RowPairs;
 import java.math.BigDecimal;
@@ -58,12 +60,19 @@ public final class RowView {
                 row.setNullAt(ordinal);
             } else if (column instanceof LongColumn longs) {
                 setLong(ordinal, longs.values()[position]);
+            } else if (column instanceof DictionaryColumn encoded) {
+                int id = encoded.ids()[position];
+                boolean isEntry = id != Dictionary.ABSENT;
+                setBytes(ordinal, isEntry ? encoded.dictionary().entries() : encoded.others(), isEntry ? id : position);
             } else {
-                BytesColumn bytes = (BytesColumn) column;
-                row.update(ordinal, valueOf(ordinal, bytes.bytes(), bytes.offsets()[position], bytes.length(position)));
+                setBytes(ordinal, (BytesColumn) column, position);
             }
         }
         return row;
+    }
+
+    private void setBytes(int ordinal, BytesColumn column, int position) {
+        row.update(ordinal, valueOf(ordinal, column.bytes(), column.offsets()[position], column.length(position)));
     }
 
     private void setLong(int ordinal, long value) {

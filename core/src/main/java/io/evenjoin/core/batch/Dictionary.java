@@ -1,0 +1,102 @@
+package io.evenjoin.core.batch;
+
+import java.io.Serializable;
+
+/**
+ * The frequent values of one column of bytes, numbered from zero. It is fixed before any row moves and is the same in
+ * every task of a job, so an id can stand for its value from the input's pages through the shuffle to the result's.
+ *
+ * <p>It affects speed only: a value that it lacks travels as itself. For that reason it may refuse any value, and does
+ * refuse one whose hash falls into a crowded part of its index. No choice of values can make a look-up slow.
+ */
+public final class Dictionary implements Serializable {
+    /** The id of a value that is not in the dictionary. */
+    public static final int ABSENT = -1;
+
+    public static final int MAX_ENTRIES = Character.MAX_VALUE;
+
+    private static final long serialVersionUID = 1;
+    private static final int MAX_PROBES = 16;
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final int[] offsets;
+    private final byte[] bytes;
+
+    /** An open-addressing index. A cell has an id plus one, or zero. */
+    private final char[] cells;
+
+    private int size;
+    private int maxLength;
+
+    /** Makes a dictionary of the distinct values at these positions, in their order, up to {@link #MAX_ENTRIES}. */
+    public Dictionary(BytesColumn values, int[] positions) {
+        int most = Math.min(positions.length, MAX_ENTRIES);
+        offsets = new int[most + 1];
+        bytes = new byte[Math.toIntExact(values.valueBytes(positions, 0, most) + BytesColumn.SLACK_BYTES)];
+        cells = new char[Integer.highestOneBit(most + 1) * 4];
+        for (int i = 0; i < most; i++) {
+            add(values.bytes(), values.offsets()[positions[i]], values.length(positions[i]));
+        }
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** The entries by id. They all differ, and none is null. */
+    public BytesColumn entries() {
+        return new BytesColumn(offsets, bytes, null);
+    }
+
+    public int maxLength() {
+        return maxLength;
+    }
+
+    /** The length of an entry, or zero for {@link #ABSENT}. */
+    public int length(int id) {
+        return offsets[id + 1] - offsets[Math.max(id, 0)];
+    }
+
+    /** Returns the id of the value at {@code source[from .. from + length)}, after which the array must have slack. */
+    public int idOf(byte[] source, int from, int length) {
+        int cell = length > maxLength ? ABSENT : cellOf(source, from, length);
+        return cell == ABSENT ? ABSENT : cells[cell] - 1;
+    }
+
+    private void add(byte[] source, int from, int length) {
+        int cell = cellOf(source, from, length);
+        if (cell != ABSENT && cells[cell] == 0) {
+            System.arraycopy(source, from, bytes, offsets[size], length);
+            offsets[size + 1] = offsets[size] + length;
+            cells[cell] = (char) ++size;
+            maxLength = Math.max(maxLength, length);
+        }
+    }
+
+    /** Returns the cell that has this value or is free for it, or {@link #ABSENT} if none is near enough. */
+    private int cellOf(byte[] source, int from, int length) {
+        int first = (int) (hash(source, from, length) >>> Integer.SIZE);
+        for (int probe = 0; probe < MAX_PROBES; probe++) {
+            int cell = (first + probe) & (cells.length - 1);
+            int id = cells[cell] - 1;
+            if (id == ABSENT || (length(id) == length && Words.equal(bytes, offsets[id], source, from, length))) {
+                return cell;
+            }
+        }
+        return ABSENT;
+    }
+
+    private static long hash(byte[] source, int from, int length) {
+        long hash = length;
+        int done = 0;
+        for (; length - done > Long.BYTES; done += Long.BYTES) {
+            hash = mix(hash ^ Words.get(source, from + done));
+        }
+        return mix(hash ^ (Words.get(source, from + done) & Words.mask(length - done))) * MULTIPLIER;
+    }
+
+    private static long mix(long word) {
+        long product = word * MULTIPLIER;
+        return product ^ product >>> 29;
+    }
+}
