@@ -51,9 +51,7 @@ record Answer(Job job, long rows, String fingerprint, String fingerprinted) {
     }
 
     String whatIsChecked() {
-        return fingerprinted.equals(EVERY_ROW)
-                ? "row count, and a fingerprint of every value"
-                : "row count, and a fingerprint of every value but those of the heaviest key";
+        return fingerprinted.equals(EVERY_ROW) ? "all checked" : "all counted, and checked but for the heaviest key";
     }
 
     private static String sumOverRows(Job job, String result, String filter) {

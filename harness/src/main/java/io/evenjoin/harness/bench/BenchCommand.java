@@ -1,8 +1,6 @@
 package io.evenjoin.harness.bench;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +13,12 @@ import picocli.CommandLine.Parameters;
         name = "bench",
         description =
                 "Generates new data, runs evenjoin and its peers in turn, checks every answer and prints the times.",
-        footer = "%nExample:%n  harness/run bench nightly --scale 0.25 --engines evenjoin,floor,duckdb,spark-salted")
+        footer = "%nExample:%n  harness/run bench nightly:1 uniform:5 grocery --engines evenjoin,duckdb,polars,sail")
 public final class BenchCommand implements Callable<Integer> {
-    @Parameters(arity = "1..*", paramLabel = "WORKLOAD", description = "The name of a script in workloads/, or a path.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "WORKLOAD[:SCALE]",
+            description = "The name of a script in workloads/, or grocery, or a script's path.")
     private List<String> workloads;
 
     @Mixin
@@ -27,14 +28,9 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException, SQLException {
         List<Results> results = new ArrayList<>();
         for (String workload : workloads) {
-            results.add(Benchmark.run(workload, script(workload), options));
+            results.add(Benchmark.run(Workload.named(workload, options.scale), options));
         }
-        results.forEach(result -> System.out.print("\n" + result.table()));
+        System.out.print("\n" + Results.table(results));
         return results.stream().allMatch(Results::isSound) ? 0 : 1;
-    }
-
-    static String script(String workload) throws IOException {
-        Path builtIn = Shell.HOME.resolve("workloads/" + workload + ".sql");
-        return Files.readString(workload.endsWith(".sql") ? Path.of(workload) : builtIn);
     }
 }

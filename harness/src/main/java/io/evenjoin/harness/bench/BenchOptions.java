@@ -35,6 +35,12 @@ final class BenchOptions {
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "For one run of one engine.")
     long timeoutSeconds = 900;
 
+    @Option(
+            names = "--peer-limit",
+            paramLabel = "FACTOR",
+            description = "Stops a peer that takes this many times as long as the fastest peer so far.")
+    double peerLimit = Double.POSITIVE_INFINITY;
+
     @Option(names = "--heap", description = "Every JVM's heap, such as 64g. By default, half of the memory.")
     Optional<String> heap = Optional.empty();
 

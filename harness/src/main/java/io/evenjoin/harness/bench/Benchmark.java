@@ -1,6 +1,7 @@
 package io.evenjoin.harness.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,11 +16,13 @@ import java.util.Optional;
 final class Benchmark {
     private static final int FAILURE_LINES_SHOWN = 25;
     private static final String STATEMENT_SECONDS = "statement seconds: ";
+    private static final String PACKAGES = "${PACKAGES}";
 
     private final BenchOptions options;
     private final Scratch scratch;
     private final Shell shell;
     private final DuckDb duckDb;
+    private final Peers peers;
     private final Store store;
     private final Commands commands;
     private long latestResultBytes;
@@ -29,7 +32,7 @@ final class Benchmark {
         this.scratch = scratch;
         shell = new Shell(scratch.root().resolve("log"));
         duckDb = new DuckDb(scratch.spill());
-        Peers peers = new Peers(shell);
+        peers = new Peers(shell);
         Site site = Site.of(options, shell, scratch);
         store = site.storeUrl()
                 .<Store>map(url -> new Store.Remote(url + "/" + scratch.root().getFileName(), peers, shell))
@@ -37,25 +40,28 @@ final class Benchmark {
         commands = new Commands(options, site, scratch, store, peers);
     }
 
-    static Results run(String name, String script, BenchOptions options)
-            throws IOException, InterruptedException, SQLException {
+    static Results run(Workload workload, BenchOptions options) throws IOException, InterruptedException, SQLException {
         try (Scratch scratch = Scratch.in(options.dir)) {
-            return new Benchmark(options, scratch).compare(name, script);
+            return new Benchmark(options, scratch).compare(workload);
         }
     }
 
-    private Results compare(String name, String script) throws IOException, InterruptedException, SQLException {
-        Job job = generate(script);
+    private Results compare(Workload workload) throws IOException, InterruptedException, SQLException {
+        Job job = generate(workload);
         Answer answer = Answer.of(job, duckDb, options.maxFingerprintRows);
         prepare(job);
-        Results results = new Results(
-                "%s %s, %s join, seed %d, %d cores"
-                        .formatted(name, options.scale, job.how(), options.seed, options.cores),
-                "%,d rows; checked: %s".formatted(answer.rows(), answer.whatIsChecked()));
+        Results results = new Results("%s %s, %s join, seed %d: %,d rows, %s"
+                .formatted(
+                        workload.name(),
+                        workload.scale(),
+                        job.how(),
+                        options.seed,
+                        answer.rows(),
+                        answer.whatIsChecked()));
         for (int repeat = 0; repeat < options.repeats; repeat++) {
             for (Engine engine : options.engines) {
                 if (results.mishap(engine).isEmpty()) {
-                    results.add(engine, run(engine, answer, scratch.root().resolve("result-" + engine)));
+                    results.add(engine, run(engine, answer, limitSeconds(engine, results)));
                 }
             }
         }
@@ -63,13 +69,25 @@ final class Benchmark {
         return results;
     }
 
-    private Job generate(String script) throws IOException, InterruptedException, SQLException {
+    private long limitSeconds(Engine engine, Results soFar) {
+        return soFar.fastestPeer()
+                .filter(fastest -> engine.isPeer() && fastest != engine)
+                .map(fastest -> (long) Math.ceil(soFar.medianSeconds(fastest) * options.peerLimit))
+                .filter(seconds -> seconds < options.timeoutSeconds)
+                .orElse(options.timeoutSeconds);
+    }
+
+    private Job generate(Workload workload) throws IOException, InterruptedException, SQLException {
+        String script = workload.script();
+        if (script.contains(PACKAGES)) {
+            script = script.replace(PACKAGES, peers.pythonPackages());
+        }
         Path file = Files.writeString(scratch.root().resolve("workload.sql"), script);
         JsonNode join = shell.json(List.of(
                 Shell.HOME + "/evenjoin",
                 "generate",
                 file.toString(),
-                "--scale=" + options.scale.toPlainString(),
+                "--scale=" + workload.scale().toPlainString(),
                 "--seed=" + options.seed,
                 "--out=" + scratch.root()));
 
@@ -96,10 +114,12 @@ final class Benchmark {
         }
     }
 
-    private Run run(Engine engine, Answer answer, Path result) throws IOException, InterruptedException, SQLException {
+    private Run run(Engine engine, Answer answer, long limitSeconds)
+            throws IOException, InterruptedException, SQLException {
+        Path result = scratch.root().resolve("result-" + engine);
         // No engine should pay for writing back what the step before it left in the page cache.
         shell.require(List.of("sync", "-f", scratch.root().toString()));
-        Run run = engine == Engine.FLOOR ? floor(result) : join(engine, answer, result);
+        Run run = engine == Engine.FLOOR ? floor(result) : join(engine, answer, result, limitSeconds);
         System.err.println(engine + ": " + run);
         Scratch.delete(result);
         Scratch.delete(scratch.spill());
@@ -110,15 +130,14 @@ final class Benchmark {
         List<Path> input = new ArrayList<>(Scratch.dataFiles(scratch.left()));
         input.addAll(Scratch.dataFiles(scratch.right()));
         return new Run.Finished(
-                Floor.seconds(input, latestResultBytes, result), List.of(), latestResultBytes, Optional.empty());
+                Floor.seconds(input, latestResultBytes, result), 0, latestResultBytes, 0, List.of(), Optional.empty());
     }
 
-    private Run join(Engine engine, Answer answer, Path result) throws IOException, InterruptedException, SQLException {
-        Shell.Exit exit =
-                shell.time(commands.join(engine, answer.job(), result), Duration.ofSeconds(options.timeoutSeconds));
+    private Run join(Engine engine, Answer answer, Path result, long limitSeconds)
+            throws IOException, InterruptedException, SQLException {
+        Shell.Exit exit = shell.time(commands.join(engine, answer.job(), result), Duration.ofSeconds(limitSeconds));
         if (exit.code().isEmpty()) {
-            showFailure();
-            return new Run.TimedOut(options.timeoutSeconds);
+            return new Run.TimedOut(limitSeconds);
         }
         if (exit.code().getAsInt() != 0) {
             showFailure();
@@ -130,7 +149,23 @@ final class Benchmark {
             return new Run.Wrong();
         }
         latestResultBytes = Scratch.dataBytes(result);
-        return new Run.Finished(exit.seconds(), statementSeconds, latestResultBytes, readBack(result));
+        return new Run.Finished(
+                exit.seconds(),
+                exit.cpuSeconds(),
+                latestResultBytes,
+                shuffleBytes(result),
+                statementSeconds,
+                readBack(result));
+    }
+
+    private static long shuffleBytes(Path result) throws IOException {
+        Path manifest = result.resolve("_manifest.json");
+        return Files.exists(manifest)
+                ? new ObjectMapper()
+                        .readTree(manifest.toFile())
+                        .requiredAt("/report/shuffledBytes")
+                        .asLong()
+                : 0;
     }
 
     private List<Double> statementSeconds() throws IOException {

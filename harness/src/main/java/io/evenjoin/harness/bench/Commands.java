@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Each engine's command line. */
 record Commands(BenchOptions options, Site site, Scratch scratch, Store store, Peers peers) {
@@ -33,6 +34,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
             case DUCKDB ->
                 duckDb("COPY (%s) TO '%s' (FORMAT parquet, COMPRESSION zstd, PER_THREAD_OUTPUT)"
                         .formatted(job.duckDbQuery(), result));
+            case SAIL, POLARS, DATAFUSION, CLICKHOUSE -> python(engine, job, result);
             case FLOOR -> throw new IllegalArgumentException("The floor is not a process");
         };
     }
@@ -104,6 +106,20 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
                 DuckDb.class.getName(),
                 scratch.spill().toString(),
                 sql);
+    }
+
+    private List<String> python(Engine engine, Job job, Path result) throws IOException, InterruptedException {
+        return Stream.of(
+                        peers.python(),
+                        Peers.PROJECT.resolve("join.py"),
+                        engine,
+                        scratch.left(),
+                        scratch.right(),
+                        result,
+                        scratch.spill(),
+                        job.query("lefts", "rights"))
+                .map(Object::toString)
+                .toList();
     }
 
     private String sparkScan(Path folder) {

@@ -16,12 +16,16 @@ enum Engine {
     SPARK_SALTED,
     COMET,
     DUCKDB,
+    SAIL,
+    POLARS,
+    DATAFUSION,
+    CLICKHOUSE,
     /** No join: reads the input's bytes, then writes and forces as many bytes as the engine before it wrote. */
     FLOOR;
 
-    /** Whether its time includes forcing the result to disk. The others may leave it in the page cache. */
-    boolean forcesResult() {
-        return this == EVENJOIN || this == EVENJOIN_SQL || this == BASELINE || this == FLOOR;
+    /** Whether it is another project's engine. A peer may leave its result in the page cache; the rest force it to disk. */
+    boolean isPeer() {
+        return this != EVENJOIN && this != EVENJOIN_SQL && this != BASELINE && this != FLOOR;
     }
 
     boolean isDefaultSpark() {

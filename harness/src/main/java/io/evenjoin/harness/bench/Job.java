@@ -52,7 +52,7 @@ record Job(Table left, Table right, List<String> keys, How how, Optional<String>
     /** The join of two relations that have the tables' columns. It ends in its ON clause. */
     String query(String leftRelation, String rightRelation) {
         List<String> columns = new ArrayList<>();
-        left.fields().forEach(field -> columns.add("l." + field.name()));
+        left.fields().forEach(field -> columns.add("l." + field.name() + " AS " + field.name()));
         right.fields().forEach(field -> columns.add("r." + field.name() + " AS " + resultName(field)));
         String extra = where.map(
                         condition -> " AND (" + condition.replaceAll("\\b(l)eft\\.|\\b(r)ight\\.", "$1$2.") + ")")

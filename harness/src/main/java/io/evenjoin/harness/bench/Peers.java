@@ -4,13 +4,15 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The class paths of stock Spark and of Comet, which Maven fetches when they are first needed. */
+/** Installs the peers when they are first needed: stock Spark and Comet with Maven, and the others with pip. */
 final class Peers {
-    private static final Path PROJECT = Shell.HOME.resolve("harness/peers");
+    static final Path PROJECT = Shell.HOME.resolve("harness/peers");
+    private static final Path VENV = PROJECT.resolve("target/venv");
 
     private final Shell shell;
     private final Set<String> built = new HashSet<>();
@@ -26,5 +28,24 @@ final class Peers {
         }
         Path target = PROJECT.resolve("target").resolve(peer);
         return target.resolve("classes") + File.pathSeparator + Files.readString(target.resolve("classpath"));
+    }
+
+    /** The Python that has the packages of {@code requirements.txt}. */
+    Path python() throws IOException, InterruptedException {
+        Path python = VENV.resolve("bin/python");
+        Path wanted = PROJECT.resolve("requirements.txt");
+        Path installed = VENV.resolve("requirements.txt");
+        if (!Files.exists(installed) || Files.mismatch(wanted, installed) >= 0) {
+            shell.require(List.of("python3", "-m", "venv", VENV.toString()));
+            shell.require(List.of(python.toString(), "-m", "pip", "install", "--requirement", wanted.toString()));
+            Files.copy(wanted, installed, StandardCopyOption.REPLACE_EXISTING);
+        }
+        return python;
+    }
+
+    /** The folder that holds those packages. */
+    String pythonPackages() throws IOException, InterruptedException {
+        shell.require(List.of(python().toString(), "-c", "import site; print(site.getsitepackages()[0])"));
+        return shell.output().get(0);
     }
 }

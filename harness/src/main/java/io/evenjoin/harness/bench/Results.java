@@ -3,6 +3,8 @@ package io.evenjoin.harness.bench;
 import io.evenjoin.harness.bench.Run.Finished;
 import io.evenjoin.harness.bench.Run.ReadBack;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -12,15 +14,15 @@ import java.util.function.ToDoubleFunction;
 
 /** Every run of a benchmark, and the table that sums them up. */
 final class Results {
-    private static final String ROW = "%-13s %9s %15s %4s %7s %7s %9s %s%n";
+    private static final String ROW = " %-12s %-16s %-13s %6s %7s %s";
+    private static final String HEADER =
+            ROW.formatted("", "seconds", "CPU seconds", "out MB", "shuffle", "evenjoin against it\n");
 
     private final String title;
-    private final String answer;
     private final Map<Engine, List<Run>> runs = new LinkedHashMap<>();
 
-    Results(String title, String answer) {
+    Results(String title) {
         this.title = title;
-        this.answer = answer;
     }
 
     void add(Engine engine, Run run) {
@@ -45,10 +47,33 @@ final class Results {
                 && runs.values().stream().flatMap(List::stream).noneMatch(Run.Wrong.class::isInstance);
     }
 
-    String table() {
-        StringBuilder table = new StringBuilder(title + "\n" + answer + "\n");
-        table.append(ROW.formatted("engine", "median s", "range s", "runs", "ratio", "forced", "result MB", ""));
-        runs.keySet().forEach(engine -> table.append(row(engine)));
+    /** The peer with the least median, of those that always finished. */
+    Optional<Engine> fastestPeer() {
+        return runs.keySet().stream()
+                .filter(engine -> engine.isPeer() && mishap(engine).isEmpty())
+                .min(Comparator.comparingDouble(this::medianSeconds));
+    }
+
+    /** One table of several benchmarks, with medians and ranges. It ends in our mean lead over the fastest peers. */
+    static String table(List<Results> benchmarks) {
+        StringBuilder table = new StringBuilder(HEADER);
+        for (Results results : benchmarks) {
+            table.append(results.title).append('\n');
+            results.runs.keySet().forEach(engine -> table.append(results.row(engine)));
+        }
+        double[] leads = benchmarks.stream()
+                .flatMap(results ->
+                        results.fastestPeer().flatMap(peer -> results.ours(Finished::seconds, peer)).stream())
+                .mapToDouble(share -> -Math.log(share))
+                .toArray();
+        if (leads.length > 1) {
+            double mean = Math.exp(Arrays.stream(leads).sum() / leads.length);
+            table.append(String.format(
+                    Locale.ROOT,
+                    "%.2f times as fast as the fastest peer, in the geometric mean of %d%n",
+                    mean,
+                    leads.length));
+        }
         return table.toString();
     }
 
@@ -56,39 +81,61 @@ final class Results {
         List<Finished> finished = finished(engine);
         String mishap = mishap(engine).map(Run::toString).orElse("");
         if (finished.isEmpty()) {
-            return "%-13s %s%n".formatted(engine, mishap);
+            return " %-12s %s%n".formatted(engine, mishap);
         }
-        double[] seconds = sorted(finished, Finished::seconds);
-        boolean comparable = !finished(Engine.EVENJOIN).isEmpty();
-        return ROW.formatted(
+        String row = ROW.formatted(
                 engine,
-                tenths(medianSeconds(engine)),
-                tenths(seconds[0]) + "-" + tenths(seconds[seconds.length - 1]),
-                seconds.length,
-                comparable
-                        ? String.format(Locale.ROOT, "%.2f", medianSeconds(engine) / medianSeconds(Engine.EVENJOIN))
-                        : "",
-                engine.forcesResult() ? "yes" : "no",
+                spread(finished, Finished::seconds, "%.1f"),
+                spread(finished, Finished::cpuSeconds, "%.0f"),
                 Math.round(median(finished, Finished::resultBytes) / 1e6),
-                (inSession(finished) + readBack(finished) + " " + mishap).strip());
+                engine.isPeer() ? "" : Math.round(median(finished, Finished::shuffleBytes) / 1e6),
+                (comparison(engine) + " " + inSession(finished) + readBack(finished) + " " + mishap).strip());
+        return row.stripTrailing() + "\n";
+    }
+
+    /** How many times as fast we are; and for the baseline, also our share of its CPU time and its bytes. */
+    private String comparison(Engine other) {
+        if (other == Engine.EVENJOIN || finished(Engine.EVENJOIN).isEmpty()) {
+            return "";
+        }
+        String lead = String.format(
+                Locale.ROOT, "%.2fx", 1 / ours(Finished::seconds, other).orElseThrow());
+        return other != Engine.BASELINE
+                ? lead
+                : String.format(
+                        Locale.ROOT,
+                        "%s; CPU %.2f, result %.2f, shuffle %.2f",
+                        lead,
+                        ours(Finished::cpuSeconds, other).orElseThrow(),
+                        ours(Finished::resultBytes, other).orElseThrow(),
+                        ours(Finished::shuffleBytes, other).orElseThrow());
+    }
+
+    /** Our median of a figure, divided by another engine's. Empty if we never finished. */
+    private Optional<Double> ours(ToDoubleFunction<Finished> figure, Engine other) {
+        return Optional.of(finished(Engine.EVENJOIN))
+                .filter(ours -> !ours.isEmpty())
+                .map(ours -> median(ours, figure) / median(finished(other), figure));
     }
 
     private static String inSession(List<Finished> finished) {
         int statements = finished.get(0).statementSeconds().size();
         return statements < 2
                 ? ""
-                : "in the session %s, the write alone %s "
+                : "in the session %s s, the write alone %s s "
                         .formatted(
                                 spread(
                                         finished,
-                                        run -> run.statementSeconds().stream().reduce(0.0, Double::sum)),
-                                spread(finished, run -> run.statementSeconds().get(statements - 1)));
+                                        run -> run.statementSeconds().stream().reduce(0.0, Double::sum),
+                                        "%.1f"),
+                                spread(finished, run -> run.statementSeconds().get(statements - 1), "%.1f"));
     }
 
-    private static String spread(List<Finished> finished, ToDoubleFunction<Finished> figure) {
-        double[] seconds = sorted(finished, figure);
-        return "%s s (%s-%s)"
-                .formatted(tenths(median(finished, figure)), tenths(seconds[0]), tenths(seconds[seconds.length - 1]));
+    /** The median, and of several runs also the range. */
+    private static String spread(List<Finished> finished, ToDoubleFunction<Finished> figure, String number) {
+        double[] sorted = sorted(finished, figure);
+        String format = sorted.length == 1 ? number : number + " (" + number + "-" + number + ")";
+        return String.format(Locale.ROOT, format, median(finished, figure), sorted[0], sorted[sorted.length - 1]);
     }
 
     private static String readBack(List<Finished> finished) {

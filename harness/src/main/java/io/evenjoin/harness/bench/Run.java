@@ -9,9 +9,16 @@ sealed interface Run {
     /**
      * With the right answer.
      *
+     * @param shuffleBytes as evenjoin reports them; zero for any other engine
      * @param statementSeconds for an engine that runs SQL in Spark, those of each statement; the last is the write
      */
-    record Finished(double seconds, List<Double> statementSeconds, long resultBytes, Optional<ReadBack> readBack)
+    record Finished(
+            double seconds,
+            double cpuSeconds,
+            long resultBytes,
+            long shuffleBytes,
+            List<Double> statementSeconds,
+            Optional<ReadBack> readBack)
             implements Run {
         @Override
         public String toString() {
@@ -24,7 +31,7 @@ sealed interface Run {
     record TimedOut(long seconds) implements Run {
         @Override
         public String toString() {
-            return "timed out after " + seconds + " s";
+            return "stopped after " + seconds + " s";
         }
     }
 

@@ -45,9 +45,10 @@ public final class SweepCommand implements Callable<Integer> {
     private List<SkewChart.Point> measure() throws IOException, InterruptedException, SQLException {
         List<SkewChart.Point> points = new ArrayList<>();
         for (double skew : skews) {
-            String script = "SET VARIABLE skew = " + skew + ";\n" + BenchCommand.script("zipf");
-            Results results = Benchmark.run("zipf(" + skew + ")", script, options);
-            System.err.println(results.table());
+            String script = "SET VARIABLE skew = " + skew + ";\n"
+                    + Workload.named("zipf", options.scale).script();
+            Results results = Benchmark.run(new Workload("zipf(" + skew + ")", options.scale, script), options);
+            System.err.println(Results.table(List.of(results)));
             sound &= results.isSound();
             for (Engine engine : options.engines) {
                 boolean finished = results.mishap(engine).isEmpty();

@@ -7,7 +7,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ResultsTest {
-    private final Results results = new Results("nightly 1", "612 rows");
+    private final Results results = new Results("nightly 1");
 
     @Test
     void showsMediansRangesAndMishaps() {
@@ -16,15 +16,31 @@ class ResultsTest {
         results.add(Engine.DUCKDB, new Run.Failed(3, 137));
         results.add(Engine.SPARK, new Run.TimedOut(900));
 
-        assertThat(results.table()).isEqualToIgnoringWhitespace("""
+        assertThat(Results.table(List.of(results))).isEqualToIgnoringWhitespace("""
+                             seconds          CPU seconds   out MB shuffle evenjoin against it
                 nightly 1
-                612 rows
-                engine    median s    range s runs  ratio  forced result MB
-                evenjoin       5.0    4.0-9.0    3   1.00     yes         7
-                duckdb        20.0  20.0-20.0    1   4.00      no         7 FAILED after 3 s, exit code 137
-                spark     timed out after 900 s
+                 evenjoin    5.0 (4.0-9.0)    50 (40-90)         7       3
+                 duckdb      20.0             200                7         4.00x FAILED after 3 s, exit code 137
+                 spark       stopped after 900 s
                 """);
         assertThat(results.isSound()).isTrue();
+    }
+
+    @Test
+    void comparesWithTheBaselineAndWithTheFastestPeerThatAlwaysFinished() {
+        results.add(Engine.EVENJOIN, finished(5));
+        results.add(Engine.BASELINE, finished(8));
+        results.add(Engine.POLARS, finished(1));
+        results.add(Engine.POLARS, new Run.Wrong());
+        results.add(Engine.SAIL, finished(10));
+        results.add(Engine.DUCKDB, finished(30));
+        Results other = new Results("uniform 1");
+        other.add(Engine.EVENJOIN, finished(1));
+        other.add(Engine.DUCKDB, finished(8));
+
+        assertThat(Results.table(List.of(results, other)))
+                .contains("1.60x; CPU 0.63, result 1.00, shuffle 1.00")
+                .endsWith("4.00 times as fast as the fastest peer, in the geometric mean of 2\n");
     }
 
     @Test
@@ -34,6 +50,6 @@ class ResultsTest {
     }
 
     private static Run finished(double seconds) {
-        return new Run.Finished(seconds, List.of(), 7_000_000, Optional.empty());
+        return new Run.Finished(seconds, 10 * seconds, 7_000_000, 3_000_000, List.of(), Optional.empty());
     }
 }
