@@ -1,6 +1,6 @@
 package io.evenjoin.spark
 
-import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, AggregatingJoinStrategy}
+import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrategy}
 import io.evenjoin.spark.operator.{TagLimitedPlans, TagRandomSplits}
 import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ResolveHints}
 import io.evenjoin.spark.warmup.WarmUp
@@ -16,7 +16,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPreCBORule(_ => PinInputVersions)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
-    extensions.injectPlannerStrategy(_ => AggregatingJoinStrategy)
+    extensions.injectPlannerStrategy(_ => PartialAggregationStrategy)
     extensions.injectColumnar(_ => JoinBeforeOverwrite)
     // Warm up while Spark spends seconds on one core before a session's first join. On a cluster,
     // the tasks run elsewhere.

@@ -7,7 +7,7 @@ import io.evenjoin.core.batch.Side;
  * matching pairs, and which rows of each side does it emit unpaired, that is once and beside padding?
  *
  * <p>A type that emits no pairs must take its rows from the left side: {@code PairEnumerator} stops at a left row's
- * first match, and {@code EvenJoinNode.output} keeps the left columns. So a right semi join is {@link #SEMI} with the
+ * first match, and {@code JoinTypes.output} keeps the left columns. So a right semi join is {@link #SEMI} with the
  * sides swapped. ARCHITECTURE.md has the steps for adding a type.
  */
 public enum JoinType {

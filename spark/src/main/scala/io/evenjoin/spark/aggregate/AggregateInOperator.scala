@@ -1,11 +1,13 @@
 package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.aggregate.AggregateCall
-import io.evenjoin.core.batch.{ColumnType, Side}
+import io.evenjoin.core.batch.ColumnType
 import io.evenjoin.spark.aggregate.PartialResult.WeightedBuffer
+import io.evenjoin.spark.operator.{EvenJoinExec, Repeatability}
 import io.evenjoin.spark.rows.ValueEncoding
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.Project
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
 import org.apache.spark.sql.types.{DoubleType, LongType}
 
 /**
@@ -24,51 +26,60 @@ import org.apache.spark.sql.types.{DoubleType, LongType}
 private final class AggregateInOperator(query: AggregateOverJoin) {
   import query.{join, joinType, spec, sides}
 
-  private val calls = spec.aggregates.flatMap(aggregate => callFor(aggregate).map(aggregate -> _))
+  private val (inOperator, afterwards) = spec.aggregates.partition(callFor(_).nonEmpty)
 
+  /** The operator's grouping columns, those of the left side first. */
   private val groups = {
-    val others = spec.aggregates.filter(callFor(_).isEmpty).map(_.argument)
-    val all = (spec.groups ++ spec.filters ++ others).flatMap(columnsOf).distinctBy(_.canonicalized)
+    val all = (spec.groups ++ spec.filters ++ afterwards.map(_.argument)).flatMap(columnsOf).distinctBy(_.canonicalized)
     sides.flatMap(side => all.filter(side.computes))
   }
 
-  /**
-   * None if a key's rows fall into several groups on both sides, since each tile would then emit
-   * the product of those groups.
-   */
-  def partialResult: Option[PartialResult] =
-    sides
-      .findLast(side => groups.filter(side.computes).forall(side.isDeterminedByKey))
-      .map(found => partialResultFor(found.side))
+  /** If a key's rows fell into several groups on both sides, each tile would emit the product of those groups. */
+  private val singleGroupSide = sides.findLast(side => groups.filter(side.computes).forall(side.isDeterminedByKey))
 
-  private def partialResultFor(singleGroupSide: Side): PartialResult = {
+  /** The logical plan: a [[PartialAggregation]] over the join, and all that must wait until after it. */
+  def partialResult: Option[PartialResult] = singleGroupSide.map { _ =>
     val grouped = groups.map(group => AttributeReference("grouped", group.dataType)())
     val rows = AttributeReference("rows", LongType)()
-    val buffers = calls.map { case (aggregate, call) => aggregate -> bufferColumns(aggregate, call) }
-    def afterOperator(expression: Expression): Expression =
-      grouped.lift(groups.indexWhere(_.semanticEquals(expression))).getOrElse(expression.mapChildren(afterOperator))
+    val buffers = inOperator.map(_.initialBuffer.map(field => AttributeReference("partial", field.dataType)()))
+    val output = (grouped :+ rows) ++ buffers.flatten
+    val partial = PartialAggregation(groups, inOperator.map(_.kind), inOperator.map(_.argument), output, join)
     val weighted = spec.aggregates.map { aggregate =>
-      buffers.toMap.get(aggregate) match {
-        case Some(buffer) => weightedBufferOf(aggregate, buffer)
-        case None => WeightedBuffer(aggregate.map(afterOperator).initialBuffer, rows)
-      }
+      buffers.lift(inOperator.indexOf(aggregate)).map(WeightedBuffer(_, Literal(1L)))
+        .getOrElse(WeightedBuffer(aggregate.map(reading(grouped)).initialBuffer, rows))
     }
-    val rest = spec.copy(aggregates = Nil).map(afterOperator)
-    val joined = aggregatingJoin(singleGroupSide, (grouped :+ rows) ++ buffers.flatMap(_._2))
-    PartialResult.of(rest.filtered(joined), rest.groups, weighted)
+    val rest = spec.copy(aggregates = Nil).map(reading(grouped))
+    PartialResult.of(rest.filtered(partial), rest.groups, weighted)
   }
 
-  private def aggregatingJoin(singleGroupSide: Side, output: Seq[Attribute]): AggregatingJoin = {
-    val columns = (join.condition.get.references.toSeq ++ groups ++ calls.map(_._2.child)).distinctBy(_.canonicalized)
-    val named = columns.map {
-      case plain: Attribute => plain
-      case computed => Alias(computed, "early")()
+  /** The physical plan of a [[PartialAggregation]], unless the optimizer has left it something that the operator cannot do. */
+  def physical(node: PartialAggregation, planLater: LogicalPlan => SparkPlan): Option[SparkPlan] =
+    singleGroupSide.filter(_ => query.isSupported && afterwards.isEmpty && spec.groups.forall(isColumn)).map { single =>
+      val calls = inOperator.flatMap(callFor)
+      val computed = (groups ++ calls.map(_.child)).filterNot(_.isInstanceOf[Attribute]).distinctBy(_.canonicalized)
+      val early = computed.map(Alias(_, "early")())
+      def column(value: Expression) =
+        early.find(_.child.semanticEquals(value)).fold(value)(_.toAttribute).asInstanceOf[Attribute]
+      val needed = join.references ++ AttributeSet((groups ++ calls.map(_.child)).map(column))
+      val inputs = sides.map { side =>
+        ProjectExec(side.plan.output.filter(needed.contains) ++ early.filter(side.computes), planLater(side.plan))
+      }
+      val condition = join.condition.get
+      val operator = EvenJoinExec(joinType, condition, inputs(0), inputs(1), Repeatability.roundedSums(join.children, condition))
+      operator.setLogicalLink(join)
+
+      val grouped = groups.map(group => AttributeReference("grouped", group.dataType)())
+      val rows = AttributeReference("rows", LongType)()
+      val buffers = inOperator.zip(calls).map((bufferColumns _).tupled)
+      val ofColumns = calls.map(call => call.copy(child = column(call.child)))
+      val partial = EvenJoinAggregateExec(groups.map(column), ofColumns, single.side, (grouped :+ rows) ++ buffers.flatten, operator)
+      val values = inOperator.zip(buffers).flatMap { case (aggregate, buffer) => aggregate.kind.ofOperator(buffer(0), buffer(1), buffer(2)) }
+      node.emitting((spec.groups.map(reading(grouped)) :+ rows) ++ values, partial)
     }
-    def column(value: Expression) = named(columns.indexWhere(_.semanticEquals(value))).toAttribute
-    val inputs = sides.map(side => Project(named.filter(side.computes), side.plan))
-    val ofColumns = calls.map { case (_, call) => call.copy(child = column(call.child)) }
-    AggregatingJoin(joinType, join.condition.get, groups.map(column), ofColumns, singleGroupSide, output, inputs(0), inputs(1))
-  }
+
+  /** The expression in terms of the columns that hold the operator's groups. */
+  private def reading(grouped: Seq[Attribute])(expression: Expression): Expression =
+    grouped.lift(groups.indexWhere(_.semanticEquals(expression))).getOrElse(expression.mapChildren(reading(grouped)))
 
   private def callFor(aggregate: BasicAggregate): Option[OperatorAggregate] = {
     // A batch already holds a short decimal as its unscaled value.
@@ -93,9 +104,6 @@ private final class AggregateInOperator(query: AggregateOverJoin) {
       AttributeReference(name, dataType)()
     }
   }
-
-  private def weightedBufferOf(aggregate: BasicAggregate, buffer: Seq[Attribute]): WeightedBuffer =
-    WeightedBuffer(aggregate.kind.ofOperator(buffer(0), buffer(1), buffer(2)), Literal(1L))
 
   private def isColumn(expression: Expression): Boolean = sides.exists(_.canBeColumn(expression))
 

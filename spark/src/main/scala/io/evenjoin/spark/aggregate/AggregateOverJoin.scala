@@ -2,7 +2,7 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.batch.Side
 import io.evenjoin.core.spec.JoinType
-import io.evenjoin.spark.operator.{EvenJoinNode, JoinPolicy}
+import io.evenjoin.spark.operator.{JoinPolicy, JoinTypes}
 import org.apache.spark.sql.catalyst.expressions.{Expression, PredicateHelper}
 import org.apache.spark.sql.catalyst.plans.logical.Join
 
@@ -27,7 +27,10 @@ private final class AggregateOverJoin(val spec: AggregateSpec, val join: Join, v
 
   def isOurs: Boolean = JoinPolicy.fallbackReason(join).isEmpty
 
-  private def partialResult: Option[PartialResult] =
+  /** Whether the operator can aggregate this join, however large it is. */
+  def isSupported: Boolean = JoinPolicy.unsupported(join).isEmpty && readsEachSideAlone
+
+  def partialResult: Option[PartialResult] =
     if (readsEachSideAlone) inOperator.orElse(PreAggregatedJoin.partialResult(this)) else None
 
   private def inOperator: Option[PartialResult] =
@@ -45,9 +48,8 @@ private final class AggregateOverJoin(val spec: AggregateSpec, val join: Join, v
 }
 
 private object AggregateOverJoin {
-  def partialResult(spec: AggregateSpec, join: Join): Option[PartialResult] = for {
-    joinType <- EvenJoinNode.typeOf(join.joinType).filter(_.emitsPairs)
+  def of(spec: AggregateSpec, join: Join): Option[AggregateOverJoin] = for {
+    joinType <- JoinTypes.of(join.joinType).filter(_.emitsPairs)
     condition <- join.condition
-    partialResult <- new AggregateOverJoin(spec, join, joinType, condition).partialResult
-  } yield partialResult
+  } yield new AggregateOverJoin(spec, join, joinType, condition)
 }

@@ -31,7 +31,7 @@ private final case class AggregateSpec(
     case project: Project => map(replaceAlias(_, getAliasMap(project))).pushedDown(project.child)
     case Filter(condition, child) =>
       copy(filters = splitConjunctivePredicates(condition) ++ filters).pushedDown(child)
-    case join: Join => AggregateOverJoin.partialResult(this, join)
+    case join: Join => AggregateOverJoin.of(this, join).flatMap(_.partialResult)
     case table: LogicalRelation => ofPacked(table)
     case _ => None
   }

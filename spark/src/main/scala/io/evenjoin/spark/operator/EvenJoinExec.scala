@@ -30,7 +30,7 @@ case class EvenJoinExec(
     roundedSums: Seq[Attribute] = Nil)
     extends BinaryExecNode {
 
-  override def output: Seq[Attribute] = EvenJoinNode.output(joinType, left.output, right.output)
+  override def output: Seq[Attribute] = JoinTypes.output(joinType, left.output, right.output)
 
   private lazy val counts = JoinMetrics.create(sparkContext)
   @volatile private var hotKeys = Map.empty[String, SQLMetric]

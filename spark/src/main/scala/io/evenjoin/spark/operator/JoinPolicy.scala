@@ -36,9 +36,10 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   def fallbackReasonUnderOurWrite(join: Join): Option[String] =
     unsupported(join).orElse(disabled(join)).orElse(alreadyExchanged(join))
 
-  private def unsupported(join: Join): Option[String] = {
+  /** Why our operator cannot run the join, if it cannot. */
+  def unsupported(join: Join): Option[String] = {
     if (join.isStreaming) Some("it is a streaming join")
-    else if (EvenJoinNode.typeOf(join.joinType).isEmpty) Some("evenjoin has no such type of join")
+    else if (JoinTypes.of(join.joinType).isEmpty) Some("evenjoin has no such type of join")
     else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
     else if (!clauseOf(join).exists(_.hasKeys)) Some("it has no equality between its sides")
     else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
@@ -56,7 +57,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
    * of a UDF.
    */
   private def callsUdfUntilFirstMatch(join: Join): Boolean =
-    EvenJoinNode.typeOf(join.joinType).exists(!_.emitsPairs) && clauseOf(join).exists(_.callsUdf)
+    JoinTypes.of(join.joinType).exists(!_.emitsPairs) && clauseOf(join).exists(_.callsUdf)
 
   /** MERGE looks within each task for a target row that matched twice, and would miss one that is in two tiles. */
   private def mustKeepMatchesTogether(join: Join): Boolean =

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{EvenJoinExec, EvenJoinNode, JoinPolicy, Repeatability}
+import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy, JoinTypes, Repeatability}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
@@ -27,7 +27,7 @@ object EvenJoinStrategy extends SparkStrategy {
   }
 
   private def operator(join: Join, roundedSums: Seq[Attribute]): SparkPlan = {
-    val joinType = EvenJoinNode.typeOf(join.joinType).get
+    val joinType = JoinTypes.of(join.joinType).get
     val plan = EvenJoinExec(joinType, join.condition.get, planLater(join.left), planLater(join.right), roundedSums)
     plan.setLogicalLink(join)
     plan

@@ -184,7 +184,7 @@ class AggregateBeforeJoinTest {
             """)
     void aggregatesInTheOperatorIfOneSideHasOneGroupPerKey(String columns, boolean inOperator) {
         String query = "SELECT " + columns + " FROM l FULL JOIN r ON lk = rk GROUP BY ALL";
-        assertThat(spark.sql(query).queryExecution().optimizedPlan().toString().contains("AggregatingJoin"))
+        assertThat(spark.sql(query).queryExecution().sparkPlan().toString().contains("EvenJoinAggregate"))
                 .isEqualTo(inOperator);
         assertThat(assertSameAsSpark(query, true)).noneMatch(row -> row.endsWith("Exception"));
     }
