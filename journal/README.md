@@ -48,7 +48,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [The commit protocol for a folder](commit.md): one rename, forced files, and fencing of zombies and concurrent writers.
 - [One version of the inputs](input-versions.md): how a changed file is noticed, and when a repeated command is the same job.
 - [Partitioned writes](partitioned-writes.md): tiles are cut by partition value, and one folder is written at a time.
-- [Appends, and what readers see](appends-and-readers.md): a dead append is rolled back; which writes are atomic, and which cannot be.
+- [Appends, and what readers see](appends-and-readers.md): only a rerun of the same job replaces an interrupted append; which writes are atomic, and which cannot be.
 - [Iceberg tables](iceberg.md): the plain Java API, and one compare-and-set of our own.
 - [Commit requests that arrive late](unknown-outcomes.md): a job deletes nothing once it has sent its commit to a catalog.
 

@@ -1,7 +1,7 @@
 # Appends, and what readers see
 
-**Decision.** An append to an existing folder stays ours. Its last move is its commit, and one that stops earlier is rolled back by
-the next job, so that running it again adds its rows once. Only a write that creates a folder, or commits to a table, is called
+**Decision.** An append to an existing folder stays ours. Its last move is its commit. The rows of one that stops earlier are removed
+by a rerun of the very same job, which so adds its rows once, and by nothing else. Only a write that creates a folder, or commits to a table, is called
 all or nothing. For every other write the plan says what a reader may see.
 
 ## An append whose driver dies
@@ -14,15 +14,22 @@ the user had to move the rest by hand.
 | Leave appends to Spark | It loses the tile writer (148 s against 13 s in [one write](partitioned-writes.md)) and durability, and mends nothing: Spark's committer also moves files one by one, and leaves those of a dead driver in place. |
 | The next job finishes the dead append | The next job is usually the same statement, run again by a scheduler, and would add every row twice. The text of a statement cannot tell a repeat from a second append. |
 | Copy the old files into a new result, and swap | It costs the whole table each night. HDFS has no hard links. |
-| **The next job rolls the dead append back** | Chosen. |
+| The next job rolls the dead append back | Built first, and wrong. It assumes that the next append repeats the dead one. A user repaired the table with an anti join of what was missing, and the next night's append then deleted 36,000 to 64,000 rows. |
+| A rerun of the same job finishes the dead append | It never deletes a row, and saves the join. But it adds too few rows if the user has deleted those that had arrived, so it needs the next option as well. |
+| **A rerun of the same job rolls the dead append back** | Chosen. |
 
 An append now writes into an ordinary staging directory, inside the folder that it adds to, with the same lease and the same fence as any commit.
-Whoever removes that directory applies one rule after fencing it: if any data file is still in it, delete from the table the files that its manifest
-lists. Those have the job's id in their names, so no other file can be hit. If none is left, the append was complete and stays. There is no separate
-commit record, so an append that is one new partition is still one rename.
+Whoever finds that directory dead fences it. If some of its data files have moved and some have not, the append is *interrupted*, and the directory stays
+as the record of that. There is no separate commit record, so an append that is one new partition is still one rename. A later append reads the record's manifest. If it is
+the same job, it deletes the files that had moved, which have the dead job's id in their names. Otherwise it warns. A live job does not take its own files back either:
+it tries a failed move three times, and then reports an unknown outcome.
 
-On HDFS, a driver's lease outlives it by a minute. A repeat that ignored this would finish first, and leave the dead job's rows in place. So an append
-waits, after its join, for others that are moving files, and rolls back any that takes over 75 s. That is safe for a live one, which fails.
+*The same job* is a digest of the optimized plan and of the name and version of every file that it scans, subqueries included (`StatementDigest`). A mistake is cheap in one direction
+only: a rerun that is not recognised adds rows twice, with a warning, where a stranger that is taken for a rerun deletes rows in silence. So the digest walks the plan's fields and gives up at
+anything that is not plain data. That includes every UDF, since a loader's UDF may well hold the ids that the table has already.
+
+On HDFS, a driver's lease outlives it by a minute. A rerun that ignored this would finish first, and leave the dead job's rows in place. So an append
+waits, after its join, for other runs of the same job that are moving files, and fences any that takes over 75 s.
 
 A test crashes an append, fails a call, loses its answer, loses contact or delays it, at every call, and then runs it again. By
 hand, once each on a local disk: a join of 30,000 rows was appended to 300 partitions, appended again with the driver killed as

@@ -16,14 +16,21 @@ import scala.jdk.CollectionConverters._
 /**
  * The files that one scan of a plan reads, with their versions. Partitions that it prunes may
  * change freely.
+ *
+ * @param leftToReaders whether a subquery selects the partitions. Only the readers learn which, so
+ *   their checks must suffice.
  */
 final class ScannedFiles private (
     files: Seq[FileStatus],
     versions: FileVersions,
     mayBeMissing: Boolean,
+    leftToReaders: Boolean,
     hadoop: Configuration) {
 
-  def requireUnchanged(): Unit = {
+  /** The files' names and versions, in the same words in any application. */
+  def describe: Seq[String] = files.map(versions.describe).sorted
+
+  def requireUnchanged(): Unit = if (!leftToReaders) {
     val now = FileVersions.of(files.map(_.getPath).asJava, hadoop)
     now.byPath.forEach { (file, found) =>
       if (!(mayBeMissing && found.isMissing)) versions.find(file).ifPresent(_.require(file, found))
@@ -81,17 +88,15 @@ object ScannedFiles extends PredicateHelper {
     case source: HadoopFsRelation if mayChange(source.location) =>
       val filters = partitionFilters(table, source, condition)
       val versions = Some(source.fileFormat).collect { case format: VersionedParquet => format.versions }
-      // Only the readers learn which partitions a subquery selects, so their checks must suffice.
-      Option.unless(versions.nonEmpty && filters.exists(SubqueryExpression.hasSubquery)) {
-        scanned(source.sparkSession, list(source.location, filters), versions, source.options)
-      }
+      val leftToReaders = versions.nonEmpty && filters.exists(SubqueryExpression.hasSubquery)
+      Some(scanned(source.sparkSession, list(source.location, filters), versions, source.options, leftToReaders))
     case _ => None
   }
 
-  private def scanned(spark: SparkSession, files: Seq[FileStatus], versions: Option[FileVersions], options: Map[String, String]) = {
+  private def scanned(spark: SparkSession, files: Seq[FileStatus], versions: Option[FileVersions], options: Map[String, String], leftToReaders: Boolean = false) = {
     val settings = hadoop(spark, options)
     val mayBeMissing = spark.withActive(new FileSourceOptions(options).ignoreMissingFiles)
-    new ScannedFiles(files, versions.getOrElse(FileVersions.asListed(files.asJava, settings)), mayBeMissing, settings)
+    new ScannedFiles(files, versions.getOrElse(FileVersions.asListed(files.asJava, settings)), mayBeMissing, leftToReaders, settings)
   }
 
   private def partitionFilters(table: LogicalRelation, source: HadoopFsRelation, condition: Option[Expression]): Seq[Expression] = {

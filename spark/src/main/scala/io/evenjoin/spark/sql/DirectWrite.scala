@@ -4,12 +4,12 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.spark.operator.{EvenJoinExec, ForcedJoin, PlannedJoin, WrittenColumns}
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, Partitioning, SizeLimit, WriteRequest}
-import io.evenjoin.storage.commit.{AppendOutput, Committed, FolderOutput, Output}
+import io.evenjoin.storage.commit.{AppendOutput, Committed, FolderOutput, JobDescription, Output}
 import java.util.UUID
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.Join
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
-import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, WriteFiles}
 import scala.jdk.CollectionConverters._
 
 /** A Parquet write of a join's own columns, which goes straight from tiles to files. */
@@ -36,6 +36,11 @@ final case class DirectWrite(
     s"${write.outputPath}$folders, ${effect.description}"
   }
 
+  private def query = write.query match {
+    case files: WriteFiles => files.child
+    case other => other
+  }
+
   private def job(spark: SparkSession) = new CommittedJoin(spark, InputFiles.of(join), output(spark), request(spark))
 
   private def output(spark: SparkSession): Output = {
@@ -45,12 +50,13 @@ final case class DirectWrite(
   }
 
   /**
-   * The request has a random id: a query's text does not decide its result, so no two writes count
-   * as the same job.
+   * The request has a random id: a query's text does not decide its result, so no write takes
+   * another's result for its own.
    */
   private def request(spark: SparkSession): WriteRequest = {
     val text = s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}"
-    val options = java.util.Map.of(WriteRequest.SQL, text, "write", UUID.randomUUID.toString)
+    val digest = if (effect == DirectWrite.Append) StatementDigest.of(spark, query, write.partitionColumns.map(_.name).toString) else None
+    val options = (Map(WriteRequest.SQL -> text, "write" -> UUID.randomUUID.toString) ++ digest.map(JobDescription.STATEMENT -> _)).asJava
     val fields = write.partitionColumns.map { column =>
       new Partitioning.Field(write.outputColumns.indexWhere(_.exprId == column.exprId), column.name)
     }
@@ -85,5 +91,5 @@ object DirectWrite {
       extends Effect("replaces a partitioned folder, not atomic: a reader meanwhile may get only some partitions, without an error")
 
   case object Append
-      extends Effect("appends, not atomic: a reader may get only some of the new files, and after a crash until the next append")
+      extends Effect("appends, not atomic: a reader may get only some of the new files, and after a crash until the statement is run again")
 }

@@ -4,22 +4,31 @@ import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Adds a staged result to an existing folder. No file system adds many files atomically, so a reader may see only some
- * of them. In the end the folder has all of them or none:
+ * of them:
  *
  * <pre>
- *   stage --> await earlier appends  --> make appending/ --> move, move, ... --> last move --> force
- *                                                            `- rolled back -'   the commit
+ *   stage --> undo interrupted runs --> make appending/ --> move, move, ... --> last move --> force
+ *             of the same job                               `- interrupted -'   the commit
  * </pre>
  *
- * <p>An append that stops before its last move is rolled back by {@link JobFolder#remove}, which the job itself calls,
- * or the next job if this one has died. So a failed append that is run again adds its rows once. Staging, fencing and
- * the three outcomes are those of {@link FolderCommit}.
+ * <p>An append that stops between its first move and its last is <i>interrupted</i>. Its rows stay, since a reader may
+ * have seen them and acted on that, and so does its {@link JobFolder}, whose manifest lists them. Only a rerun of the
+ * same job removes them, because only that is sure to add them again. Staging, fencing and the three outcomes are those
+ * of {@link FolderCommit}; the outcome of an interrupted append is reported as unknown.
  */
 record AppendCommit(AppendOutput output, StagedResult staged) implements PendingCommit {
+    private static final Logger LOG = LoggerFactory.getLogger(AppendCommit.class);
+
+    /** The moves that have happened cannot be undone, so one that fails is tried again. */
+    private static final int MOVE_ATTEMPTS = 3;
+
     @Override
     public StagingArea staging() {
         return staged.staging();
@@ -28,8 +37,8 @@ record AppendCommit(AppendOutput output, StagedResult staged) implements Pending
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
-            new ConcurrentWriters(staged.folder()).awaitAppends();
             Manifest manifest = staged.complete(files, report, steps);
+            settleInterruptedAppends();
             staged.folder().beginAppending();
             moveIntoPlace(new AppendedFiles(staged.folder().store(), files));
             steps.accept(CommitStep.PUBLISHED);
@@ -44,34 +53,64 @@ record AppendCommit(AppendOutput output, StagedResult staged) implements Pending
         staged.close();
     }
 
+    private void settleInterruptedAppends() throws IOException {
+        ConcurrentWriters writers = new ConcurrentWriters(staged.folder());
+        writers.awaitEarlierRuns(staged.job());
+        for (JobFolder other : writers.interrupted()) {
+            Optional<Manifest> manifest = other.manifest();
+            if (manifest.isPresent() && staged.job().isRerunOf(manifest.get().job())) {
+                AppendedFiles.of(other, manifest.get()).delete();
+                other.remove();
+            } else {
+                LOG.warn(
+                        "An earlier append to {} was interrupted, and only some of its rows are there, in the files "
+                                + "with {} in their names. Running it again on the same input replaces them. If you "
+                                + "have mended the folder yourself, delete {} in it.",
+                        output,
+                        other.jobId(),
+                        other.fenced());
+            }
+        }
+    }
+
     private void moveIntoPlace(AppendedFiles files) throws IOException {
-        JobFolder folder = staged.folder();
         staged.outcomeUnknown();
         try {
-            files.moveFrom(folder.result());
-            folder.store().rename(folder.result() + "/" + StagedResult.SUCCESS_MARKER, StagedResult.SUCCESS_MARKER);
+            moveWithRetries(files);
         } catch (IOException failure) {
-            if (!fenceAndCheckComplete(failure, files)) {
+            if (fenceAndCheckUntouched(failure, files)) {
                 staged.outcomeKnown();
                 throw failure;
             }
-        }
-        try {
-            files.force();
-        } catch (IOException e) {
-            throw AppendOutput.unknown(output, e);
+            throw AppendOutput.unknown(output, failure);
         }
         staged.outcomeKnown();
     }
 
-    /** Fences the moves that are still in flight, and rolls the append back unless the last one has happened. */
-    private boolean fenceAndCheckComplete(IOException failure, AppendedFiles files) {
+    private void moveWithRetries(AppendedFiles files) throws IOException {
+        JobFolder folder = staged.folder();
+        for (int attempt = 1; ; attempt++) {
+            try {
+                files.moveFrom(folder.result());
+                folder.store().rename(folder.result() + "/" + StagedResult.SUCCESS_MARKER, StagedResult.SUCCESS_MARKER);
+                files.force();
+                return;
+            } catch (IOException failure) {
+                if (attempt == MOVE_ATTEMPTS) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    /** Fences the moves that are still in flight, and returns whether none has happened. */
+    private boolean fenceAndCheckUntouched(IOException failure, AppendedFiles files) {
         try {
-            staged.folder().remove();
-            return files.areInPlace();
+            staged.folder().fence();
+            return !files.anyIsInPlace();
         } catch (IOException unreachable) {
             failure.addSuppressed(unreachable);
-            throw AppendOutput.unknown(output, failure);
+            return false;
         }
     }
 }

@@ -32,7 +32,7 @@ public final class AppendOutput implements Output {
         return new EvenJoinException(
                 ErrorCode.COMMIT_UNKNOWN,
                 "The append to " + out + " may or may not be complete.",
-                "Run it again unless all its rows are there. The next append removes those of an incomplete one.",
+                "Run it again unless all its rows are there. A rerun on the same input replaces the rows of an incomplete append.",
                 failure);
     }
 

@@ -19,19 +19,16 @@ import java.util.Set;
  * @param store rooted at OUT
  */
 record AppendedFiles(Store store, List<DataFile> files) {
-    /** Deletes the files that a fenced job has moved into the folder, unless it has moved them all. */
-    static void rollBackIfIncomplete(Store store, String result, String jobId) throws IOException {
-        boolean incomplete = PartitionFolders.list(store, result).orElse(List.of()).stream()
-                .anyMatch(entry -> FileKind.PLAIN.matches(DataFile.baseName(entry.name())));
-        if (incomplete) {
-            // Only files with the job's id in their names are deleted, whatever the manifest lists.
-            List<DataFile> files = Manifest.in(store, result).map(Manifest::files).orElse(List.of()).stream()
-                    .filter(file -> file.baseName().contains(jobId))
-                    .toList();
-            new AppendedFiles(store, files).delete();
-        }
+    /** The files of another job. Only those with its id in their names count, whatever its manifest lists. */
+    static AppendedFiles of(JobFolder job, Manifest manifest) {
+        return new AppendedFiles(
+                job.store(),
+                manifest.files().stream()
+                        .filter(file -> file.baseName().contains(job.jobId()))
+                        .toList());
     }
 
+    /** Moves the files that have not moved yet. */
     void moveFrom(String result) throws IOException {
         Set<String> moved = new HashSet<>();
         for (String folder : folders()) {
@@ -40,19 +37,21 @@ record AppendedFiles(Store store, List<DataFile> files) {
             }
         }
         for (DataFile file : files) {
-            if (!isInAny(moved, file.name()) && !store.rename(result + "/" + file.name(), file.name())) {
+            if (!isInAny(moved, file.name())
+                    && !store.rename(result + "/" + file.name(), file.name())
+                    && !store.exists(file.name())) {
                 throw new IOException("Could not move " + file.name() + " into place");
             }
         }
     }
 
-    boolean areInPlace() throws IOException {
+    boolean anyIsInPlace() throws IOException {
         for (DataFile file : files) {
-            if (!store.exists(file.name())) {
-                return false;
+            if (store.exists(file.name())) {
+                return true;
             }
         }
-        return true;
+        return false;
     }
 
     /** Makes the moves, or the deletions, survive a power loss. */
@@ -65,12 +64,9 @@ record AppendedFiles(Store store, List<DataFile> files) {
         store.force("");
     }
 
-    private void delete() throws IOException {
+    void delete() throws IOException {
         for (DataFile file : files) {
             store.delete(file.name());
-        }
-        for (String folder : folders().descendingSet()) {
-            store.deleteIfEmpty(folder);
         }
         force();
     }

@@ -63,17 +63,27 @@ record ConcurrentWriters(JobFolder own) {
     }
 
     /**
-     * Waits for the appends that are moving their files now, and rolls back any that takes longer than a lease. One of
-     * them may be a dead earlier run of this job, whose lease has not expired yet and whose rows must go.
+     * Waits for the other runs of this job that are moving their files now, and fences any that takes longer than a
+     * lease. One of them may be dead, though its lease has not expired yet.
      */
-    void awaitAppends() throws IOException {
-        List<JobFolder> moving = filter(all(), JobFolder::isAppending);
+    void awaitEarlierRuns(JobDescription job) throws IOException {
+        List<JobFolder> moving = filter(
+                all(),
+                other -> other.isAppending()
+                        && other.manifest()
+                                .map(Manifest::job)
+                                .filter(job::isRerunOf)
+                                .isPresent());
         Polling polling = new Polling(DeadJobCleaner.LEASE_TIMEOUT);
         while (!moving.isEmpty() && polling.pause()) {
             new DeadJobCleaner(own.store()).cleanUp();
             moving = filter(moving, JobFolder::isAppending);
         }
         remove(moving);
+    }
+
+    List<JobFolder> interrupted() throws IOException {
+        return filter(all(), JobFolder::isInterrupted);
     }
 
     private List<JobFolder> all() throws IOException {

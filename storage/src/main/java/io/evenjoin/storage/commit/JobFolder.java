@@ -1,8 +1,10 @@
 package io.evenjoin.storage.commit;
 
+import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -22,7 +24,7 @@ import java.util.regex.Pattern;
  *              |                 appending/  marker: an append has begun to move files out of result/
  *              v
  *            .fenced/            no rename of the job can succeed any more. If result/ is still here, previous/
- *              |                 goes back to OUT, and an incomplete append is rolled back
+ *              |                 goes back to OUT. The folder of an interrupted append stays in this state
  *              v
  *            .trash/             holds nothing that is needed, however far its deletion got
  * </pre>
@@ -111,15 +113,33 @@ record JobFolder(Store store, String out, String jobId) {
         return store.exists(previous()) || store.exists(fenced() + PREVIOUS);
     }
 
-    /** Creates the marker durably: after a power loss, it shows that files in OUT may need to be rolled back. */
+    /** Creates the marker durably: after a power loss, it shows that OUT may hold only some of the files. */
     void beginAppending() throws IOException {
         store.makeFolder(staging() + APPENDING);
         store.force(staging());
         store.force("");
     }
 
+    /** Whether the job has begun to move files into OUT, and is not fenced. */
     boolean isAppending() throws IOException {
-        return store.exists(staging() + APPENDING) || store.exists(fenced() + APPENDING);
+        return store.exists(staging() + APPENDING);
+    }
+
+    /** Whether the job is fenced, and had moved some of its files into OUT but not all. */
+    boolean isInterrupted() throws IOException {
+        if (!store.exists(fenced() + APPENDING)) {
+            return false;
+        }
+        boolean incomplete = PartitionFolders.list(store, fenced() + RESULT).orElse(List.of()).stream()
+                .anyMatch(entry -> FileKind.PLAIN.matches(DataFile.baseName(entry.name())));
+        Optional<Manifest> manifest = incomplete ? manifest() : Optional.empty();
+        return manifest.isPresent() && AppendedFiles.of(this, manifest.get()).anyIsInPlace();
+    }
+
+    /** The manifest of the staged result, as long as that is in this folder. */
+    Optional<Manifest> manifest() throws IOException {
+        Optional<Manifest> staged = Manifest.in(store, result());
+        return staged.isPresent() ? staged : Manifest.in(store, fenced() + RESULT);
     }
 
     /** Renames the staging directory, so that no rename that the job has sent or will send can succeed. */
@@ -137,8 +157,9 @@ record JobFolder(Store store, String out, String jobId) {
     }
 
     /**
-     * Fences the folder, rolls back what its job left half done, and deletes it. The folder stays if it holds an old
-     * result that can neither be moved back nor has been replaced by a newer one.
+     * Fences the folder, rolls back what its job left half done, and deletes it. The folder stays if it is the
+     * record of an interrupted append, or holds an old result that can neither be moved back nor has been replaced by a
+     * newer one.
      */
     void remove() throws IOException {
         fence();
@@ -151,8 +172,8 @@ record JobFolder(Store store, String out, String jobId) {
 
     /** Undoes what a fenced job left half done. Returns false if its folder must stay. */
     private boolean rollBack() throws IOException {
-        if (store.exists(fenced() + APPENDING)) {
-            AppendedFiles.rollBackIfIncomplete(store, fenced() + RESULT, jobId);
+        if (isInterrupted()) {
+            return false;
         }
         if (store.exists(fenced() + PREVIOUS)) {
             if (resultHasStayed() && !restorePrevious()) {
@@ -168,7 +189,7 @@ record JobFolder(Store store, String out, String jobId) {
         return store.rename(fenced() + PREVIOUS, out) || store.exists(out + "/" + Manifest.FILE_NAME);
     }
 
-    private String fenced() {
+    String fenced() {
         return named("fenced");
     }
 

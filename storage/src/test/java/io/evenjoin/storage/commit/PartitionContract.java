@@ -106,18 +106,44 @@ abstract class PartitionContract extends CommitFaultContract {
                 .hasSize(fault == Fault.CRASH || fault == Fault.CONTACT_LOST ? 3 : 2);
     }
 
+    /** The user has added the missing rows, and relies on those that had arrived. */
     @Test
-    void aCrashWhileRollingAnAppendBackLeavesTheRestToTheNextJob() throws IOException {
+    void otherAppendsLeaveTheRowsOfAnInterruptedOne() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        dieHalfwayThroughAnAppend(fixture).dropLeases();
+        Output output = AppendOutput.of(fixture.hadoop(), fixture.out().toString());
+
+        commit(output, KEEP, NEW.subList(0, 1));
+        assertThat(visible(fixture, "out")).isEqualTo(ALL);
+
+        commit(output, KEEP, List.of("day=4/at=1 next"));
+        assertThat(visible(fixture, "out")).containsAll(ALL).hasSize(ALL.size() + 1);
+    }
+
+    @Test
+    void aRerunReplacesAnInterruptedAppendAfterOthersToo() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        dieHalfwayThroughAnAppend(fixture).dropLeases();
+        commit(AppendOutput.of(fixture.hadoop(), fixture.out().toString()), KEEP, List.of("day=4/at=1 next"));
+
+        assertThat(append(fixture, FaultInjector.none())).isNull();
+
+        assertThat(visible(fixture, "out")).containsAll(ALL).hasSize(ALL.size() + 1);
+        assertThat(hidden(fixture)).isEmpty();
+    }
+
+    @Test
+    void aRerunThatCrashesLeavesTheRestToTheNextRerun() throws IOException {
         for (int call = 0; ; call++) {
             CommitFixture fixture = fixtureWithOld();
             dieHalfwayThroughAnAppend(fixture).dropLeases();
             FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
-            Throwable unused = catchThrowable(
-                    () -> new DeadJobCleaner(injector.around(inside(fixture).store())).cleanUp());
-            new DeadJobCleaner(inside(fixture).store()).cleanUp();
+            Throwable unused = append(fixture, injector);
+            if (!visible(fixture, "out").equals(ALL)) {
+                assertThat(append(fixture, FaultInjector.none())).isNull();
+            }
 
-            assertThat(visible(fixture, "out")).as("%s", injector.calls()).isEqualTo(OLD);
-            assertThat(fixture.files().exists(new Path(fixture.out(), "day=3"))).isFalse();
+            assertThat(visible(fixture, "out")).as("%s", injector.calls()).isEqualTo(ALL);
             if (!injector.triggered()) {
                 break;
             }
@@ -126,7 +152,7 @@ abstract class PartitionContract extends CommitFaultContract {
 
     /** On HDFS, a lease outlives a driver on another machine by a minute. */
     @Test
-    void anAppendWaitsUntilItsDeadPredecessorIsRolledBack() throws IOException {
+    void aRerunWaitsUntilItsPredecessorIsKnownToBeDead() throws IOException {
         CommitFixture fixture = fixtureWithOld();
         FaultInjector dead = dieHalfwayThroughAnAppend(fixture);
         int longAfterItsUsualEnd = callsOfAnAppend().size() + 10;

@@ -1,0 +1,131 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An append stops after it has moved two of its three partitions in, because a file has the third one's name. */
+class InterruptedAppendTest {
+    private static final String JOIN = "SELECT a, b, day FROM l JOIN r USING (k)";
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    @TempDir
+    private Path folder;
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                JOIN,
+                JOIN
+                        + " WHERE a + b > (SELECT min(b) FROM r) AND text LIKE '%1%' AND a IN (1, 10, 100, 110, 120, 130, 140, 150, 160, 170, 180, 190)",
+                "SELECT a, b, day FROM l JOIN (SELECT k, max(b) b FROM r GROUP BY k) USING (k)"
+            })
+    void aRerunAddsEachRowOnce(String query) throws IOException {
+        interrupt(query);
+
+        append(query);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(query));
+        assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
+    }
+
+    @Test
+    void aRepairByHandSurvivesTheNextAppend() throws IOException {
+        interrupt(JOIN);
+
+        append("SELECT * FROM (" + JOIN + ") ANTI JOIN parquet.`" + out() + "` USING (a, b)");
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+
+        append("SELECT a, b, day FROM (SELECT a, k, 7 + day AS day FROM l) JOIN r USING (k)");
+        assertThat(sorted(table().where("day < 7"))).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    void theSameStatementOnOtherInputLeavesTheRows() throws IOException {
+        String input = folder.resolve("input").toString();
+        String query = "SELECT a, b, day FROM parquet.`" + input + "` JOIN r USING (k)";
+        session().table("l").write().parquet(input);
+        List<String> seen = interrupt(query);
+        session().table("l").where("day = 2").write().mode("overwrite").parquet(input);
+
+        append(query);
+
+        assertThat(sorted(table().where("day < 2"))).isEqualTo(seen);
+    }
+
+    @Test
+    void aStatementThatDiffersInOneConstantLeavesTheRows() throws IOException {
+        List<String> seen = interrupt(JOIN + " WHERE a + b > -1");
+
+        append(JOIN + " WHERE a + b > 1000000");
+
+        assertThat(sorted(table())).isEqualTo(seen);
+    }
+
+    /** A function may look at anything, such as the rows that the table has already. */
+    @Test
+    void aStatementWithAUsersFunctionLeavesTheRows() throws IOException {
+        String query = JOIN + " WHERE is_wanted(a)";
+        List<String> seen = interrupt(query);
+        Files.createFile(folder.resolve("nothing is wanted"));
+
+        append(query);
+
+        assertThat(sorted(table())).isEqualTo(seen);
+    }
+
+    /** Returns the rows that have arrived. */
+    private List<String> interrupt(String query) throws IOException {
+        Path obstacle = Files.createFile(Files.createDirectory(out()).resolve("day=2"));
+        assertThatThrownBy(() -> append(query)).hasMessageContaining("[COMMIT_UNKNOWN]");
+        Files.delete(obstacle);
+        List<String> arrived = sorted(table());
+        assertThat(arrived).isNotEmpty();
+        return arrived;
+    }
+
+    private void append(String query) {
+        session().sql(query).write().mode("append").partitionBy("day").parquet(out().toString());
+    }
+
+    private SparkSession session() {
+        SparkSession spark = sessions.newSession();
+        spark.conf().set(Setting.MODE.key(), "always");
+        String flag = folder.resolve("nothing is wanted").toString();
+        UDF1<Long, Boolean> isWanted = a -> !Files.exists(Path.of(flag));
+        spark.udf().register("is_wanted", isWanted, DataTypes.BooleanType);
+        return spark;
+    }
+
+    private Dataset<Row> table() {
+        return session().read().parquet(out().toString());
+    }
+
+    private Path out() {
+        return folder.resolve("out");
+    }
+}
