@@ -54,7 +54,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 ## Faults
 
-- [Sides that are computed again](repeatable-sides.md): unordered input is sorted, so that a rerun routes each row as before.
+- [Sides that are computed again](repeatable-sides.md): unordered input is sorted, and a rerun is compared in every byte; a query that is evaluated twice keeps its order.
 - [Surviving faults](surviving-faults.md): the failure detector, timeouts, hung disks, and the error for too few machines.
 - [Broken links and slow machines](broken-links.md): shuffle blocks are fetched through a proxy where a link is broken.
 - [Quick recovery as a plugin](resilience-plugin.md): it excludes executors inside Spark's scheduler; a damaged block is a failed fetch.

@@ -58,4 +58,4 @@ groups from a tree. A test groups 300,000 keys that all have one hash.
 The index of hot keys, the exact count of frequent keys, the partitioning of a bucket that spills and the partial aggregate's table all use
 the job's hash. The reader's other loops consume a byte of the file at each turn.
 
-A result's rows now come in another order in each run. To repeat a run's routing, set `spark.evenjoin.seed` to `report.seed` from its manifest.
+A written result's rows now come in another order in each run; [other joins](repeatable-sides.md#a-query-that-is-evaluated-twice) share one seed in an application. To repeat a run's routing, set `spark.evenjoin.seed` to `report.seed` from its manifest.

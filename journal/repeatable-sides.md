@@ -1,7 +1,8 @@
 # Sides that are computed again
 
 **Decision.** A side whose rows come in no fixed order is sorted by content within each partition, so every rerun routes as the first
-run did. If the rows themselves may differ, our write starts over when they do, and a join that feeds other operators stays Spark's.
+run did. Every byte of a rerun is compared with the first run, whatever the plan says. If they differ, our write starts over, and a join
+that feeds other operators fails. Within one application, such a join also gives its rows in the same order each time.
 
 ## The problem
 
@@ -37,16 +38,40 @@ its tasks, and starts over. But when the join feeds Spark's operators, some tile
 | Identify a row by the columns that cannot differ | Rows that tie in those may swap. It needs a second checksum, and still fails for a limit or a random filter. |
 | Cut such a side only between map tasks, as Spark's skew join does | No later rounds, no conditions and no bands for it: a second join path. |
 | Keep two copies of the routed side | It survives one loss, and a cluster may shrink to one. |
-| **Leave the join to Spark, and say why in the plan** | Chosen. |
+| Leave the join to Spark if its plan says that a side may differ | Built, and removed; see below. |
+| **Take the join, compare the rerun, and fail if it really differs** | Chosen. Most deduplications give the same rows again. |
 
-**One exception: sums of doubles.** At first they too left the join to Spark. An audit showed that this took our own reports away
-from us, since their sides are pre-aggregated with such sums. But where a side is an aggregate that outputs all its groups, the
-groups tell its rows apart. We then sort by the other columns and compare only row counts, and a rerun's sums may differ in their
-last bits, as they do on Spark 4.1. Our write still compares every byte.
+### What failed: a list of safe operators
 
-The rest is a real loss: on a cluster, a deduplicated side that feeds an aggregate no longer gets our protection from skew unless it has the hint
-`EVENJOIN`. It shrinks as more writes become ours. One process loses no executor, so there we take such joins as before.
-The planner has a list of what is known to be safe, and assumes that anything else may differ.
+`ca96c7b` had a list of the operators and functions that repeat their rows, and left other sides to Spark. On a cluster that refused 8 of 13 everyday
+shapes, among them every deduplication, which then ran 3.5 to 5 times slower. A laptop took them, so no trial showed it.
 
-A random UDF that is not declared as such, or a database that changes, cannot be seen in the plan. Then a lost executor ends in `NOT_REPEATABLE`.
-Spark 4.1 would mix the two computations, and Spark 4.3 would roll back or fail.
+It also lost rows. To keep reports whose sides have a sum of doubles, we sorted such a side by its other columns and compared only its row counts.
+But the list was wrong about those other columns: an average of big integers is a sum of doubles too, and a group under `UTF8_LCASE` is spelled as its first row is.
+The rerun was sorted differently, the counts still agreed, and one lost executor lost and doubled up to 24,000 rows. **The wrong guess** was that a judgement
+about a plan could stand in for a look at the data. The list is gone, and `RerunCheckTest` says what the checksum guarantees. Writing that test showed that two mappers
+which swapped their rows also passed, so the checksum now covers the block's identity.
+
+### Making a difference rarer
+
+| | why not, or why |
+| --- | --- |
+| Break the ties of a side's sorts by its other columns | `row_number` and `dropDuplicates` would always repeat. But they would keep another row than stock Spark, which keeps the order of a file, and users count on that. |
+| Read the side's shuffle in the order of its mappers | That is one of stock Spark's own orders, and mends every case short of a spill. It takes a request for each block, in every calm run. Not built. |
+| Compare all columns but the sums of doubles | Rows that differ only in those could swap unnoticed, and a sum of a random UDF would be mixed. |
+| **Sort the partial sums before they are added** | Chosen, in `SumInFixedOrder`. It changes only the rounding, and no check depends on it. An aggregate that spills at another row may still round otherwise. |
+
+## A query that is evaluated twice
+
+pandas-on-Spark lines two evaluations of a query up by row number, and `sample` with a seed picks rows by position. With a new seed for each run,
+`j.subtract(j.sample(0.8, 1))` had 80% of its rows in the sample. The seed was only the first of five things that moved rows:
+
+| what differed between runs | now, for a join that hands rows to Spark |
+| --- | --- |
+| the seeds of the key's hash and of `RowOrder` | One for each application, and never shown. A write publishes its seed, so it still draws its own. |
+| the profile of a side that comes out of a shuffle | It sees the sorted rows. |
+| the chunks of a broadcast and of padding, which followed the workers that had the blocks | The plan ignores where mappers ran. Spark places these tasks anyway. |
+| the order in a bucket that spills, which followed the arrival of blocks | The frames are put in order first, for one more pass over the disk. |
+| how a task divides its rows, which follows the memory that it is granted | It asks only for the quarter of its share that Spark guarantees. |
+
+What is left: the number of buckets and tiles follows the cluster's cores, so a cluster that changes its size between two evaluations changes the order.

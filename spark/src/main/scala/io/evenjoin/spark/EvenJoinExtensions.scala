@@ -1,7 +1,7 @@
 package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrategy}
-import io.evenjoin.spark.operator.{TagLimitedPlans, TagRandomSplits}
+import io.evenjoin.spark.operator.{SumInFixedOrder, TagLimitedPlans, TagRandomSplits}
 import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ResolveHints}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
@@ -17,6 +17,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => PinInputVersions)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => PartialAggregationStrategy)
+    extensions.injectColumnar(_ => SumInFixedOrder)
     extensions.injectColumnar(_ => JoinBeforeOverwrite)
     // Warm up while Spark spends seconds on one core before a session's first join. On a cluster,
     // the tasks run elsewhere.

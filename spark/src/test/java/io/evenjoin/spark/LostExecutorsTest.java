@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import scala.collection.immutable.Map$;
 
@@ -166,28 +168,34 @@ class LostExecutorsTest {
                 "SELECT k, sum(id) OVER (PARTITION BY k ORDER BY id % 2 ROWS 1 PRECEDING) id FROM l",
                 "SELECT k, rand(1) id FROM (SELECT DISTINCT * FROM l)",
                 "SELECT * FROM (SELECT DISTINCT * FROM l) TABLESAMPLE (50 PERCENT)",
-                "SELECT * FROM l LIMIT 2000"
-            })
-    void aSideThatMayDifferStaysSparksUnlessAHintAsks(String side) {
-        String join = " * FROM (" + side + ") l FULL JOIN r ON l.k = r.k";
-
-        assertThat(plan(spark.sql("SELECT" + join)))
-                .doesNotContain("EvenJoin FULL")
-                .contains("may have other rows");
-        assertThat(plan(spark.sql("SELECT /*+ EVENJOIN */" + join))).contains("EvenJoin FULL");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
+                "SELECT * FROM l LIMIT 2000",
                 "SELECT k, max(id / 7D) + sum(id) + avg(id) + count(DISTINCT id) id FROM l GROUP BY k",
                 "SELECT k, rank() OVER (PARTITION BY k ORDER BY id) + sum(id) OVER (PARTITION BY k) id FROM l",
                 "SELECT k, rand() + monotonically_increasing_id() id FROM l TABLESAMPLE (50 PERCENT)",
                 "SELECT /*+ REPARTITION(3) */ l.* FROM l JOIN r USING (id) UNION SELECT * FROM r"
             })
-    void aSideThatCannotDifferIsOurs(String side) {
+    void aSideIsOursWhetherOrNotItMayDiffer(String side) {
         assertThat(plan(spark.sql("SELECT * FROM (" + side + ") l FULL JOIN r ON l.k = r.k")))
                 .contains("EvenJoin FULL");
+    }
+
+    /** The key 0 is hot in one side and then in both. With little memory, buckets spill as their blocks arrive. */
+    @ParameterizedTest
+    @CsvSource({"(SELECT DISTINCT k FROM r), 0", "r, 0", "(SELECT DISTINCT * FROM r), 20000"})
+    void aQueryThatIsEvaluatedAgainHasTheSamePartitionsAndOrder(String right, int taskMemoryBytes) {
+        SparkSession session = spark.newSession();
+        session.conf().set(Setting.TASK_MEMORY_BYTES.key(), taskMemoryBytes);
+        session.conf().set(Setting.MAX_BUCKETS.key(), 3);
+        for (String table : List.of("l", "r")) {
+            session.read().parquet(tables.resolve(table).toString()).createOrReplaceTempView(table);
+        }
+        String query =
+                "SELECT sum(hash(*)) FROM (SELECT *, monotonically_increasing_id() FROM l FULL JOIN %s r ON l.k = r.k)";
+
+        assertThat(Stream.generate(() -> session.sql(query.formatted(right)).head())
+                        .limit(4)
+                        .distinct())
+                .hasSize(1);
     }
 
     /** Last, since these executors are not replaced. */

@@ -50,10 +50,11 @@ final class BucketJoin {
 
     OutputBatches join(Iterator<Frame> frames) {
         Fetch fetch = bucket.fetch();
-        List<Both<SpillableBuffer>> parts =
-                TaskResources.workingBytes(fetch.rows(), fetch.bytes()) > resources.workingBytes()
-                        ? partitioner.receive(fetch, frames)
-                        : List.of(SpillableBuffer.receive(spec, fetch, frames, resources));
+        boolean fits = TaskResources.workingBytes(fetch.rows(), fetch.bytes()) <= resources.workingBytes();
+        // Partitioning the frames as they arrive saves a pass over the disk, but keeps their order of arrival.
+        List<Both<SpillableBuffer>> parts = !fits && !spec.tuning().fixedOrder()
+                ? partitioner.receive(fetch, frames)
+                : List.of(SpillableBuffer.receive(spec, fetch, frames, resources));
         parts.forEach(emitter::received);
         KeyOrder order = KeyOrder.of(fetch.round()).within(parts.size());
         return OutputBatches.ofEach(

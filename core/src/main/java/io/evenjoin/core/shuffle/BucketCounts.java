@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The rows and bytes that the mappers put in each bucket. They are kept for ranges of mappers, so that a bucket that is
@@ -56,7 +57,7 @@ public final class BucketCounts {
 
     void addDominantKey(long hash, long bytes) {
         dominantKeys
-                .computeIfAbsent(Routes.bucketOf(hash, routes.round(), routes.buckets()), any -> new HashMap<>())
+                .computeIfAbsent(Routes.bucketOf(hash, routes.round(), routes.buckets()), any -> new TreeMap<>())
                 .merge(hash, bytes, Long::sum);
     }
 

@@ -47,7 +47,7 @@ public record Fetch(int round, List<Span> spans, int blocks, Both<RowStats> expe
                         ErrorCode.NOT_REPEATABLE,
                         "A task that ran again computed other rows of the %s table than before: expected %s, got %s."
                                 .formatted(side, expected.on(side), stats),
-                        "Run the join again. If that side is random, say so, as with asNondeterministic(), or save it to a table first.");
+                        "Run the query again. To rule this out, break the ties in that side's ORDER BY, or save the side to a table first.");
             }
         });
     }

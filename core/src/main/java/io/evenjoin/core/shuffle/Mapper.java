@@ -36,15 +36,8 @@ public final class Mapper implements Iterator<Frame> {
     private long bytesRead;
     private long rowsDropped;
 
-    /**
-     * @param batches a rerun must yield the same rows in the same order
-     * @param exact whether it must also yield the same bytes; otherwise only the rows are counted, and not checksummed
-     */
-    public record Input(Side side, Iterator<Batch> batches, KeyLabels labels, boolean exact) {
-        public Input(Side side, Iterator<Batch> batches, KeyLabels labels) {
-            this(side, batches, labels, true);
-        }
-    }
+    /** @param batches a rerun must yield the same rows in the same order */
+    public record Input(Side side, Iterator<Batch> batches, KeyLabels labels) {}
 
     public Mapper(JoinSpec spec, Routes routes, int mapper, Input input) {
         this.input = input;
@@ -116,11 +109,12 @@ public final class Mapper implements Iterator<Frame> {
     }
 
     /**
-     * Queues a frame. Its checksum covers every byte and its position, so that a rerun with any other value is noticed.
+     * Queues a frame. Its checksum covers every byte, its block and its position, so that a rerun with any other value is noticed.
      */
     private void send(int partition, int rows, long bytes, byte[] payload) {
         long firstRow = sent[partition].rows();
-        long checksum = input.exact() ? Key.mix(firstRow << Integer.SIZE ^ Frame.checksum(payload)) : 0;
+        long block = Key.mix((long) partition << Integer.SIZE | mapper);
+        long checksum = Key.mix(block + (firstRow << Integer.SIZE ^ Frame.checksum(payload)));
         RowStats stats = new RowStats(rows, bytes, checksum);
         sent[partition] = sent[partition].plus(stats);
         ready.add(new Frame(new Frame.Header(input.side(), partition, mapper, firstRow, stats), payload));

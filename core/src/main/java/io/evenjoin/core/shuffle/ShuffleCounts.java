@@ -22,7 +22,10 @@ import java.util.stream.IntStream;
  * routing is planned from these counts. A mapper's first report stands, and its reruns are checked against it.
  */
 public final class ShuffleCounts {
+    private static final String ANYWHERE = "";
+
     private final Routes routes;
+    private final boolean located;
     private final BucketCounts buckets;
     private final Map<Integer, NavigableMap<Integer, ShuffleBlock>> blocksByPartition = new HashMap<>();
     private final Map<Long, HotKeyValue> hotKeyValues = new HashMap<>();
@@ -35,6 +38,12 @@ public final class ShuffleCounts {
     public record MapperInput(String worker, long rows, long bytes) {}
 
     public ShuffleCounts(Routes routes, int mappers) {
+        this(routes, mappers, true);
+    }
+
+    /** @param located whether plans may depend on where the mappers ran, which differs from run to run */
+    public ShuffleCounts(Routes routes, int mappers, boolean located) {
+        this.located = located;
         this.routes = routes;
         buckets = new BucketCounts(routes, mappers);
         mapperInputs = new MapperInput[mappers];
@@ -82,7 +91,8 @@ public final class ShuffleCounts {
     }
 
     public boolean isOnOneWorker() {
-        return mapperInputs().stream().map(MapperInput::worker).distinct().count() == 1;
+        return located
+                && mapperInputs().stream().map(MapperInput::worker).distinct().count() == 1;
     }
 
     public String location(ShuffleBlock block) {
@@ -90,7 +100,7 @@ public final class ShuffleCounts {
     }
 
     public synchronized String location(int mapper) {
-        return mapperInputs[mapper].worker();
+        return located ? mapperInputs[mapper].worker() : ANYWHERE;
     }
 
     public long rowsRead(Side side) {
@@ -159,11 +169,12 @@ public final class ShuffleCounts {
     }
 
     /** Returns the bytes that this worker must fetch from others. A bucket counts in full. */
-    public long bytesSent(Fetch fetch, String worker) {
+    public synchronized long bytesSent(Fetch fetch, String worker) {
         return fetch.bytes()
                 - fetch.spans().stream()
                         .flatMap(span -> blocks(span).stream())
-                        .filter(block -> location(block).equals(worker))
+                        .filter(block ->
+                                mapperInputs[block.id().mapper()].worker().equals(worker))
                         .mapToLong(block -> block.stats().bytes())
                         .sum();
     }

@@ -12,6 +12,8 @@ import java.io.Serializable;
  * @param maxFanOut the most sub-partitions that one mapper divides a key's side into in one round
  * @param sampleStride the profile looks at one row in this many
  * @param maxBuckets the most buckets of a round; one that then exceeds a task's memory is partitioned again on disk
+ * @param fixedOrder whether every run must put each row in the same task and position. The plan then ignores where mappers ran, and
+ *     a task's order depends neither on the arrival of its blocks nor on the memory that happens to be free.
  */
 public record Tuning(
         int cores,
@@ -20,7 +22,8 @@ public record Tuning(
         int minTaskRows,
         int maxFanOut,
         int sampleStride,
-        int maxBuckets)
+        int maxBuckets,
+        boolean fixedOrder)
         implements Serializable {
     public Tuning {
         if (cores < 1
@@ -34,9 +37,9 @@ public record Tuning(
         }
     }
 
-    /** Uses the default limit on buckets. */
+    /** Uses the default limit on buckets, and no fixed order. */
     public Tuning(int cores, long taskMemoryBytes, int batchRows, int minTaskRows, int maxFanOut, int sampleStride) {
-        this(cores, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, usualMaxBuckets(cores));
+        this(cores, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, usualMaxBuckets(cores), false);
     }
 
     /**
@@ -45,6 +48,14 @@ public record Tuning(
      */
     public static int usualMaxBuckets(int cores) {
         return Math.max(4096, 4 * cores);
+    }
+
+    /**
+     * The most memory that a task asks for to join one unit. How it divides the rows depends on what it is granted, so for a fixed order
+     * it asks only what Spark guarantees: half of its share of the half that cached blocks cannot keep.
+     */
+    public long joinMemoryBytes() {
+        return fixedOrder ? taskMemoryBytes / 4 : taskMemoryBytes * 2 / 3;
     }
 
     /** The size of the parts that a bucket is joined in: about half of a core's own cache. */

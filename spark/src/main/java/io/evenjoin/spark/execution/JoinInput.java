@@ -17,8 +17,8 @@ public interface JoinInput {
     }
     /**
      * These columns of every row, in batches of the tuning's size, each valid until the next is asked for. The
-     * partitions are the same whatever the columns. Under {@link Coverage#ALL}, a partition that is computed again has its
-     * rows in the same order.
+     * partitions are the same whatever the columns. A partition that is computed again with the same rows has them in the
+     * same order.
      */
     RDD<Batch> scan(List<Attribute> columns, Tuning tuning, Coverage coverage);
 

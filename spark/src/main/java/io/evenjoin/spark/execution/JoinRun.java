@@ -27,6 +27,7 @@ import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Packing;
+import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.execution.TaskWork.Rows;
@@ -63,6 +64,12 @@ public final class JoinRun implements AutoCloseable {
     /** Rows take about this many times more space in memory than in Parquet. */
     private static final double MEMORY_PER_STORED_BYTE = 2.5;
 
+    /**
+     * Spark evaluates a query as often as its rows are used, and each time they must come in the same order. This seed is never shown.
+     * A write names its seed in its report, so it draws one of its own.
+     */
+    private static final KeyHash APPLICATION_HASH = KeyHash.random();
+
     private final SparkContext spark;
     private final Operands operands;
     private final Both<JoinInput> inputs;
@@ -79,13 +86,17 @@ public final class JoinRun implements AutoCloseable {
         T over(Rows rows, SideLayout layout);
     }
 
-    /** @param check runs after the last round, and may fail the join before its result is released */
+    /**
+     * @param feedsSpark whether Spark's operators read the output, and not sinks of ours
+     * @param check runs after the last round, and may fail the join before its result is released
+     */
     public JoinRun(
             SparkContext spark,
             SQLConf conf,
             Operands operands,
             Both<JoinInput> inputs,
             Packing packing,
+            boolean feedsSpark,
             JoinProgress progress,
             Runnable check) {
         this.check = check;
@@ -94,8 +105,9 @@ public final class JoinRun implements AutoCloseable {
         this.inputs = inputs;
         workers = new LiveWorkers(spark);
         long seed = Setting.SEED.number(conf);
-        KeyHash hash = seed == 0 ? KeyHash.random() : KeyHash.of(seed);
-        spec = operands.spec(TuningSettings.of(spark, conf, workers.now().size()), packing, hash);
+        KeyHash drawn = feedsSpark ? APPLICATION_HASH : KeyHash.random();
+        Tuning tuning = TuningSettings.of(spark, conf, workers.now().size(), feedsSpark && !packing.aggregated());
+        spec = operands.spec(tuning, packing, seed == 0 ? drawn : KeyHash.of(seed));
         accounting = new RowAccounting(spec);
         timeline = new Timeline(spark, spec, progress);
         runner = new StageRunner(spark, conf, workers, accounting.loads(), timeline);

@@ -120,7 +120,8 @@ final class RoutedTables implements AutoCloseable {
                 routes.buckets(),
                 routes.hotRoutes().size(),
                 routes.partitions() - Routes.firstHotPartition(routes.buckets()));
-        ShuffleCounts counts = new ShuffleCounts(routes, costs.size());
+        ShuffleCounts counts = new ShuffleCounts(
+                routes, costs.size(), spark.isLocal() || !spec.tuning().fixedOrder());
         MapReports reports = new MapReports(counts);
         spark.register(reports);
         TaskWork work = work();

@@ -53,8 +53,7 @@ record TaskWork(
             Mapper.Input input = new Mapper.Input(
                     rows.side(),
                     rows.batches(),
-                    operands.layouts().on(rows.side()).labels(),
-                    operands.exact().on(rows.side()));
+                    operands.layouts().on(rows.side()).labels());
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
@@ -94,7 +93,7 @@ record TaskWork(
             long wantedBytes =
                     TaskResources.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
             TaskMemory memory = TaskMemory.reserve(
-                    context, Math.min(wantedBytes, spec.tuning().taskMemoryBytes() * 2 / 3) - kept);
+                    context, Math.min(wantedBytes, spec.tuning().joinMemoryBytes()) - kept);
             TaskResources resources = resources(kept + memory.getUsed(), context);
             TileJoin join = new TileJoin(spec, counting(condition, tile), tile, resources);
             Iterator<Frame> frames = shuffles.read(tile.fetch(), context);

@@ -21,7 +21,7 @@ final class TuningSettings {
 
     private TuningSettings() {}
 
-    static Tuning of(SparkContext spark, SQLConf conf, int workers) {
+    static Tuning of(SparkContext spark, SQLConf conf, int workers, boolean fixedOrder) {
         int cores = spark.defaultParallelism();
         long heapBytes = ExecutorState.heapBytes(spark);
         double poolBytes = (heapBytes - RESERVED_BYTES)
@@ -40,7 +40,8 @@ final class TuningSettings {
                 (int) within(1, Integer.MAX_VALUE, Setting.SAMPLE_STRIDE, conf),
                 Setting.MAX_BUCKETS.number(conf) == 0
                         ? Tuning.usualMaxBuckets(plannedCores)
-                        : (int) within(1, MAX_ALLOCATED_FOR, Setting.MAX_BUCKETS, conf));
+                        : (int) within(1, MAX_ALLOCATED_FOR, Setting.MAX_BUCKETS, conf),
+                fixedOrder);
     }
 
     private static long within(long least, long most, Setting setting, SQLConf conf) {

@@ -22,25 +22,10 @@ import org.apache.spark.util.LongAccumulator;
  *
  * @param residual the conjuncts that are evaluated on pairs
  * @param pairErrors counts the residual's errors in a semi or anti join, where a later match makes an error moot
- * @param exact whether a side that is computed again must have the very same values, or its sums may round otherwise
  */
 public record Operands(
-        JoinType type,
-        Both<SideLayout> layouts,
-        Band band,
-        List<Expression> residual,
-        LongAccumulator pairErrors,
-        Both<Boolean> exact)
+        JoinType type, Both<SideLayout> layouts, Band band, List<Expression> residual, LongAccumulator pairErrors)
         implements Serializable {
-    public Operands(
-            JoinType type, Both<SideLayout> layouts, Band band, List<Expression> residual, LongAccumulator pairErrors) {
-        this(type, layouts, band, residual, pairErrors, Both.of(side -> true));
-    }
-
-    public Operands withExact(Both<Boolean> sides) {
-        return new Operands(type, layouts, band, residual, pairErrors, sides);
-    }
-
     public JoinSpec spec(Tuning tuning, Packing packing, KeyHash hash) {
         return new JoinSpec(
                 type,

@@ -4,9 +4,8 @@ import io.evenjoin.spark.shim.RowSorter;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.security.SecureRandom;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.expressions.XXH64;
@@ -19,16 +18,20 @@ import scala.collection.Iterator;
  *
  * <p>A hot key's rows are routed by their position, and rows that come out of a shuffle have another position each time
  * that they are computed. Spark sorts likewise before a round-robin repartition.
- *
- * @param sortedBy the bound columns whose bytes are hashed: all that a rerun repeats
- * @param seed of the hash. Should two different rows share a hash and swap places, the rerun is noticed to differ.
+ * Should two different rows share a hash and swap places, the rerun is noticed to differ.
  */
-public record RowOrder(StructType schema, List<Expression> sortedBy, long seed) implements Serializable {
+public record RowOrder(StructType schema, long seed) implements Serializable {
+    private static final long APPLICATION_SEED = new SecureRandom().nextLong();
+
+    /** The same order in every query of this driver. */
+    public RowOrder(StructType schema) {
+        this(schema, APPLICATION_SEED);
+    }
+
     public Iterator<InternalRow> sort(Iterator<InternalRow> rows) {
         UnsafeProjection projection = UnsafeProjection.create(schema);
         try {
-            return RowSorter.byPrefix(schema, new HashPrefix(Expressions.projection(sortedBy), seed))
-                    .sort(rows.map(projection::apply));
+            return RowSorter.byPrefix(schema, new HashPrefix(seed)).sort(rows.map(projection::apply));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot sort a side of the join", e);
         }
@@ -36,17 +39,15 @@ public record RowOrder(StructType schema, List<Expression> sortedBy, long seed) 
 
     private static final class HashPrefix extends PrefixComputer {
         private final Prefix prefix = new Prefix();
-        private final UnsafeProjection columns;
         private final long seed;
 
-        HashPrefix(UnsafeProjection columns, long seed) {
-            this.columns = columns;
+        HashPrefix(long seed) {
             this.seed = seed;
         }
 
         @Override
         public Prefix computePrefix(InternalRow row) {
-            UnsafeRow bytes = columns.apply(row);
+            UnsafeRow bytes = (UnsafeRow) row;
             prefix.value =
                     XXH64.hashUnsafeWords(bytes.getBaseObject(), bytes.getBaseOffset(), bytes.getSizeInBytes(), seed);
             return prefix;

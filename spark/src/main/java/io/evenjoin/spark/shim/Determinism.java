@@ -10,8 +10,4 @@ public final class Determinism {
     public static boolean keepsOrder(RDD<?> rdd) {
         return rdd.outputDeterministicLevel().equals(DeterministicLevel.DETERMINATE());
     }
-
-    public static boolean keepsRows(RDD<?> rdd) {
-        return !rdd.outputDeterministicLevel().equals(DeterministicLevel.INDETERMINATE());
-    }
 }

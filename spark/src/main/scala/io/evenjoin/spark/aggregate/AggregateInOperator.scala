@@ -3,7 +3,7 @@ package io.evenjoin.spark.aggregate
 import io.evenjoin.core.aggregate.AggregateCall
 import io.evenjoin.core.batch.ColumnType
 import io.evenjoin.spark.aggregate.PartialResult.WeightedBuffer
-import io.evenjoin.spark.operator.{EvenJoinExec, Repeatability}
+import io.evenjoin.spark.operator.EvenJoinExec
 import io.evenjoin.spark.rows.ValueEncoding
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -65,7 +65,7 @@ private final class AggregateInOperator(query: AggregateOverJoin) {
         ProjectExec(side.plan.output.filter(needed.contains) ++ early.filter(side.computes), planLater(side.plan))
       }
       val condition = join.condition.get
-      val operator = EvenJoinExec(joinType, condition, inputs(0), inputs(1), Repeatability.roundedSums(join.children, condition))
+      val operator = EvenJoinExec(joinType, condition, inputs(0), inputs(1))
       operator.setLogicalLink(join)
 
       val grouped = groups.map(group => AttributeReference("grouped", group.dataType)())

@@ -2,7 +2,6 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.aggregate.{AggregateCall, PartialAggregate}
 import io.evenjoin.core.batch.{Both, Side}
-import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.Packing
 import io.evenjoin.spark.operator.EvenJoinExec
 import io.evenjoin.spark.rows.{Expressions, ValueEncoding}
@@ -33,7 +32,7 @@ final case class EvenJoinAggregateExec(
   override protected def stringArgs: Iterator[Any] = Iterator(groups, calls)
 
   override protected def doExecute(): RDD[InternalRow] = operator.whenReady {
-    operator.newRun(Packing.AGGREGATED, JoinProgress.NONE)
+    operator.newRunForSpark(Packing.AGGREGATED)
       .aggregated(partialAggregate, Expressions.list(output), operator.postMetrics)
   }
 

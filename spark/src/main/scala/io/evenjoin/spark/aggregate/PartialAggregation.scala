@@ -1,6 +1,5 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.operator.OrderInsensitive
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, UnaryNode}
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan, SparkStrategy}
@@ -28,7 +27,7 @@ private final case class PartialAggregation(
     arguments: Seq[Expression],
     output: Seq[Attribute],
     child: LogicalPlan)
-    extends UnaryNode with OrderInsensitive {
+    extends UnaryNode {
 
   def spec: AggregateSpec = AggregateSpec(groups, kinds.zip(arguments).map { case (kind, of) => BasicAggregate(kind, of) })
 

@@ -1,6 +1,5 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.operator.OrderInsensitive
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.DeclarativeAggregate
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
@@ -13,7 +12,6 @@ import org.apache.spark.sql.types.{DataType, LongType}
  */
 final case class WideSum(first: Expression, second: Expression, third: Expression)
     extends DeclarativeAggregate
-    with OrderInsensitive
     with TernaryLike[Expression] {
 
   private lazy val high = AttributeReference("high", LongType, nullable = false)()

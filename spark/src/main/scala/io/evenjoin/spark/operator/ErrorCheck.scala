@@ -55,7 +55,7 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
 
   private def rows(of: Operands, sides: Both[SparkPlan], output: Seq[Attribute]): RDD[InternalRow] = {
     val inputs = sides.map[JoinInput](new PlanInput(_, droppedIfNull = Nil))
-    new JoinRun(join.session.sparkContext, join.conf, of, inputs, Packing.NONE, JoinProgress.NONE, () => ())
+    new JoinRun(join.session.sparkContext, join.conf, of, inputs, Packing.NONE, /* feedsSpark = */ true, JoinProgress.NONE, () => ())
       .rows(Expressions.list(output), _ => ())
   }
 }

@@ -18,16 +18,8 @@ import org.apache.spark.sql.execution.metric.SQLMetric
 /**
  * The physical join operator. It requires no distribution of its children and has no output
  * partitioning: it shuffles by itself, and a hot key's rows end up in many partitions.
- *
- * @param roundedSums columns of its sides that may round differently when recomputed; see
- *   [[Repeatability.roundedSums]]
  */
-case class EvenJoinExec(
-    joinType: JoinType,
-    condition: Expression,
-    left: SparkPlan,
-    right: SparkPlan,
-    roundedSums: Seq[Attribute] = Nil)
+case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPlan, right: SparkPlan)
     extends BinaryExecNode {
 
   override def output: Seq[Attribute] = JoinTypes.output(joinType, left.output, right.output)
@@ -45,11 +37,17 @@ case class EvenJoinExec(
 
   def sides: Both[SparkPlan] = new Both(left, right)
 
-  def operands: Operands = errorCheck.operands.withExact(sides.map(side => !roundedSums.exists(side.outputSet.contains)))
+  def operands: Operands = errorCheck.operands
 
-  def newRun(packing: Packing, progress: JoinProgress): JoinRun = {
+  /** A run into sinks of ours. */
+  def newRun(packing: Packing, progress: JoinProgress): JoinRun = newRun(packing, progress, feedsSpark = false)
+
+  /** A run whose output goes to Spark's operators. */
+  def newRunForSpark(packing: Packing): JoinRun = newRun(packing, JoinProgress.NONE, feedsSpark = true)
+
+  private def newRun(packing: Packing, progress: JoinProgress, feedsSpark: Boolean): JoinRun = {
     inputs = Both.of(side => input(sides.on(side), side))
-    new JoinRun(sparkContext, conf, operands, inputs.map[JoinInput](input => input), packing, progress, errorCheck)
+    new JoinRun(sparkContext, conf, operands, inputs.map[JoinInput](input => input), packing, feedsSpark, progress, errorCheck)
   }
 
   /** Where one of its columns is in the sides' batches. */
@@ -78,7 +76,7 @@ case class EvenJoinExec(
     }
 
   override protected def doExecute(): RDD[InternalRow] =
-    newRun(Packing.NONE, JoinProgress.NONE).rows(Expressions.list(output), postMetrics)
+    newRunForSpark(Packing.NONE).rows(Expressions.list(output), postMetrics)
 
   /**
    * Wraps a child. Its IsNotNull filters on keys can be skipped, unless a key can throw on the rows
@@ -89,7 +87,7 @@ case class EvenJoinExec(
     val droppedIfNull =
       if (joinType.keepsUnmatched(side) || clause.keyCanFail(side)) Nil
       else layout.key.parts.asScala.filterNot(_.nullsEqual).map(_.column) ++ layout.key.required.asScala.map(_.toInt)
-    new PlanInput(child, droppedIfNull.map(layout.columns.get).toSeq, roundedSums)
+    new PlanInput(child, droppedIfNull.map(layout.columns.get).toSeq)
   }
 
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =

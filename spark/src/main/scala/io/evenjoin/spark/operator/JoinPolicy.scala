@@ -3,7 +3,6 @@ package io.evenjoin.spark.operator
 import io.evenjoin.core.batch.Both
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.settings.Setting
-import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
@@ -27,12 +26,9 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private val Shrinkage = 16
 
   /** Why the join falls back to Spark, if it does. */
-  def fallbackReason(join: Join): Option[String] = fallbackReasonUnderOurWrite(join).orElse(unrepeatable(join))
+  def fallbackReason(join: Join): Option[String] = fallbackReasonUnderOurWrite(join)
 
-  /**
-   * The same, for a join that our write runs. The write can start over, so the sides need not be
-   * repeatable.
-   */
+  /** The same, for a join that our write runs. */
   def fallbackReasonUnderOurWrite(join: Join): Option[String] =
     unsupported(join).orElse(disabled(join)).orElse(alreadyExchanged(join))
 
@@ -62,17 +58,6 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   /** MERGE looks within each task for a target row that matched twice, and would miss one that is in two tiles. */
   private def mustKeepMatchesTogether(join: Join): Boolean =
     (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.contains(NO_BROADCAST_AND_REPLICATION))
-
-  /**
-   * A side that may differ when recomputed. Local mode loses no executor, and with the hint the
-   * user accepts that a loss may fail the query.
-   */
-  private def unrepeatable(join: Join): Option[String] =
-    if (SparkSession.active.sparkContext.isLocal || hints(join).contains(EvenJoinHint.Enable.name)) None
-    else
-      join.condition.flatMap(Repeatability.unrepeatablePart(join.children, _)).map { part =>
-        s"a side may have other rows if a lost executor's work is done again, because of $part; the hint EVENJOIN takes that risk"
-      }
 
   /** A hint overrides the mode setting, which overrides our cost rules. */
   private def disabled(join: Join): Option[String] = hints(join) match {

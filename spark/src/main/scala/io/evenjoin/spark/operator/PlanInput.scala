@@ -2,7 +2,6 @@ package io.evenjoin.spark.operator
 
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
-import scala.util.Random
 
 import io.evenjoin.core.batch.{Batch, Volume}
 import io.evenjoin.core.spec.Tuning
@@ -22,9 +21,8 @@ import org.apache.spark.sql.types.StructType
  * scan, and otherwise through Spark.
  *
  * @param droppedIfNull keys whose null rows the join drops by itself
- * @param roundedSums columns that may differ in a rerun, and so must not decide the rows' order
  */
-final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression], roundedSums: Seq[Attribute] = Nil) extends JoinInput with PredicateHelper {
+final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends JoinInput with PredicateHelper {
   private val files = filesUnder(child, droppedIfNull)
   private lazy val parquet = files.flatMap(ParquetScan.of(_).toScala)
 
@@ -54,7 +52,7 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression], roundedS
     val fields = Expressions.list(columns.asScala.toSeq.map(Expressions.bind(_, input).asInstanceOf[BoundReference]))
     val rows =
       if (source.supportsColumnar) source.executeColumnar().flatMap(_.rowIterator.asScala) else source.execute()
-    val ordered = if (coverage == JoinInput.Coverage.SAMPLE || hasFixedOrder(source, rows)) rows else sorted(rows, source)
+    val ordered = if (hasFixedOrder(source, rows)) rows else rows.mapPartitions(new RowOrder(source.schema).sort)
     ordered.mapPartitions(each => new RowBatcher(fields, batchRows).batches(each.asJava).asScala)
   }
 
@@ -67,13 +65,6 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression], roundedS
       case _: RowDataSourceScanExec | _: BaseAggregateExec | _: SortExec => true
       case _ => false
     }
-
-  private def sorted(rows: RDD[InternalRow], source: SparkPlan): RDD[InternalRow] = {
-    val repeated = source.output.filterNot(AttributeSet(roundedSums).contains)
-    val sortedBy = repeated.map(Expressions.bind(_, Expressions.list(source.output)))
-    val order = new RowOrder(source.schema, Expressions.list(sortedBy), Random.nextLong())
-    rows.mapPartitions(order.sort)
-  }
 
   /**
    * Finds the file scan under operators that only convert its columns to rows, rename them, or drop

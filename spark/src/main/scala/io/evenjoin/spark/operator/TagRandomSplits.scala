@@ -6,9 +6,9 @@ import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 
 /**
  * Tags the tables under a `randomSplit`, which runs its input once for each split and needs the
- * same rows in the same partitions each time. Our partitions depend on where tasks ran, so some
- * rows would be in two splits and others in none. The tag is on the leaves because a strategy
- * cannot see above a join, and some joins are created only later, from subqueries.
+ * same rows in the same partitions each time. Ours depend on the cluster's size, so after a
+ * loss some rows would be in two splits and others in none. The tag is on the leaves because a
+ * strategy cannot see above a join, and some joins are created only later, from subqueries.
  */
 object TagRandomSplits extends Rule[LogicalPlan] {
   private val Split = TreeNodeTag[Unit]("evenjoin.split")

@@ -47,12 +47,14 @@ public final class FaultInjector implements SparkPlugin {
         Set<String> struck = ConcurrentHashMap.newKeySet();
         return (stage, fraction) -> {
             if (stage.matches(stagePattern) && struck.add(stage)) {
-                Expressions.list(
-                                SparkEnv.get().blockManager().diskBlockManager().getAllFiles())
-                        .stream()
-                        .filter(file -> file.getName().matches("shuffle_.*\\.data"))
-                        .forEach(File::delete);
+                loseMapOutput();
             }
         };
+    }
+
+    static void loseMapOutput() {
+        Expressions.list(SparkEnv.get().blockManager().diskBlockManager().getAllFiles()).stream()
+                .filter(file -> file.getName().matches("shuffle_.*\\.data"))
+                .forEach(File::delete);
     }
 }
