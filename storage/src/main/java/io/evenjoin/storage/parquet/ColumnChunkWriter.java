@@ -1,5 +1,7 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.storage.parquet.EncodedRowGroup.Chunk;
+import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -64,23 +66,22 @@ final class ColumnChunkWriter {
         return pageEncoder.dataPages(leaf, ranges, current, spec.pageBytes());
     }
 
-    ColumnChunk finish(int ordinal) {
+    Chunk finish() {
         Optional<Page> dictionaryPage = dictionary().map(pageEncoder::dictionaryPage);
         List<Page> all = new ArrayList<>(pages);
         if (dictionaryPage.isPresent()) {
-            all.add(dictionaryPage.get());
+            all.add(0, dictionaryPage.get());
             encodings.add(Encoding.PLAIN);
         }
         ColumnMetaData metadata = new ColumnMetaData()
                 .setType(physicalType())
-                .setPath_in_schema(List.of(leaf.descriptor().getPath()))
                 .setEncodings(List.copyOf(encodings))
                 .setCodec(CompressionCodec.ZSTD)
                 .setNum_values(entries)
                 .setTotal_uncompressed_size(Page.rawBytesOf(all))
                 .setTotal_compressed_size(Page.bytesOf(all))
                 .setStatistics(statistics.toFooter());
-        return new ColumnChunk(ordinal, metadata, dictionaryPage, pages);
+        return new Chunk(metadata, dictionaryPage.isPresent(), all);
     }
 
     private Optional<ColumnDictionary> dictionary() {

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import java.util.List;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 

@@ -2,6 +2,7 @@ package io.evenjoin.storage.parquet;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

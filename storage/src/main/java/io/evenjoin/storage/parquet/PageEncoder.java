@@ -1,5 +1,6 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import java.util.ArrayList;
 import java.util.List;
 

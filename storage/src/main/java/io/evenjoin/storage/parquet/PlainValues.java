@@ -2,6 +2,8 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Words;
 import java.util.Arrays;
@@ -95,6 +97,17 @@ final class PlainValues {
 
     /** Adds the column's values at {@code rows[0 .. rowCount)}. */
     void gather(Column column, int[] rows, int rowCount) {
+        if (column instanceof DictionaryColumn coded) {
+            for (int i = 0; i < rowCount; i++) {
+                int id = coded.ids()[rows[i]];
+                BytesColumn source = id == Dictionary.ABSENT
+                        ? coded.others()
+                        : coded.dictionary().entries();
+                int row = id == Dictionary.ABSENT ? rows[i] : id;
+                addBytes(source.bytes(), source.offsets()[row], source.length(row));
+            }
+            return;
+        }
         if (column instanceof LongColumn longs) {
             gatherNumbers(longs.values(), rows, rowCount);
         } else if (width == VARIABLE) {

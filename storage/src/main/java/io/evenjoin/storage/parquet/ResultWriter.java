@@ -8,9 +8,9 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.apache.parquet.schema.MessageType;
 
@@ -36,7 +36,8 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
 
     private final WriterLimits limits;
     private final PageEncoder pageEncoder = new PageEncoder();
-    private final ResultFiles files;
+    private final FileWriter fileWriter;
+    private final RowGroups files;
     private final RowGroupWriter pairs;
     private final TileWriter tiles;
 
@@ -53,7 +54,8 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
 
     ResultWriter(ResultLayout layout, FileSource source, WriterLimits limits) {
         this.limits = limits;
-        this.files = new ResultFiles(layout, source, limits);
+        this.fileWriter = new FileWriter(layout, source, limits);
+        this.files = new RowGroups(fileWriter::append, limits);
         MessageType schema = layout.schema();
         Function<Side, SideBuffer> buffer = side -> new SideBuffer(side, schema, layout.fields());
         // Pairs and small tiles need different encodings, so they go to separate row groups.
@@ -68,10 +70,8 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
 
     /** Writes one file with the schema and no rows. */
     public static DataFile writeEmpty(ResultLayout layout, FileSource files) {
-        try {
-            return new OutputParquetFile(files.create(), layout).finish();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        try (FileWriter writer = new FileWriter(layout, files, layout.limits())) {
+            return writer.writeEmpty();
         }
     }
 
@@ -93,13 +93,18 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     public ArrayList<DataFile> finish() {
         pairs.flush();
         tiles.flush();
-        return new ArrayList<>(files.finish());
+        List<DataFile> written = fileWriter.finish();
+        long rows = written.stream().mapToLong(DataFile::rows).sum();
+        if (rows != files.expectedRows()) {
+            throw new IllegalStateException("Wrote " + rows + " of " + files.expectedRows() + " rows");
+        }
+        return new ArrayList<>(written);
     }
 
     @Override
     public void close() {
         pageEncoder.close();
-        files.close();
+        fileWriter.close();
     }
 
     /** Sizes row groups as if the attempt had already written that many rows. Used for size estimates. */

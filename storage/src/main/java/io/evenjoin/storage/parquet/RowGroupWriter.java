@@ -9,11 +9,11 @@ final class RowGroupWriter {
     private final SideWriter left;
     private final SideWriter right;
     private final WriterLimits limits;
-    private final ResultFiles files;
+    private final RowGroups files;
     private long bufferedRows;
     private long encodedRows;
 
-    RowGroupWriter(SideWriter left, SideWriter right, WriterLimits limits, ResultFiles files) {
+    RowGroupWriter(SideWriter left, SideWriter right, WriterLimits limits, RowGroups files) {
         this.left = left;
         this.right = right;
         this.limits = limits;

@@ -2,6 +2,7 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
 import java.util.ArrayList;
@@ -76,6 +77,9 @@ final class SideBuffer {
             for (Field field : fields) {
                 if (selection.batch().column(field.column()) instanceof BytesColumn column) {
                     bytes += selection.bytesIn(column);
+                } else if (selection.batch().column(field.column()) instanceof DictionaryColumn coded) {
+                    bytes += selection.bytesIn(coded.others())
+                            + (long) coded.dictionary().maxLength() * selection.rows();
                 }
             }
         }

@@ -1,7 +1,10 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.storage.parquet.EncodedRowGroup.Chunk;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Builds one side's column chunks, for one row group after another. */
 final class SideWriter {
@@ -37,10 +40,10 @@ final class SideWriter {
     }
 
     /** Returns the column chunks of the encoded rows. Rows that are still buffered go to the next row group. */
-    List<ColumnChunk> finishChunks() {
-        List<ColumnChunk> finished = new ArrayList<>(chunks.size());
+    Map<Integer, Chunk> finishChunks() {
+        Map<Integer, Chunk> finished = new HashMap<>();
         for (int i = 0; i < chunks.size(); i++) {
-            finished.add(chunks.get(i).finish(buffer.ordinal(i)));
+            finished.put(buffer.ordinal(i), chunks.get(i).finish());
         }
         startChunks();
         return finished;

@@ -2,6 +2,7 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.Tile;
+import io.evenjoin.storage.parquet.EncodedRowGroup.Chunk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +30,9 @@ final class TileWriter {
     private final SideWriter right;
     private final RowGroupWriter shared;
     private final WriterLimits limits;
-    private final ResultFiles files;
+    private final RowGroups files;
 
-    TileWriter(SideWriter left, SideWriter right, RowGroupWriter shared, WriterLimits limits, ResultFiles files) {
+    TileWriter(SideWriter left, SideWriter right, RowGroupWriter shared, WriterLimits limits, RowGroups files) {
         this.left = left;
         this.right = right;
         this.shared = shared;
@@ -63,20 +64,20 @@ final class TileWriter {
     private void writeStrip(Side innerSide, Selection inner, Selection allOuter) {
         int slices = (allOuter.rows() - 1) / (files.groupRows() / inner.rows()) + 1;
         int sliceRows = (allOuter.rows() - 1) / slices + 1;
-        Map<Integer, List<ColumnChunk>> innerByRepeats = new HashMap<>();
+        Map<Integer, Map<Integer, Chunk>> innerByRepeats = new HashMap<>();
         for (Selection outer : cut(innerSide.other(), allOuter, sliceRows)) {
             int rows = outer.rows() * inner.rows();
             if (rows < limits.minGroupRows() / 2) {
                 addToSharedGroup(innerSide, inner, outer);
             } else {
-                List<ColumnChunk> innerChunks = innerByRepeats.computeIfAbsent(
+                Map<Integer, Chunk> innerChunks = innerByRepeats.computeIfAbsent(
                         outer.rows(), repeats -> encode(innerSide, SideRows.inner(inner, repeats)));
                 files.write(innerChunks, encode(innerSide.other(), SideRows.outer(outer, inner.rows())), rows);
             }
         }
     }
 
-    private List<ColumnChunk> encode(Side side, SideRows sideRows) {
+    private Map<Integer, Chunk> encode(Side side, SideRows sideRows) {
         SideWriter writer = side.of(left, right);
         writer.buffer().add(sideRows);
         writer.encodeBuffer();

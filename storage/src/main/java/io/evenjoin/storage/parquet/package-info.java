@@ -8,7 +8,7 @@
  *   <li>{@code SideBuffer} copies those rows, once each, into a {@code LeafBuffer} for each Parquet column.
  *   <li>{@code ColumnChunkWriter} encodes each full buffer with the {@code ValueEncoder} that an {@code EncodingTrial}
  *       chose. {@code PageEncoder} writes the repeats, as runs or as copies of encoded bytes.
- *   <li>{@code RowGroupWriter} and {@code ResultFiles} end row groups and files at the {@code WriterLimits}.
+ *   <li>{@code RowGroupWriter} and {@code FileWriter} end row groups and files at the {@code WriterLimits}.
  * </ol>
  */
 package io.evenjoin.storage.parquet;

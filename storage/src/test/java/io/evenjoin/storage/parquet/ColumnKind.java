@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.result.ResultColumn;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.io.api.RecordConsumer;
 
@@ -81,6 +84,26 @@ enum ColumnKind {
         bytes.writeBytes(new byte[BytesColumn.SLACK_BYTES]);
         boolean[] anyNulls = values.stream().anyMatch(value -> value == null) ? nulls : null;
         return isNumber() ? new LongColumn(numbers, anyNulls) : new BytesColumn(offsets, bytes.toByteArray(), anyNulls);
+    }
+
+    /** The same column of bytes, with a dictionary that has the values of some of its rows. */
+    static DictionaryColumn withDictionary(BytesColumn plain, int rows, Random random) {
+        int[] known = IntStream.range(0, rows)
+                .filter(row -> !plain.isNull(row))
+                .limit(random.nextInt(2 * rows))
+                .toArray();
+        Dictionary dictionary = new Dictionary(plain, known);
+        int[] ids = new int[rows];
+        int[] offsets = new int[rows + 1];
+        ByteArrayOutputStream others = new ByteArrayOutputStream();
+        for (int row = 0; row < rows; row++) {
+            int from = plain.offsets()[row];
+            ids[row] = plain.isNull(row) ? Dictionary.ABSENT : dictionary.idOf(plain.bytes(), from, plain.length(row));
+            others.write(plain.bytes(), from, ids[row] == Dictionary.ABSENT ? plain.length(row) : 0);
+            offsets[row + 1] = others.size();
+        }
+        others.writeBytes(new byte[BytesColumn.SLACK_BYTES]);
+        return new DictionaryColumn(dictionary, ids, new BytesColumn(offsets, others.toByteArray(), plain.nulls()));
     }
 
     ResultField field(ResultColumn source, String name) {

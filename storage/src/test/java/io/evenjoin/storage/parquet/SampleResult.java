@@ -4,6 +4,8 @@ import static io.evenjoin.core.batch.Side.LEFT;
 import static io.evenjoin.core.batch.Side.RIGHT;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.OutputBatch;
@@ -30,15 +32,15 @@ final class SampleResult {
     final List<Field> fields;
     final List<OutputBatch> outputs = new ArrayList<>();
     private final int batchRows;
-    private final Batch left;
-    private final Batch right;
+    private final Random forms;
+    private final Both<List<Batch>> batches;
 
     /** All fields have equally many values. */
     SampleResult(List<Field> fields) {
         this.fields = fields;
         this.batchRows = fields.get(0).values().size();
-        this.left = batch(LEFT);
-        this.right = batch(RIGHT);
+        this.forms = new Random(31L * batchRows + fields.size());
+        this.batches = Both.of(side -> List.of(batch(side), batch(side), batch(side)));
     }
 
     static SampleResult random(Random random) {
@@ -69,12 +71,14 @@ final class SampleResult {
     }
 
     void addPairs(int[] leftRows, int[] rightRows) {
+        Batch left = anyBatch(LEFT);
+        Batch right = anyBatch(RIGHT);
         outputs.add(new RowPairs(
                 unlessPadding(left, leftRows), leftRows, unlessPadding(right, rightRows), rightRows, leftRows.length));
     }
 
     void addTile(int leftRows, int rightRows, Random random) {
-        outputs.add(new Tile(chunk(left, leftRows, random), chunk(right, rightRows, random)));
+        outputs.add(new Tile(chunk(anyBatch(LEFT), leftRows, random), chunk(anyBatch(RIGHT), rightRows, random)));
     }
 
     ResultLayout layout() {
@@ -133,10 +137,21 @@ final class SampleResult {
         return ((RowPairs) output).positions(side)[row];
     }
 
+    /** A side's batches have the same rows, and differ in which of their columns have a dictionary. */
+    private Batch anyBatch(Side side) {
+        return batches.on(side).get(forms.nextInt(batches.on(side).size()));
+    }
+
+    private Column column(Field field) {
+        Column plain = field.kind().column(field.values());
+        boolean text = field.kind() == ColumnKind.STRING || field.kind() == ColumnKind.BINARY;
+        return text && forms.nextBoolean() ? ColumnKind.withDictionary((BytesColumn) plain, batchRows, forms) : plain;
+    }
+
     private Batch batch(Side side) {
         List<Column> columns = fields.stream()
                 .filter(field -> field.side() == side)
-                .map(field -> field.kind().column(field.values()))
+                .map(this::column)
                 .toList();
         return new Batch(batchRows, columns);
     }

@@ -1,0 +1,38 @@
+package io.evenjoin.storage.parquet;
+
+import java.util.List;
+import org.apache.parquet.format.ColumnMetaData;
+
+/**
+ * A row group that is ready to be written. It has no column names and no file offsets, and never changes. So it can go
+ * to several files, one of its chunks can serve several columns or row groups, and one page can occur many times.
+ *
+ * @param columns one for each leaf column, in the schema's order
+ */
+record EncodedRowGroup(long rows, List<Chunk> columns) {
+    /**
+     * A column chunk.
+     *
+     * @param pages beginning with the dictionary page, if there is one
+     */
+    record Chunk(ColumnMetaData metadata, boolean hasDictionary, List<Page> pages) {}
+
+    /** A page's header and compressed body. {@code rawBytes} is their size without compression. */
+    record Page(byte[] bytes, int rawBytes) {
+        static long bytesOf(List<Page> pages) {
+            long bytes = 0;
+            for (Page page : pages) {
+                bytes += page.bytes().length;
+            }
+            return bytes;
+        }
+
+        static long rawBytesOf(List<Page> pages) {
+            long bytes = 0;
+            for (Page page : pages) {
+                bytes += page.rawBytes();
+            }
+            return bytes;
+        }
+    }
+}
