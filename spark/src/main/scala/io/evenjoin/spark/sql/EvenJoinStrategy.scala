@@ -4,7 +4,6 @@ import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy, JoinTypes}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
-import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
 /**
  * The planner strategy: plans the joins that [[JoinPolicy]] accepts, and the writes over them that
@@ -15,13 +14,13 @@ object EvenJoinStrategy extends SparkStrategy {
     case join: Join =>
       SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
       if (JoinPolicy.fallbackReason(join).nonEmpty) Nil else Seq(operator(join))
-    case write: InsertIntoHadoopFsRelationCommand =>
-      val decision = WritePolicy.plan(write)
-      decision.left.foreach(WriteFallbackReasons.note(write, _))
-      decision.toSeq.map(direct => EvenJoinWriteExec(direct, operator(direct.join)))
     case other =>
-      WriteFallbackReasons.noteIfWrite(other)
-      Nil
+      WritePolicy.plan(other) match {
+        case Some(Right(direct)) => Seq(EvenJoinWriteExec(direct, operator(direct.source.join)))
+        case refused =>
+          WriteFallbackReasons.noteIfWrite(other, refused.flatMap(_.left.toOption))
+          Nil
+      }
   }
 
   private def operator(join: Join): SparkPlan = {

@@ -19,7 +19,7 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
     val manifest = direct.run(session, operator).manifest
     operator.postMetrics(manifest.report)
     postMetrics(manifest.files.asScala.toSeq)
-    refreshCaches()
+    direct.target.afterCommit(session, manifest)
     Array.empty
   }
 
@@ -41,12 +41,6 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
     metrics("numOutputRows").set(files.map(_.rows).sum)
     metrics("numParts").set(files.filter(_.isInFolder).map(file => file.name.stripSuffix(file.baseName)).distinct.size.toLong)
     JoinMetrics.post(sparkContext, metrics.values)
-  }
-
-  private def refreshCaches(): Unit = {
-    val path = direct.write.outputPath
-    direct.write.fileIndex.foreach(_.refresh())
-    session.sharedState.cacheManager.recacheByPath(session, path, path.getFileSystem(session.sessionState.newHadoopConf()))
   }
 
   override protected def withNewChildInternal(newChild: SparkPlan): EvenJoinWriteExec = copy(child = newChild)

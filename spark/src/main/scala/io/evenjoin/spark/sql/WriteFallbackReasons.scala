@@ -9,7 +9,7 @@ import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.adaptive.{AdaptiveSparkPlanHelper, LogicalQueryStage}
 import org.apache.spark.sql.execution.columnar.{InMemoryRelation, InMemoryTableScanExec}
 import org.apache.spark.sql.execution.command.{CreateDataSourceTableAsSelectCommand, DataWritingCommand, InsertIntoDataSourceDirCommand}
-import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, SaveIntoDataSourceCommand}
+import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, InsertIntoHadoopFsRelationCommand, SaveIntoDataSourceCommand}
 
 /**
  * Why a write falls back to Spark. The reason is stored in a tag when the write is planned, because
@@ -18,17 +18,19 @@ import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, 
 private object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
   private val Reason = TreeNodeTag[String]("evenjoin.writeReason")
 
-  /** Records the reason for a file write that [[WritePolicy]] has refused. */
-  def note(write: DataWritingCommand, why: String): Unit =
-    note(write, write.query, s"The write falls back to Spark, and is not atomic: $why.")
-
-  /** Records the reason for any other kind of write. */
-  def noteIfWrite(plan: LogicalPlan): Unit = {
+  /**
+   * Records the reason if the plan is a write.
+   *
+   * @param refusal the reason of [[WritePolicy]], if it knows this kind of write
+   */
+  def noteIfWrite(plan: LogicalPlan, refusal: Option[String]): Unit = {
     def ownWriter(query: LogicalPlan, target: String) =
-      note(plan, query, s"The write falls back to Spark: $target has its own writer and commit.")
+      note(plan, query, s"The write falls back to Spark: ${refusal.getOrElse(s"$target has its own writer and commit")}.")
     def plannedLater(query: LogicalPlan) =
       note(plan, query, "The write and its joins are planned when the command runs, as a query of their own.")
     plan match {
+      case write: InsertIntoHadoopFsRelationCommand =>
+        refusal.foreach(why => note(plan, write.query, s"The write falls back to Spark, and is not atomic: $why."))
       case write: V2WriteCommand => ownWriter(write.query, write.table.name)
       case write: V2CreateTableAsSelectPlan => ownWriter(write.query, s"the catalog of ${write.tableName}")
       case write: SaveIntoDataSourceCommand => ownWriter(write.query, write.dataSource.getClass.getSimpleName)

@@ -1,0 +1,46 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.core.error.EvenJoinException
+import io.evenjoin.spark.write.Partitioning
+import io.evenjoin.storage.commit.{Manifest, Output}
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.expressions.NamedExpression
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+
+/**
+ * What one of Spark's write commands asks for, in terms of our writer and commit. Each kind of
+ * command has a subclass, and [[WritePolicy.targetOf]] chooses it.
+ *
+ * {{{
+ *                       query, columns                      output, partitioning
+ *   WrittenJoin  <---------------------  WriteTarget  --------------------------->  Output
+ *        `-------------------------->  DirectWrite, run by EvenJoinWriteExec  <------'
+ * }}}
+ *
+ * Spark plans a command several times, so making a target must change nothing.
+ */
+trait WriteTarget {
+
+  /** The rows to write, without the sorts and shuffles that Spark adds for its own writer. */
+  def query: LogicalPlan
+
+  /** The written columns under their stored names, in terms of the query's output. */
+  def columns: Seq[NamedExpression]
+
+  /** Which of the [[columns]] decide a row's folder. */
+  def partitioning: Partitioning
+
+  def output(spark: SparkSession): Output
+
+  /** Whether the commit may replace what the output holds. */
+  def overwrites: Boolean
+
+  /** Where the rows go, and what a reader may see meanwhile. It is shown in the plan. */
+  def description: String
+
+  /** Does what Spark's command does last, such as refreshing caches. */
+  def afterCommit(spark: SparkSession, manifest: Manifest): Unit
+
+  /** The error to report when the outcome of the commit is unknown. */
+  def unknownOutcome(failure: EvenJoinException): EvenJoinException = failure
+}
