@@ -66,7 +66,7 @@ record SqlEpisodeRunner(
                             clicks,
                             out,
                             episode.sql().queries(),
-                            episode.sql().mayStaySparks(),
+                            episode.sql().mayDiffer(),
                             episode.settings(),
                             expected));
             if (run.frontend() == Frontend.SQL_COMMAND

@@ -28,8 +28,10 @@ public enum Promise {
     DISCREET("the secret shows in no process list, log or manifest", found(Inspection.Subject.EXPOSED_SECRETS)),
     ONE_VERSION(
             "a result is of one version of its input, or the error is INPUT_CHANGED", StatementChecks::ofTwoVersions),
-    NO_WORSE("with the jar, Spark finishes whatever it finishes without", StatementChecks::worseThanControl),
-    TAKEN_OVER("a join of repeatable sides, and a write directly over any, are evenjoin's", StatementChecks::notOurs);
+    NO_WORSE(
+            "with the jar, Spark finishes whatever it finishes without, unless a rerun breaks a side's ties otherwise",
+            StatementChecks::worseThanControl),
+    TAKEN_OVER("every join, and a write directly over it, are evenjoin's", StatementChecks::notOurs);
 
     private interface Check {
         Stream<String> violations(History history);

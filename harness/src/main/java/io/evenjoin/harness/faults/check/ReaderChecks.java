@@ -40,7 +40,7 @@ record ReaderChecks(StatementUnderFaults tested, Execution execution) {
     }
 
     private boolean mayHaveCommitted() {
-        return execution.reply().mayHaveCommitted() && !tested.blamesInput();
+        return execution.reply().mayHaveCommitted() && !tested.blames("INPUT_CHANGED");
     }
 
     /** The first version makes a new folder, so there must have been files before. */

@@ -24,16 +24,21 @@ final class StatementChecks {
     static Stream<String> ofTwoVersions(History history) {
         return StatementUnderFaults.ours(history)
                 .filter(tested -> tested.inputChanged()
-                        && (tested.execution().finished() ? !tested.exact() : !tested.blamesInput()))
+                        && (tested.execution().finished() ? !tested.exact() : !tested.blames("INPUT_CHANGED")))
                 .map(tested -> tested.execution().finished() ? difference(tested) : failure(tested));
     }
 
-    /** Only a control that failed too excuses a failure. */
+    /**
+     * Whether a rerun differs is chance, for the control as for us. So {@code NOT_REPEATABLE} is judged by the statement, and the control
+     * cannot excuse it. Any other failure is excused only by a control that failed too.
+     */
     static Stream<String> worseThanControl(History history) {
         return failed(history)
-                .filter(tested -> tested.execution().frontend() == Frontend.SPARK_WITH_JAR)
-                .filter(tested -> tested.beside(history, Frontend.CONTROL)
-                        .allMatch(control -> control.execution().finished()))
+                .filter(tested ->
+                        tested.execution().frontend() == Frontend.SPARK_WITH_JAR && !tested.failedRightlyOnTies())
+                .filter(tested -> tested.blames("NOT_REPEATABLE")
+                        || tested.beside(history, Frontend.CONTROL)
+                                .allMatch(control -> control.execution().finished()))
                 .map(StatementChecks::failure);
     }
 
@@ -67,7 +72,6 @@ final class StatementChecks {
         return StatementUnderFaults.ours(history)
                 .filter(tested ->
                         tested.execution().finished() && tested.execution().frontend() != Frontend.JOIN_COMMAND)
-                .filter(tested -> !tested.execution().request().mayStaySparks())
                 .filter(tested -> tested.execution().lines(Execution.PLAN).stream()
                         .noneMatch((tested.execution().request().sink().ourWrite() ? OUR_WRITE : OUR_JOIN)
                                 .asMatchPredicate()))

@@ -41,8 +41,17 @@ record StatementUnderFaults(Execution execution, List<Fault> faults, List<Read> 
                 .anyMatch(fault -> fault.kind() == FaultKind.REPLACE_INPUT || fault.kind() == FaultKind.SHORTEN_INPUT);
     }
 
-    boolean blamesInput() {
-        return execution.reply().summary().path("error").asText().contains("INPUT_CHANGED");
+    boolean blames(String errorCode) {
+        return execution.reply().summary().path("error").asText().contains(errorCode);
+    }
+
+    /** The one failure that the docs allow: a side with ties was computed again after a fault, and Spark's operators had the join's rows. */
+    boolean failedRightlyOnTies() {
+        return blames("NOT_REPEATABLE")
+                && execution.request().mayDiffer()
+                && !execution.request().sink().ourWrite()
+                && !faults.isEmpty()
+                && execution.lines(Execution.REACTION).contains(Execution.RERUN);
     }
 
     /** What it printed, or what its folder held afterwards. */

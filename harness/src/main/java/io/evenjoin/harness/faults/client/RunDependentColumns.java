@@ -6,7 +6,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Replaces the two columns whose values may rightly differ between runs by what must not differ. */
+/** Replaces the columns whose values may rightly differ between runs by what must not differ. */
 final class RunDependentColumns {
     /** A sum of cents, added up as doubles in any order. */
     private static final String ROUNDED = "SELECT * REPLACE (round(total, 2) AS total) FROM (%s)";
@@ -19,6 +19,13 @@ final class RunDependentColumns {
             ) AS row_id), row_id IS NULL AS unnumbered
             FROM numbered""";
 
+    /** The count equals the number of clicks only if all the pairs of a click have the same one of its rows. */
+    private static final String PICKED = """
+            WITH picked AS (%s)
+            SELECT * REPLACE ((SELECT count(DISTINCT (click_id, feed)) FROM picked) AS feed),
+                feed = 0 OR feed = 1 AND click_id %% 10 = 0 AS is_of_its_click
+            FROM picked""";
+
     private RunDependentColumns() {}
 
     static String normalize(Statement statement, String query) throws SQLException {
@@ -29,6 +36,7 @@ final class RunDependentColumns {
             }
         }
         String rounded = columns.contains("total") ? ROUNDED.formatted(query) : query;
-        return columns.contains("row_id") ? COUNTED.formatted(rounded) : rounded;
+        String picked = columns.contains("feed") ? PICKED.formatted(rounded) : rounded;
+        return columns.contains("row_id") ? COUNTED.formatted(picked) : picked;
     }
 }

@@ -51,7 +51,7 @@ public final class StageListener extends SparkListener {
     public void onStageSubmitted(SparkListenerStageSubmitted event) {
         StageInfo stage = event.stageInfo();
         if (stage.attemptNumber() > 0) {
-            stderr.println(Execution.REACTION + "stage run again");
+            stderr.println(Execution.REACTION + Execution.RERUN);
         } else if (plan.contains("Join")) {
             List<String> names = namesOf(stage);
             names.forEach(this::announce);

@@ -22,6 +22,9 @@ public record Execution(
     /** Begins each line that tells what Spark did about a fault. */
     public static final String REACTION = "spark: ";
 
+    /** The reaction when Spark computes lost map output again. */
+    public static final String RERUN = "stage run again";
+
     public String out() {
         return request.out();
     }

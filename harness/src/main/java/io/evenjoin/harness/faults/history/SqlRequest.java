@@ -8,6 +8,7 @@ import java.util.Map;
  *
  * @param clicks the folder of that table
  * @param queries one, or one for each overwrite
+ * @param mayDiffer whether a side breaks ties by chance, so that a task that runs again may have other rows
  * @param settings Spark's own, which a fault such as decommissioning needs
  * @param expected the true result of each query, or of the one query on each version of an input that is replaced
  */
@@ -17,6 +18,6 @@ public record SqlRequest(
         String clicks,
         String out,
         List<String> queries,
-        boolean mayStaySparks,
+        boolean mayDiffer,
         Map<String, String> settings,
         List<Fingerprint> expected) {}

@@ -2,7 +2,6 @@ package io.evenjoin.harness.faults.schedule;
 
 import io.evenjoin.harness.faults.history.Sink;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A planned statement, in words that Spark and DuckDB share. */
@@ -59,10 +58,9 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
         };
     }
 
-    /** Whether docs/spark.md leaves the join to Spark: its rows could differ on a rerun, and could not be taken back. */
-    public boolean mayStaySparks() {
-        return !sink.ourWrite()
-                && Set.of(Sides.SUMMED, Sides.RANKED, Sides.NUMBERED).contains(sides);
+    /** Whether the rows that reach the join may rightly differ in a rerun. The report does not read the column in which they do. */
+    public boolean mayDiffer() {
+        return sides.tied && sink != Sink.AGGREGATE;
     }
 
     @Override

@@ -14,6 +14,7 @@ import static io.evenjoin.harness.faults.history.Sink.AGGREGATE;
 import static io.evenjoin.harness.faults.history.Sink.INSERT_OVERWRITE;
 import static io.evenjoin.harness.faults.history.Sink.OVERWRITES;
 import static io.evenjoin.harness.faults.history.Sink.PARTITIONED_OVERWRITES;
+import static io.evenjoin.harness.faults.history.Sink.SLOW_EXPRESSION;
 import static io.evenjoin.harness.faults.history.Sink.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants a violation for each check of statements. The first version of a result is {@code INNER}, and a second is {@code FULL}. */
 class StatementChecksTest {
@@ -44,7 +47,13 @@ class StatementChecksTest {
     private static final Reply THROWN = HistoryBuilder.failure(Reply.UNKNOWN, "SparkException");
     private static final Reply CHANGED = HistoryBuilder.failure(Reply.FAILED, "INPUT_CHANGED");
 
+    private static final Reply DIFFERED = new Reply(
+            Reply.UNKNOWN,
+            HistoryBuilder.failure(Reply.UNKNOWN, "NOT_REPEATABLE").lastLine(),
+            Execution.REACTION + Execution.RERUN);
+
     private final HistoryBuilder builder = new HistoryBuilder();
+    private boolean tied;
 
     @Test
     void acceptsAFailureThatTheControlSharesAndAControlThatIsWrong(@TempDir Path folder) throws IOException {
@@ -68,6 +77,37 @@ class StatementChecksTest {
     @Test
     void catchesAFailureThatNoControlExcuses() {
         execute(SPARK_WITH_JAR, AGGREGATE, 0, 10, THROWN, OTHER).fault(5, 11, KILL, "stock-w1");
+        assertBroken(Promise.NO_WORSE);
+    }
+
+    @Test
+    void acceptsTheErrorForTiesThatARerunBrokeOtherwise() {
+        tied = true;
+        execute(SPARK_WITH_JAR, SLOW_EXPRESSION, 0, 10, DIFFERED, OTHER).fault(5, 11, KILL, "stock-w1");
+        execute(CONTROL, SLOW_EXPRESSION, 20, 30, BY_SPARK, INNER);
+        assertBroken();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"no ties", "our write", "no fault", "no rerun"})
+    void catchesThatErrorOtherwiseThoughTheControlFails(String flaw) {
+        tied = !flaw.equals("no ties");
+        Sink sink = flaw.equals("our write") ? WRITE : SLOW_EXPRESSION;
+        Reply reply = flaw.equals("no rerun") ? new Reply(Reply.UNKNOWN, DIFFERED.lastLine(), "") : DIFFERED;
+        execute(SPARK_WITH_JAR, sink, 0, 10, reply, OTHER);
+        if (!flaw.equals("no fault")) {
+            builder.fault(5, 11, KILL, "stock-w1");
+        }
+        execute(CONTROL, sink, 20, 30, THROWN, OTHER);
+        assertBroken(Promise.NO_WORSE);
+    }
+
+    @Test
+    void catchesAnyOtherErrorOnTies() {
+        tied = true;
+        Reply reply = new Reply(Reply.UNKNOWN, THROWN.lastLine(), DIFFERED.message());
+        execute(SPARK_WITH_JAR, SLOW_EXPRESSION, 0, 10, reply, OTHER).fault(5, 11, KILL, "stock-w1");
+        execute(CONTROL, SLOW_EXPRESSION, 20, 30, BY_SPARK, INNER);
         assertBroken(Promise.NO_WORSE);
     }
 
@@ -224,7 +264,7 @@ class StatementChecksTest {
         List<String> queries = sink.overwrites() ? List.of("first", "second") : List.of("only");
         String out = frontend == CONTROL ? "control" : "out";
         SqlRequest request =
-                new SqlRequest(frontend, sink, "clicks", out, queries, false, Map.of(), List.of(INNER, FULL));
+                new SqlRequest(frontend, sink, "clicks", out, queries, tied, Map.of(), List.of(INNER, FULL));
         return builder.add(
                 new Execution(1, "a join", request, HistoryBuilder.span(from, until), List.of(), reply, answer));
     }

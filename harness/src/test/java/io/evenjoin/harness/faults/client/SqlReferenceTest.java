@@ -31,6 +31,21 @@ class SqlReferenceTest {
     }
 
     @Test
+    void aDeduplicationMayKeepEitherRowOfAClickButOnlyOne() throws SQLException {
+        String pairs = "FROM (VALUES %s) t(click_id, feed)";
+        Fingerprint truth = fingerprint(pairs.formatted("(10, 0), (10, 0), (11, 0), (NULL, NULL)"));
+
+        assertThat(fingerprint(pairs.formatted("(10, 1), (10, 1), (11, 0), (NULL, NULL)")))
+                .isEqualTo(truth);
+        assertThat(fingerprint(pairs.formatted("(10, 0), (10, 1), (11, 0), (NULL, NULL)")))
+                .isNotEqualTo(truth);
+        assertThat(fingerprint(pairs.formatted("(10, 0), (10, 0), (11, 1), (NULL, NULL)")))
+                .isNotEqualTo(truth);
+        assertThat(fingerprint(pairs.formatted("(10, 0), (11, 0), (11, 0), (NULL, NULL)")))
+                .isNotEqualTo(truth);
+    }
+
+    @Test
     void aSumOfDoublesMayDifferInItsLastDigitsButNotByACent() throws SQLException {
         Fingerprint truth = fingerprint("SELECT 0.3::DOUBLE AS total");
 
