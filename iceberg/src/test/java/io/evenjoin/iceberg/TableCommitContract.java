@@ -238,7 +238,15 @@ abstract class TableCommitContract {
 
     private static JoinReport emptyReport() {
         return new JoinReport(
-                new RowCounts(0, 0, 0, 0, 0, 0, PackedRowCounts.NONE), List.of(), List.of(), List.of(), 1, 0, 0, 1, 0);
+                RowCounts.ofJoin(0, 0, 0, 0, 0, 0, PackedRowCounts.NONE),
+                List.of(),
+                List.of(),
+                List.of(),
+                1,
+                0,
+                0,
+                1,
+                0);
     }
 
     private static JoinProgress at(String stage, Runnable event) {

@@ -1,5 +1,6 @@
 package io.evenjoin.core.batch;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -20,6 +21,13 @@ public record Batch(int rows, List<Column> columns) {
 
     public Column column(int index) {
         return columns.get(index);
+    }
+
+    /** Returns the same rows with more columns. No value is copied. */
+    public Batch plus(List<Column> more) {
+        List<Column> all = new ArrayList<>(columns);
+        all.addAll(more);
+        return new Batch(rows, all);
     }
 
     /** The memory that rows {@code [from, to)} take. */

@@ -53,6 +53,20 @@ public record JoinReport(
                 : Optional.empty();
     }
 
+    /** Returns this report for a result that a projection has made longer, or shorter, than the join. */
+    public JoinReport withProjected(long addedRows) {
+        return new JoinReport(
+                counts.withProjected(addedRows),
+                workers,
+                hotKeys,
+                stages,
+                rounds,
+                spilledBytes,
+                shuffledBytes,
+                sentRatio,
+                seed);
+    }
+
     public long keysOn(KeyPath path) {
         return hotKeys.stream().filter(key -> key.path() == path).count();
     }

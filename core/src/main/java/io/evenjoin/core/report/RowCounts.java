@@ -1,14 +1,34 @@
 package io.evenjoin.core.report;
 
 import java.math.BigInteger;
+import java.util.stream.LongStream;
 
 /**
  * Rows scanned on each side, and result rows by the path that made them. Padding of any path counts as padding, and
  * packed products as packed.
+ *
+ * @param projected the rows that lookups after the join added, less those that they and filters removed
  */
 public record RowCounts(
-        long left, long right, long hotInBoth, long hotInOne, long cold, long padding, PackedRowCounts packed) {
-    /** Returns the rows of the join, with packed products expanded. */
+        long left,
+        long right,
+        long hotInBoth,
+        long hotInOne,
+        long cold,
+        long padding,
+        PackedRowCounts packed,
+        long projected) {
+    /** The counts of the join itself. */
+    public static RowCounts ofJoin(
+            long left, long right, long hotInBoth, long hotInOne, long cold, long padding, PackedRowCounts packed) {
+        return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, packed, 0);
+    }
+
+    public RowCounts withProjected(long addedRows) {
+        return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, packed, addedRows);
+    }
+
+    /** Returns the rows of the result, with packed products expanded. */
     public BigInteger result() {
         return packed.pairs().add(BigInteger.valueOf(flat()));
     }
@@ -19,6 +39,6 @@ public record RowCounts(
     }
 
     private long flat() {
-        return Math.addExact(Math.addExact(hotInBoth, hotInOne), Math.addExact(cold, padding));
+        return LongStream.of(hotInBoth, hotInOne, cold, padding, projected).reduce(0, Math::addExact);
     }
 }

@@ -11,6 +11,9 @@ public sealed interface OutputBatch permits RowPairs, Tile, PackedTile, PackedCh
     /** Returns the batch that the positions on that side point into. */
     Batch batch(Side side);
 
+    /** Returns the same positions in another batch of that side, such as one with more columns. */
+    OutputBatch withBatch(Side side, Batch batch);
+
     /** Returns the number of rows that this adds to the result's files. */
     long rows();
 

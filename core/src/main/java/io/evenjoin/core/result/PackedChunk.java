@@ -17,6 +17,11 @@ public record PackedChunk(long product, Side side, Batch batch) implements Outpu
     }
 
     @Override
+    public PackedChunk withBatch(Side replaced, Batch other) {
+        return replaced == side ? new PackedChunk(product, side, other) : this;
+    }
+
+    @Override
     public long rows() {
         return batch.rows();
     }

@@ -11,6 +11,11 @@ public record PackedTile(Tile tile) implements OutputBatch {
     }
 
     @Override
+    public PackedTile withBatch(Side side, Batch batch) {
+        return new PackedTile(tile.withBatch(side, batch));
+    }
+
+    @Override
     public long rows() {
         return (long) tile.left().rows() + tile.right().rows();
     }

@@ -12,6 +12,13 @@ public record RowPairs(Batch left, int[] leftRows, Batch right, int[] rightRows,
     /** The position that stands for a row of nulls. */
     public static final int PADDING = -1;
 
+    /** Makes pairs from one side's rows, and their partners on the other side. */
+    public static RowPairs of(Side side, Batch batch, int[] rows, Batch others, int[] partners, int count) {
+        return side == Side.LEFT
+                ? new RowPairs(batch, rows, others, partners, count)
+                : new RowPairs(others, partners, batch, rows, count);
+    }
+
     @Override
     public Batch batch(Side side) {
         return side.of(left, right);
@@ -19,6 +26,20 @@ public record RowPairs(Batch left, int[] leftRows, Batch right, int[] rightRows,
 
     public int[] positions(Side side) {
         return side.of(leftRows, rightRows);
+    }
+
+    public boolean isPadding(Side side) {
+        return count > 0 && positions(side)[0] == PADDING;
+    }
+
+    /** Returns the same number of pairs, with other rows on one side. */
+    public RowPairs with(Side side, Batch batch, int[] rows) {
+        return of(side, batch, rows, batch(side.other()), positions(side.other()), count);
+    }
+
+    @Override
+    public RowPairs withBatch(Side side, Batch batch) {
+        return with(side, batch, positions(side));
     }
 
     @Override

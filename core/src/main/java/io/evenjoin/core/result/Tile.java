@@ -3,12 +3,16 @@ package io.evenjoin.core.result;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.KeyGroups;
+import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
- * The product of a left and a right chunk, unexpanded. Either chunk may have from two to millions of rows; a consumer
+ * The product of a left and a right chunk, unexpanded. Either chunk may have from one to millions of rows; a consumer
  * divides the tile as it likes and emits its rows in any order.
  */
 public record Tile(Chunk left, Chunk right) implements OutputBatch {
+    private static final int MIN_RUNS_IN_A_LIST = 4;
+
     /** Some of one side's rows of a key: those at {@code positions[from .. to)} of the batch. */
     public record Chunk(Batch batch, int[] positions, int from, int to) {
         public static Chunk of(Batch batch, KeyGroups.Members members, int group) {
@@ -31,6 +35,42 @@ public record Tile(Chunk left, Chunk right) implements OutputBatch {
     @Override
     public Batch batch(Side side) {
         return chunk(side).batch();
+    }
+
+    public Tile with(Side side, Chunk chunk) {
+        return side == Side.LEFT ? new Tile(chunk, right) : new Tile(left, chunk);
+    }
+
+    @Override
+    public Tile withBatch(Side side, Batch batch) {
+        Chunk old = chunk(side);
+        return with(side, new Chunk(batch, old.positions(), old.from(), old.to()));
+    }
+
+    /**
+     * Lists all pairs, at most {@code maxPairs} at a time. The longer chunk is cut into strips, and each row of the
+     * other goes beside a whole strip. So one side has long runs, and the other few distinct rows.
+     */
+    public void expand(int maxPairs, Consumer<RowPairs> lists) {
+        Side innerSide = left.rows() >= right.rows() ? Side.LEFT : Side.RIGHT;
+        Chunk inner = chunk(innerSide);
+        Chunk outer = chunk(innerSide.other());
+        int[] innerRows = new int[(int) Math.min(maxPairs, rows())];
+        int[] outerRows = new int[innerRows.length];
+        int stripRows = Math.max(1, maxPairs / MIN_RUNS_IN_A_LIST);
+        int listed = 0;
+        for (int strip = inner.from(); strip < inner.to(); strip += stripRows) {
+            int run = Math.min(stripRows, inner.to() - strip);
+            for (int row = outer.from(); row < outer.to(); row++, listed += run) {
+                if (listed + run > innerRows.length) {
+                    lists.accept(RowPairs.of(innerSide, inner.batch(), innerRows, outer.batch(), outerRows, listed));
+                    listed = 0;
+                }
+                System.arraycopy(inner.positions(), strip, innerRows, listed, run);
+                Arrays.fill(outerRows, listed, listed + run, outer.positions()[row]);
+            }
+        }
+        lists.accept(RowPairs.of(innerSide, inner.batch(), innerRows, outer.batch(), outerRows, listed));
     }
 
     @Override

@@ -130,7 +130,7 @@ public final class RowAccounting {
     }
 
     public RowCounts counts() {
-        return new RowCounts(
+        return RowCounts.ofJoin(
                 rounds.get(0).rowsRead(Side.LEFT),
                 rounds.get(0).rowsRead(Side.RIGHT),
                 pairs.getOrDefault(KeyPath.HOT_IN_BOTH, 0L),

@@ -31,6 +31,8 @@ import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.projection.ProjectionPlan;
+import io.evenjoin.spark.projection.ProjectionPlan.Projected;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.OutputRows;
 import io.evenjoin.spark.rows.SideLayout;
@@ -148,13 +150,20 @@ public final class JoinRun implements AutoCloseable {
         pairsListener = listener;
     }
 
-    /** Runs the join into sinks, one for each attempt of a task. */
-    public <R extends Serializable> JoinOutcome<R> join(Profile profile, SinkFactory<R> sinks) {
-        SparkStages<R> stages = stages(new SinkOutput<>(sinks));
+    /** Runs the join through a projection into sinks, one for each attempt of a task. */
+    public <R extends Serializable> JoinOutcome<R> join(
+            Profile profile, ProjectionPlan projection, SinkFactory<R> sinks) {
+        SparkStages<Projected<R>> stages = stages(new ProjectedOutput<>(projection, sinks));
         try {
             Rounds.run(planner(profile), profile, stages, accounting);
             check.run();
-            return new JoinOutcome<>(stages.taskResults(), report(stages));
+            List<Projected<R>> results = stages.taskResults();
+            return new JoinOutcome<>(
+                    results.stream().map(Projected::result).toList(),
+                    report(stages)
+                            .withProjected(results.stream()
+                                    .mapToLong(Projected::addedRows)
+                                    .sum()));
         } finally {
             stages.tables().close();
         }

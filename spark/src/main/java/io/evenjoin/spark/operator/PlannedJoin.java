@@ -11,14 +11,19 @@ import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.execution.JoinRun;
 import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.spark.parquet.ParquetLayouts;
+import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.parquet.ParquetSizeEstimator;
+import io.evenjoin.storage.parquet.ResultLayout;
 import java.io.Serializable;
 import java.util.List;
-import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /**
@@ -26,35 +31,37 @@ import org.apache.spark.sql.types.StructType;
  */
 public final class PlannedJoin {
     private final StructType schema;
-    private final ForcedJoin join;
+    private final ProjectedJoin join;
+    private final ProjectionPlan projection;
     private final Packing packing;
 
-    private PlannedJoin(StructType schema, ForcedJoin join, Packing packing) {
+    private PlannedJoin(StructType schema, ProjectedJoin join, ProjectionPlan projection, Packing packing) {
         this.schema = schema;
         this.join = join;
+        this.projection = projection;
         this.packing = packing;
     }
 
-    /**
-     * Plans a join with an equality between its sides, perhaps under a projection of plain or
-     * renamed columns.
-     */
+    /** Plans a join with an equality between its sides, perhaps under projections. */
     public static PlannedJoin of(Dataset<Row> joined) {
-        return new PlannedJoin(joined.schema(), ForcedJoin.of(joined.queryExecution()), Packing.NONE);
+        return of(joined.schema(), ForcedJoin.of(joined.queryExecution()));
     }
 
     /** Wraps a join that is already planned. {@code schema} has a field for each of its columns. */
-    public static PlannedJoin of(StructType schema, ForcedJoin join) {
-        return new PlannedJoin(schema, join, Packing.NONE);
+    public static PlannedJoin of(StructType schema, ProjectedJoin join) {
+        return new PlannedJoin(schema, join, join.projection(false), Packing.NONE);
     }
 
-    /** The same join with a packed result: a large product is emitted as its two sides. */
+    /** The same join with pandas' indicator as its last column. */
+    public PlannedJoin withIndicator(String name) {
+        return new PlannedJoin(schema.add(name, DataTypes.StringType), join, join.projection(true), packing);
+    }
+
+    /** The same join with a packed result: a large product is emitted as its two sides. It must compute no column. */
     public PlannedJoin packed() {
-        return new PlannedJoin(
-                schema,
-                join,
-                new Packing(Math.max(
-                        0, Setting.MIN_PACKED_PAIRS.number(join.operator().conf()))));
+        long minPairs =
+                Math.max(0, Setting.MIN_PACKED_PAIRS.number(join.operator().conf()));
+        return new PlannedJoin(schema, join, projection, new Packing(minPairs));
     }
 
     public boolean isPacked() {
@@ -65,19 +72,13 @@ public final class PlannedJoin {
         return schema;
     }
 
-    /** Where each field of the schema comes from. */
+    /** Where each field of the schema is in the batches that a sink gets. */
     public List<ResultColumn> columns() {
-        return join.columns();
+        return projection.columns();
     }
 
-    /** The layouts of the sides' batches, which the output batches point into. */
-    public Both<SideLayout> layouts() {
-        return join.operator().operands().layouts();
-    }
-
-    /** For each left key that is written as {@code coalesce(left, right)}, the right key. */
-    public Map<Integer, Integer> coalescedKeys() {
-        return join.coalescedKeys();
+    public ProjectionPlan projection() {
+        return projection;
     }
 
     /**
@@ -91,7 +92,26 @@ public final class PlannedJoin {
 
     /** Estimates the size of tiles as Parquet. */
     public TileSizeEstimator sizeEstimator() {
-        return new ParquetSizeEstimator(ParquetLayouts.of(schema, columns()));
+        return sizeEstimator(field -> true);
+    }
+
+    /** The same for some of the fields. Computed ones count for nothing: a sample is joined, but not projected. */
+    public TileSizeEstimator sizeEstimator(IntPredicate isStored) {
+        Both<SideLayout> layouts = join.operator().operands().layouts();
+        return new ParquetSizeEstimator(layout(isStored.and(field -> {
+            ResultColumn column = columns().get(field);
+            return column.index() < layouts.on(column.side()).scanned().size();
+        })));
+    }
+
+    /** The Parquet layout of some of the fields. */
+    public ResultLayout layout(IntPredicate isStored) {
+        List<Integer> stored =
+                IntStream.range(0, schema.size()).filter(isStored).boxed().toList();
+        return ParquetLayouts.of(
+                new StructType(
+                        stored.stream().map(field -> schema.fields()[field]).toArray(StructField[]::new)),
+                stored.stream().map(columns()::get).toList());
     }
 
     public JoinRun newRun(JoinProgress progress) {
@@ -100,7 +120,7 @@ public final class PlannedJoin {
 
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
         try (JoinRun run = newRun(progress)) {
-            return run.join(run.profile(), sinks);
+            return run.join(run.profile(), projection, sinks);
         }
     }
 
@@ -110,7 +130,7 @@ public final class PlannedJoin {
      */
     public <R extends Serializable> JoinOutcome<R> run(Profile profile, SinkFactory<R> sinks, JoinProgress progress) {
         try (JoinRun run = newRun(progress)) {
-            return run.join(profile, sinks);
+            return run.join(profile, projection, sinks);
         }
     }
 

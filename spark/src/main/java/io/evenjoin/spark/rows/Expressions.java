@@ -38,14 +38,23 @@ public final class Expressions {
         return BindReferences.bindReference(expression, package$.MODULE$.AttributeSeq(seq(nullable)), false);
     }
 
+    public static List<Expression> bind(List<? extends Expression> expressions, List<Attribute> input) {
+        return expressions.stream().map(expression -> bind(expression, input)).toList();
+    }
+
     /** A cast that no time zone affects. */
     public static Expression cast(Expression value, DataType type) {
         return new Cast(value, type, Option.empty());
     }
 
     public static UnsafeProjection projection(List<? extends Expression> bound) {
+        return projection(bound, TaskContext.getPartitionId());
+    }
+
+    /** @param partitionIndex seeds the expressions that are not deterministic */
+    public static UnsafeProjection projection(List<? extends Expression> bound, int partitionIndex) {
         UnsafeProjection projection = UnsafeProjection.create(Expressions.<Expression>seq(bound));
-        projection.initialize(TaskContext.getPartitionId());
+        projection.initialize(partitionIndex);
         return projection;
     }
 
@@ -53,10 +62,10 @@ public final class Expressions {
      * Spark would compute the common subexpressions of a predicate first, ahead of the conjuncts that guard them, which
      * its own joins do not. It leaves those in a branch of an IF alone.
      */
-    public static BasePredicate predicate(Expression bound) {
+    public static BasePredicate predicate(Expression bound, int partitionIndex) {
         BasePredicate predicate =
                 Predicate$.MODULE$.create(new If(Literal.TrueLiteral(), bound, Literal.FalseLiteral()));
-        predicate.initialize(TaskContext.getPartitionId());
+        predicate.initialize(partitionIndex);
         return predicate;
     }
 }

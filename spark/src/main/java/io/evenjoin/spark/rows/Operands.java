@@ -12,6 +12,7 @@ import io.evenjoin.core.spec.Tuning;
 import java.io.Serializable;
 import java.util.List;
 import java.util.function.Predicate;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -47,8 +48,8 @@ public record Operands(
     }
 
     private Predicate<InternalRow> predicate(Expression condition) {
-        Predicate<InternalRow> plain =
-                Expressions.predicate(Expressions.bind(condition, SideLayout.sideBySide(layouts)))::eval;
+        Predicate<InternalRow> plain = Expressions.predicate(
+                Expressions.bind(condition, SideLayout.sideBySide(layouts)), TaskContext.getPartitionId())::eval;
         return type.emitsPairs() ? plain : new FalseOnError(plain, pairErrors);
     }
 }

@@ -4,8 +4,10 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 
 /** Collects some fields of Spark's rows into batches. Each batch is valid until the next is begun. */
 public final class RowBatcher {
@@ -24,6 +26,15 @@ public final class RowBatcher {
         for (int i = 0; i < fillers.length; i++) {
             fillers[i] = new ColumnFiller(fields.get(i).ordinal(), fields.get(i).dataType(), builder.column(i));
         }
+    }
+
+    /** For rows that have exactly these columns. */
+    public static RowBatcher of(List<? extends Expression> columns, int batchRows) {
+        return new RowBatcher(
+                IntStream.range(0, columns.size())
+                        .mapToObj(i -> new BoundReference(i, columns.get(i).dataType(), true))
+                        .toList(),
+                batchRows);
     }
 
     public Iterator<Batch> batches(Iterator<InternalRow> rows) {
@@ -59,6 +70,10 @@ public final class RowBatcher {
             filler.append(row);
         }
         count++;
+    }
+
+    public long sizeBytes() {
+        return builder.sizeBytes();
     }
 
     public Batch build() {

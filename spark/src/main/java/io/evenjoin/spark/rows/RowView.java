@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.MutableAny;
 import org.apache.spark.sql.catalyst.expressions.MutableBoolean;
@@ -50,6 +51,14 @@ public final class RowView {
                 .toArray();
         row = new SpecificInternalRow(
                 Arrays.stream(encodings).map(RowView::cell).toArray(MutableValue[]::new));
+    }
+
+    /** A view of those columns that the expressions read. */
+    public static RowView of(List<Attribute> columns, List<? extends Expression> expressions) {
+        return new RowView(
+                columns,
+                column ->
+                        expressions.stream().anyMatch(each -> each.references().contains((Attribute) column)));
     }
 
     /** Returns the same mutable row each time. {@link RowPairs#PADDING} gives a row of nulls. */

@@ -2,7 +2,6 @@ package io.evenjoin.spark.rows;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyLabels;
@@ -16,7 +15,6 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.CatalystTypeConverters;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
-import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 
@@ -65,9 +63,7 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
 
     /** Takes these columns from a left row joined to a right row. For use in one task. */
     public static UnsafeProjection projection(Both<SideLayout> layouts, List<Attribute> columns) {
-        List<Attribute> input = sideBySide(layouts);
-        return Expressions.projection(
-                columns.stream().map(column -> Expressions.bind(column, input)).toList());
+        return Expressions.projection(Expressions.bind(columns, sideBySide(layouts)));
     }
 
     /** The columns of a pair of rows. */
@@ -101,7 +97,7 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
 
     /** A view of the scanned columns that these expressions read. */
     public RowView viewFor(List<? extends Expression> expressions) {
-        return new RowView(scanned, column -> isUsedBy(expressions, (Attribute) column));
+        return RowView.of(scanned, expressions);
     }
 
     /** Adds the computed columns to scanned batches. For use in one task. */
@@ -110,21 +106,14 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
             return UnaryOperator.identity();
         }
         RowView view = viewFor(computed);
-        UnsafeProjection projection = Expressions.projection(
-                computed.stream().map(each -> Expressions.bind(each, scanned)).toList());
-        RowBatcher batcher = new RowBatcher(
-                IntStream.range(0, computed.size())
-                        .mapToObj(i -> new BoundReference(i, computed.get(i).dataType(), true))
-                        .toList(),
-                batchRows);
+        UnsafeProjection projection = Expressions.projection(Expressions.bind(computed, scanned));
+        RowBatcher batcher = RowBatcher.of(computed, batchRows);
         return batch -> {
             batcher.begin();
             for (int row = 0; row < batch.rows(); row++) {
                 batcher.append(projection.apply(view.at(batch, row)));
             }
-            List<Column> columns = new ArrayList<>(batch.columns());
-            columns.addAll(batcher.build().columns());
-            return new Batch(batch.rows(), columns);
+            return batch.plus(batcher.build().columns());
         };
     }
 

@@ -40,7 +40,8 @@ public record BoundedJoin(
             Profile profile = run.profile();
             refuseInAdvance(run, profile);
             try {
-                JoinOutcome<R> outcome = run.join(profile, limit.limitsRows() ? rowLimit.counting(sinks) : sinks);
+                JoinOutcome<R> outcome =
+                        run.join(profile, join.projection(), limit.limitsRows() ? rowLimit.counting(sinks) : sinks);
                 rowLimit.requireWithin(outcome.report().counts().stored());
                 return outcome;
             } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
@@ -52,6 +53,10 @@ public record BoundedJoin(
 
     /** Predicts once at most: now, or under a condition as soon as a routing shows how many pairs there are to test. */
     private void refuseInAdvance(JoinRun run, Profile profile) {
+        if (!join.projection().keepsRows()) {
+            // A filter may leave little of the largest join.
+            return;
+        }
         Planner planner = run.planner(profile);
         if (limit.isThreatenedBy(planner, profile, tileSizes.maxSideRows())) {
             refuseIfPredicted(run, profile);

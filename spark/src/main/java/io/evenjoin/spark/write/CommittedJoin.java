@@ -20,6 +20,7 @@ import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.commit.PendingCommit;
+import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;
 import java.util.function.Supplier;
@@ -166,8 +167,7 @@ public final class CommittedJoin {
             return earlier;
         }
         try (PendingCommit commit = (PendingCommit) begun) {
-            PlannedJoin flat = planner.get();
-            PlannedJoin join = job.options().containsKey(WriteRequest.PACKED) ? flat.packed() : flat;
+            PlannedJoin join = asRequested(planner.get());
             StagingSinks sinks =
                     new StagingSinks(commit.staging(), ResultFormat.of(join, request, commit::adaptLayout));
             monitor.awaitWorkers();
@@ -176,12 +176,13 @@ public final class CommittedJoin {
             BoundedJoin bounded = new BoundedJoin(
                     spark.sparkContext(),
                     join,
-                    sinks.format().sizeEstimator(join),
+                    // As if all rows went into one folder. Several make the files larger, by an unknown factor.
+                    join.sizeEstimator(field -> !request.partitioning().takes(field)),
                     limit.at(output),
                     freeSpace,
                     limit.refusal());
             JoinOutcome<? extends List<DataFile>> outcome =
-                    withUnchangedInputs(scans, () -> bounded.run(CoalescedKeysSink.before(sinks, join), progress));
+                    withUnchangedInputs(scans, () -> bounded.run(sinks, progress));
             progress.update("commit", DONE_BEFORE_COMMIT);
             List<DataFile> written =
                     outcome.taskResults().stream().flatMap(List::stream).toList();
@@ -189,6 +190,14 @@ public final class CommittedJoin {
             return latch.guard(
                     () -> commit.publish(files, outcome.report(), step -> reportStep(step, latch, progress)));
         }
+    }
+
+    private PlannedJoin asRequested(PlannedJoin join) {
+        String indicator = request.options().get(JoinDefinition.INDICATOR);
+        if (indicator != null) {
+            return join.withIndicator(indicator);
+        }
+        return request.options().containsKey(WriteRequest.PACKED) ? join.packed() : join;
     }
 
     /**

@@ -3,8 +3,8 @@ package io.evenjoin.spark.write;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.RowView;
-import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.storage.partitioned.FolderIndex;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
@@ -53,15 +54,16 @@ final class HivePartitionIndex implements FolderIndex {
      * The partition columns. {@code texts} cast each to a string, given a row of those columns
      * alone.
      */
-    record Spec(Both<SideLayout> layouts, List<Attribute> columns, List<String> names, List<Expression> texts)
+    record Spec(Both<List<Attribute>> sides, List<Attribute> columns, List<String> names, List<Expression> texts)
             implements Serializable {
         static Spec of(PlannedJoin join, Partitioning partitioning) {
+            Both<List<Attribute>> sides = join.projection().attributes();
             List<Attribute> columns = partitioning.fields().stream()
                     .map(field -> join.columns().get(field.ordinal()))
-                    .map(column -> join.layouts().on(column.side()).scanned().get(column.index()))
+                    .map(column -> sides.on(column.side()).get(column.index()))
                     .toList();
             return new Spec(
-                    join.layouts(),
+                    sides,
                     columns,
                     partitioning.fields().stream().map(Partitioning.Field::name).toList(),
                     IntStream.range(0, columns.size())
@@ -74,8 +76,10 @@ final class HivePartitionIndex implements FolderIndex {
 
     HivePartitionIndex(Spec spec) {
         this.spec = spec;
-        views = spec.layouts().map(layout -> layout.viewFor(spec.columns()));
-        values = SideLayout.projection(spec.layouts(), spec.columns());
+        views = spec.sides().map(side -> RowView.of(side, spec.columns()));
+        List<Attribute> pair = Stream.concat(spec.sides().left().stream(), spec.sides().right().stream())
+                .toList();
+        values = Expressions.projection(Expressions.bind(spec.columns(), pair));
     }
 
     @Override

@@ -24,8 +24,10 @@ import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
 /**
  * The files that a join reads, from the listing that its scans use. A second listing could include
  * a file that arrived a moment later, and a repeated job would then take the result for complete.
+ *
+ * @param query the join and all above it, which may read further tables
  */
-public record InputFiles(Join join) {
+public record InputFiles(LogicalPlan query, Join join) {
     static InputFiles of(Dataset<Row> joined) {
         LogicalPlan plan = joined.queryExecution().analyzed();
         while (!(plan instanceof Join) && plan.children().size() == 1) {
@@ -34,11 +36,7 @@ public record InputFiles(Join join) {
         if (!(plan instanceof Join join)) {
             throw new IllegalArgumentException("Expected a join, but found " + plan.nodeName());
         }
-        return of(join);
-    }
-
-    public static InputFiles of(Join join) {
-        return new InputFiles(join);
+        return new InputFiles(join, join);
     }
 
     JobDescription describe(WriteRequest request) {
@@ -48,7 +46,7 @@ public record InputFiles(Join join) {
 
     /** The files of each scan, including those in subqueries. */
     List<ScannedFiles> scans(SparkSession spark) {
-        return ScannedFiles.of(spark, join);
+        return ScannedFiles.of(spark, query);
     }
 
     List<Path> roots() {
@@ -64,9 +62,7 @@ public record InputFiles(Join join) {
     }
 
     private Stream<PartitioningAwareFileIndex> indexes() {
-        return Stream.of(join.left(), join.right())
-                .flatMap(InputFiles::leavesOf)
-                .flatMap(Optional::stream);
+        return leavesOf(query).flatMap(Optional::stream);
     }
 
     private static InputDescription describe(String path, LogicalPlan side) {

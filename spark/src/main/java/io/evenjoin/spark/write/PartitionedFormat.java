@@ -1,16 +1,13 @@
 package io.evenjoin.spark.write;
 
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.spark.operator.PlannedJoin;
-import io.evenjoin.spark.parquet.ParquetLayouts;
-import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.ExecutorDisk;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
-import io.evenjoin.storage.parquet.ParquetSizeEstimator;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
 import io.evenjoin.storage.partitioned.FolderBuffers;
@@ -18,10 +15,7 @@ import io.evenjoin.storage.partitioned.PartitionedWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
-import org.apache.spark.sql.types.StructField;
-import org.apache.spark.sql.types.StructType;
 
 /**
  * Plain files in a folder for each value of the partition columns.
@@ -31,16 +25,8 @@ import org.apache.spark.sql.types.StructType;
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders) implements ResultFormat {
     static PartitionedFormat of(PlannedJoin join, Partitioning partitioning) {
-        List<Integer> stored = IntStream.range(0, join.columns().size())
-                .filter(field -> !partitioning.takes(field))
-                .boxed()
-                .toList();
-        StructType schema = new StructType(
-                stored.stream().map(field -> join.schema().fields()[field]).toArray(StructField[]::new));
         return new PartitionedFormat(
-                ParquetLayouts.of(
-                        schema, stored.stream().map(join.columns()::get).toList()),
-                HivePartitionIndex.Spec.of(join, partitioning));
+                join.layout(field -> !partitioning.takes(field)), HivePartitionIndex.Spec.of(join, partitioning));
     }
 
     @Override
@@ -52,21 +38,12 @@ record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders) i
     public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
         FileSource files = sources.apply(FileKind.PLAIN);
         FolderBuffers buffers =
-                new FolderBuffers(folders.layouts().map(SideLayout::columnTypes), memoryBytes, new ExecutorDisk());
+                new FolderBuffers(folders.sides().map(ValueEncoding::columnTypes), memoryBytes, new ExecutorDisk());
         return new PartitionedWriter(
                 new HivePartitionIndex(folders),
                 buffers,
                 () -> new ResultWriter(layout, files, memoryBytes - buffers.replayBytes()),
                 () -> TaskKill.throwIfKilled(TaskContext.get()));
-    }
-
-    /**
-     * Estimates as if all rows went into one folder. Several folders make the files larger, by an
-     * unknown factor.
-     */
-    @Override
-    public TileSizeEstimator sizeEstimator(PlannedJoin join) {
-        return new ParquetSizeEstimator(layout);
     }
 
     /** As in Spark, an empty partitioned result has no file. */

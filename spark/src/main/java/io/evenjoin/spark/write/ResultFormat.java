@@ -1,14 +1,9 @@
 package io.evenjoin.spark.write;
 
-import io.evenjoin.core.batch.ColumnType;
-import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.core.result.ResultColumn;
-import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.storage.commit.FileKind;
-import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.packed.PackedLayout;
 import io.evenjoin.storage.packed.PackedWriter;
 import io.evenjoin.storage.parquet.DataFile;
@@ -18,25 +13,19 @@ import io.evenjoin.storage.parquet.ResultWriter;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.spark.TaskContext;
-import org.apache.spark.sql.types.DataTypes;
 
 /**
- * How a join's output batches become files: plain, with an indicator column, packed or partitioned.
+ * How a join's output batches become files: plain, packed or partitioned.
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 interface ResultFormat extends Serializable {
     /** Chooses the format. {@code adopt} lets the output adjust a plain result's layout. */
     static ResultFormat of(PlannedJoin join, WriteRequest request, UnaryOperator<ResultLayout> adopt) {
-        Map<String, String> options = request.options();
         if (request.partitioning().exists()) {
             return PartitionedFormat.of(join, request.partitioning());
-        }
-        if (options.containsKey(JoinDefinition.INDICATOR)) {
-            return Indicated.of(join, options.get(JoinDefinition.INDICATOR), adopt);
         }
         return join.isPacked()
                 ? new Packed(ParquetLayouts.packed(join.schema(), join.columns()))
@@ -44,11 +33,6 @@ interface ResultFormat extends Serializable {
     }
 
     long writerMemoryBytes();
-
-    /** Estimates the size of the columns that the files store. */
-    default TileSizeEstimator sizeEstimator(PlannedJoin join) {
-        return join.sizeEstimator();
-    }
 
     /** Opens the writer of one task attempt. */
     OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes);
@@ -74,35 +58,6 @@ interface ResultFormat extends Serializable {
             return written.isEmpty()
                     ? List.of(ResultWriter.writeEmpty(layout, sources.apply(FileKind.PLAIN)))
                     : written;
-        }
-    }
-
-    /**
-     * A plain result with an indicator column, which follows the left columns {@code leftTypes}.
-     */
-    record Indicated(Plain plain, List<ColumnType> leftTypes) implements ResultFormat {
-        static Indicated of(PlannedJoin join, String name, UnaryOperator<ResultLayout> adopt) {
-            List<ResultColumn> columns = new ArrayList<>(join.columns());
-            List<ColumnType> columnTypes = join.layouts().left().columnTypes();
-            columns.add(new ResultColumn(Side.LEFT, columnTypes.size()));
-            return new Indicated(
-                    new Plain(adopt.apply(ParquetLayouts.of(join.schema().add(name, DataTypes.StringType), columns))),
-                    columnTypes);
-        }
-
-        @Override
-        public long writerMemoryBytes() {
-            return plain.writerMemoryBytes();
-        }
-
-        @Override
-        public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
-            return new IndicatorSink<>(plain.writer(sources, memoryBytes), leftTypes);
-        }
-
-        @Override
-        public List<DataFile> complete(List<DataFile> written, Function<FileKind, FileSource> sources) {
-            return plain.complete(written, sources);
         }
     }
 

@@ -60,7 +60,7 @@ final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRel
     def execution(plan: LogicalPlan) = state.executePlan(Project(columns, plan))
     val rows = new LazyRdd[InternalRow](
       sqlContext.sparkContext,
-      () => execution(flatRows(columns, pushed)).toRdd ++ ForcedJoin.of(execution(products(columns, pushed))).rows())
+      () => execution(flatRows(columns, pushed)).toRdd ++ ForcedJoin.of(execution(products(columns, pushed))).plan.execute())
     rows.asInstanceOf[RDD[Row]]
   }
 

@@ -2,7 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
-import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.operator.{PlannedJoin, ProjectedJoin}
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, SizeLimit, WriteRequest}
 import io.evenjoin.storage.commit.{Committed, JobDescription}
 import java.util.UUID
@@ -16,10 +16,10 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget) {
   /** Throws if the output is not one that we may write. */
   def check(spark: SparkSession): Unit = job(spark, statement = None).checkOutput()
 
-  def run(spark: SparkSession, operator: EvenJoinExec): Committed = {
+  def run(spark: SparkSession, join: ProjectedJoin): Committed = {
     val schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
     val statement = if (target.overwrites) None else StatementDigest.of(spark, target.query, target.description)
-    try job(spark, statement).run(() => source.planned(schema, operator), JoinProgress.NONE)
+    try job(spark, statement).run(() => PlannedJoin.of(schema, join), JoinProgress.NONE)
     catch {
       case failure: EvenJoinException if failure.code == ErrorCode.COMMIT_UNKNOWN => throw target.unknownOutcome(failure)
     }
@@ -35,6 +35,6 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget) {
     val output = target.output(spark)
     val options = Map(WriteRequest.SQL -> source.text, "write" -> UUID.randomUUID.toString) ++ statement.map(JobDescription.STATEMENT -> _)
     val request = new WriteRequest(output.toString, target.overwrites, "", "", options.asJava, SizeLimit.FREE_SPACE, target.partitioning)
-    new CommittedJoin(spark, InputFiles.of(source.join), output, request)
+    new CommittedJoin(spark, new InputFiles(source.query, source.join), output, request)
   }
 }

@@ -16,14 +16,14 @@ object EvenJoinStrategy extends SparkStrategy {
       if (JoinPolicy.fallbackReason(join).nonEmpty) Nil else Seq(operator(join))
     case other =>
       WritePolicy.plan(other) match {
-        case Some(Right(direct)) => Seq(EvenJoinWriteExec(direct, operator(direct.source.join)))
+        case Some(Right(direct)) => Seq(EvenJoinWriteExec(direct, direct.source.plan))
         case refused =>
           WriteFallbackReasons.noteIfWrite(other, refused.flatMap(_.left.toOption))
           Nil
       }
   }
 
-  private def operator(join: Join): SparkPlan = {
+  private[sql] def operator(join: Join): SparkPlan = {
     val joinType = JoinTypes.of(join.joinType).get
     val plan = EvenJoinExec(joinType, join.condition.get, planLater(join.left), planLater(join.right))
     plan.setLogicalLink(join)

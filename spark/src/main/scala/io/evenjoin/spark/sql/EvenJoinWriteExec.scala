@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{EvenJoinExec, JoinMetrics}
+import io.evenjoin.spark.operator.{JoinMetrics, ProjectedJoin}
 import io.evenjoin.storage.parquet.DataFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -11,13 +11,13 @@ import org.apache.spark.sql.execution.metric.SQLMetric
 import scala.jdk.CollectionConverters._
 
 /**
- * Runs the [[EvenJoinExec]] under it as the command line does: into our Parquet writer, followed by
+ * Runs the join under it as the command line does: into our Parquet writer, followed by
  * our commit.
  */
 case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) extends UnaryExecNode {
-  @transient private lazy val written: Array[InternalRow] = operator.whenReady {
-    val manifest = direct.run(session, operator).manifest
-    operator.postMetrics(manifest.report)
+  @transient private lazy val written: Array[InternalRow] = join.whenReady {
+    val manifest = direct.run(session, join).manifest
+    join.operator.postMetrics(manifest.report)
     postMetrics(manifest.files.asScala.toSeq)
     direct.target.afterCommit(session, manifest)
     Array.empty
@@ -33,7 +33,7 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
 
   override protected def doExecute(): RDD[InternalRow] = sparkContext.parallelize(written.toSeq, 1)
 
-  private def operator = child.asInstanceOf[EvenJoinExec]
+  private def join = ProjectedJoin.of(child)
 
   private def postMetrics(files: Seq[DataFile]): Unit = {
     metrics("numFiles").set(files.size.toLong)

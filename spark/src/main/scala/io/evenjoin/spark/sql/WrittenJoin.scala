@@ -1,29 +1,62 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{EvenJoinExec, ForcedJoin, JoinPolicy, PlannedJoin, WrittenColumns}
-import org.apache.spark.sql.catalyst.expressions.{AliasHelper, NamedExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project}
-import org.apache.spark.sql.types.StructType
+import io.evenjoin.spark.operator.JoinPolicy
+import org.apache.spark.sql.catalyst.SQLConfHelper
+import org.apache.spark.sql.catalyst.expressions.NamedExpression
+import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide, JoinSelectionHelper}
+import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
+import org.apache.spark.sql.catalyst.plans.ExistenceJoin
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project}
+import org.apache.spark.sql.execution.{FilterExec, PlanLater, ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage}
+import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, HashJoin}
 
-/** The query under a write, as one of our joins and the columns that are written of it. */
-final case class WrittenJoin(join: Join, selection: WrittenColumns) {
-  def planned(schema: StructType, operator: EvenJoinExec): PlannedJoin = PlannedJoin.of(schema, ForcedJoin.of(operator, selection))
+/**
+ * A query that our write can run: one of our joins, under any projections, filters and lookups in broadcast tables.
+ *
+ * @param query has the written columns as its output
+ * @param planned plans the query, given the plan of the join
+ */
+final class WrittenJoin private (val join: Join, val query: LogicalPlan, planned: SparkPlan => SparkPlan) {
+
+  /** The child of the write's operator, which runs it as a [[io.evenjoin.spark.operator.ProjectedJoin]]. */
+  def plan: SparkPlan = planned(EvenJoinStrategy.operator(join))
 
   def text: String = s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}"
+
+  private def under(node: LogicalPlan)(physical: SparkPlan => SparkPlan) = new WrittenJoin(join, node, planned.andThen(physical))
 }
 
-object WrittenJoin extends AliasHelper {
+object WrittenJoin extends JoinSelectionHelper with SQLConfHelper {
 
-  /**
-   * The query's join, or why our writer cannot take its rows.
-   *
-   * @param columns the written columns, in terms of the query's output
-   */
-  def of(columns: Seq[NamedExpression], query: LogicalPlan): Either[String, WrittenJoin] = query match {
-    case project: Project => of(columns.map(replaceAliasButKeepName(_, getAliasMap(project))), project.child)
-    case join: Join if JoinPolicy.fallbackReasonUnderOurWrite(join).isEmpty =>
-      WrittenColumns.of(columns, join).map(WrittenJoin(join, _)).toRight("it computes columns after the join")
-    case _: Join => Left("the join directly under it runs on Spark's operator")
+  /** The write of some columns of a query, or why it falls back to Spark. */
+  def of(columns: Seq[NamedExpression], query: LogicalPlan): Either[String, WrittenJoin] =
+    of(if (columns == query.output) query else Project(columns, query))
+
+  private def of(query: LogicalPlan): Either[String, WrittenJoin] = query match {
+    case Project(list, child) => of(child).map(_.under(query)(ProjectExec(list, _)))
+    case Filter(condition, child) => of(child).map(_.under(query)(FilterExec(condition, _)))
+    case join: Join if JoinPolicy.fallbackReasonUnderOurWrite(join).isEmpty => Right(new WrittenJoin(join, join, identity))
+    case join: Join => lookup(join).toRight("the join directly under it runs on Spark's operator")
     case _ => Left("it is not directly over the join")
+  }
+
+  private def lookup(join: Join): Option[WrittenJoin] = join match {
+    case ExtractEquiJoinKeys(joinType, leftKeys, rightKeys, condition, _, left, right, _)
+        if !joinType.isInstanceOf[ExistenceJoin] && hashJoinSupported(leftKeys, rightKeys) =>
+      val (byLeft, byRight) = HashJoin.normalizeJoinKeys(leftKeys, rightKeys)
+      for (side <- broadcastSide(join); streamed <- of(if (side == BuildRight) left else right).toOption)
+        yield streamed.under(join) { rows =>
+          val (leftPlan, rightPlan) = if (side == BuildRight) (rows, PlanLater(right)) else (PlanLater(left), rows)
+          BroadcastHashJoinExec(byLeft, byRight, joinType, side, condition, leftPlan, rightPlan)
+        }
+    case _ => None
+  }
+
+  /** Adaptive execution plans the write again once a side has been broadcast. */
+  private def broadcastSide(join: Join): Option[BuildSide] = join.children match {
+    case Seq(_, LogicalQueryStage(_, _: BroadcastQueryStageExec)) => Some(BuildRight)
+    case Seq(LogicalQueryStage(_, _: BroadcastQueryStageExec), _) => Some(BuildLeft)
+    case _ => getBroadcastHashJoinBuildSide(join, conf)
   }
 }

@@ -110,7 +110,7 @@ class SqlFuzzTest {
     }
 
     /** Sizes so small that a few dozen rows make hot keys, later rounds and spills. */
-    private static List<String> applySettings(Sessions sessions, Dice dice) {
+    static List<String> applySettings(Sessions sessions, Dice dice) {
         Map<String, Object> settings = new TreeMap<>();
         settings.put("spark.sql.ansi.enabled", !dice.oneIn(4));
         settings.put("spark.sql.adaptive.enabled", dice.oneIn(2));

@@ -50,12 +50,15 @@ class WriteTest {
                 "SELECT b AS renamed, text, b FROM l RIGHT JOIN r ON l.k = r.k AND a > b",
                 "SELECT r.k AS rk, coalesce(l.k, r.k) AS k FROM l FULL JOIN r ON r.k = l.k AND a > 50",
                 "SELECT * FROM l ANTI JOIN r USING (k)",
+                "SELECT a + b AS c FROM l JOIN r USING (k)",
+                "SELECT coalesce(l.k, r.k) AS c, l.k FROM l FULL JOIN r ON l.k = r.k",
+                "SELECT coalesce(l.k, b) AS c FROM l FULL JOIN r ON l.k = r.k",
                 "SELECT * FROM l JOIN r USING (k) WHERE a + b < 0",
                 "SELECT * FROM l JOIN r USING (k) WHERE a + b > (SELECT max(b) FROM r)",
                 "SELECT * FROM l LEFT JOIN (SELECT b % 1500 AS k, collect_list(1) AS ones FROM r GROUP BY 1) USING (k)",
                 "SELECT * FROM l JOIN r USING (k) FULL JOIN (SELECT b AS a FROM r) USING (a)"
             })
-    void aWriteOfTheJoinsOwnColumnsIsOurs(String query) {
+    void aWriteDirectlyOverTheJoinIsOurs(String query) {
         for (boolean adaptive : List.of(true, false)) {
             spark.conf().set("spark.sql.adaptive.enabled", adaptive);
 
@@ -69,9 +72,6 @@ class WriteTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            computes columns           | USING parquet SELECT a + b AS c FROM l JOIN r USING (k)
-            computes columns           | USING parquet SELECT coalesce(l.k, r.k) AS c, l.k FROM l FULL JOIN r ON l.k = r.k
-            computes columns           | USING parquet SELECT coalesce(l.k, b) AS c FROM l FULL JOIN r ON l.k = r.k
             not directly over the join | USING parquet SELECT * FROM l JOIN r USING (k) ORDER BY a
             its own compression        | USING parquet OPTIONS (compression 'gzip') SELECT * FROM l JOIN r USING (k)
             not plain Parquet          | USING json SELECT * FROM l JOIN r USING (k)

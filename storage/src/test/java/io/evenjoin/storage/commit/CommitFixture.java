@@ -38,7 +38,15 @@ record CommitFixture(Configuration hadoop, Path root) {
     static JoinReport report(long rows) {
         List<WorkerLoad> workers = List.of(new WorkerLoad("0", "host", true, 2, rows, 16, 32));
         return new JoinReport(
-                new RowCounts(1, 1, 0, 0, rows, 0, PackedRowCounts.NONE), workers, List.of(), List.of(), 1, 0, 0, 1, 1);
+                RowCounts.ofJoin(1, 1, 0, 0, rows, 0, PackedRowCounts.NONE),
+                workers,
+                List.of(),
+                List.of(),
+                1,
+                0,
+                0,
+                1,
+                1);
     }
 
     Path out() {

@@ -1,0 +1,38 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.task.WorkUnit;
+import io.evenjoin.spark.projection.ProjectionPlan;
+import io.evenjoin.spark.projection.ProjectionPlan.Projected;
+import io.evenjoin.spark.stage.MappedRdd;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+
+/**
+ * Puts a projection in front of each task's sink. The tasks are numbered through all stages of the join, or
+ * {@code rand} and {@code monotonically_increasing_id} would repeat their values in each stage.
+ */
+final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
+    private final ProjectionPlan projection;
+    private final SinkFactory<R> sinks;
+    private int earlierTasks;
+
+    ProjectedOutput(ProjectionPlan projection, SinkFactory<R> sinks) {
+        this.projection = projection;
+        this.sinks = sinks;
+    }
+
+    @Override
+    public MappedRdd<?, Attempt<Projected<R>>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
+        int firstTask = earlierTasks;
+        earlierTasks += tasks.getNumPartitions();
+        return new SinkOutput<>(before(
+                        sinks, projection, firstTask, work.spec().tuning().batchRows()))
+                .attempts(tasks, work);
+    }
+
+    private static <R> SinkFactory<Projected<R>> before(
+            SinkFactory<R> sinks, ProjectionPlan projection, int firstTask, int batchRows) {
+        return (attempt, memoryBytes) -> projection.before(
+                sinks.open(attempt, memoryBytes), firstTask + TaskContext.getPartitionId(), batchRows);
+    }
+}

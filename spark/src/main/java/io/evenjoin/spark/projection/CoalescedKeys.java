@@ -1,0 +1,36 @@
+package io.evenjoin.spark.projection;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.Projection;
+import io.evenjoin.core.result.RowPairs;
+import java.util.List;
+
+/**
+ * Appends {@code coalesce(left.key, right.key)} to the left side without computing it, as a full join with USING needs.
+ * Wherever there is a left row, that is its key. An unmatched right row gets a left side that is null except for its own key.
+ *
+ * @param keys where each pair of equal keys is in the sides' batches
+ */
+record CoalescedKeys(List<Both<Integer>> keys, List<ColumnType> leftTypes) implements ProjectionPlan.Step {
+    @Override
+    public Projection open(ProjectionPlan.Task task) {
+        PerBatch<Batch> withOwnKeys = new PerBatch<>(left -> withKeys(left, left, Side.LEFT));
+        PerBatch<Batch> withRightKeys =
+                new PerBatch<>(right -> withKeys(Batch.ofNulls(leftTypes, right.rows()), right, Side.RIGHT));
+        return (rows, next) -> {
+            if (rows instanceof RowPairs pairs && pairs.isPadding(Side.LEFT)) {
+                next.accept(pairs.with(Side.LEFT, withRightKeys.of(pairs.right()), pairs.rightRows()));
+            } else {
+                next.accept(rows.withBatch(Side.LEFT, withOwnKeys.of(rows.batch(Side.LEFT))));
+            }
+        };
+    }
+
+    private Batch withKeys(Batch left, Batch source, Side sourceSide) {
+        return left.plus(
+                keys.stream().map(key -> source.column(key.on(sourceSide))).toList());
+    }
+}

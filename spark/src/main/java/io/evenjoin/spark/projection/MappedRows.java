@@ -1,0 +1,72 @@
+package io.evenjoin.spark.projection;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.spark.rows.RowBatcher;
+import io.evenjoin.spark.rows.ValueEncoding;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+
+/** The rows that a {@link RowMapper} has made and not yet handed on: each is a row of a source batch, with new columns. */
+final class MappedRows {
+    private static final long MAX_BYTES = 2 << 20;
+
+    private final boolean copies;
+    private final int[] sourceRows;
+    private final int[] positions;
+    private final BatchBuilder oldColumns;
+    private final RowBatcher newColumns;
+    private Batch source;
+    private long oldBytes;
+    private int count;
+
+    MappedRows(List<Attribute> old, List<Attribute> added, int maxRows) {
+        copies = !added.isEmpty();
+        sourceRows = new int[maxRows];
+        positions = copies ? IntStream.range(0, maxRows).toArray() : sourceRows;
+        oldColumns = new BatchBuilder(ValueEncoding.columnTypes(old), 0);
+        newColumns = RowBatcher.of(added, 0);
+    }
+
+    void begin(Batch batch) {
+        source = batch;
+        newColumns.begin();
+        oldBytes = 0;
+        count = 0;
+    }
+
+    /** Adds a row, and returns its number. */
+    int add(int sourceRow, InternalRow newValues) {
+        if (copies) {
+            newColumns.append(newValues);
+            oldBytes += source.sizeBytes(sourceRow, sourceRow + 1);
+        }
+        sourceRows[count] = sourceRow;
+        return count++;
+    }
+
+    int count() {
+        return count;
+    }
+
+    boolean isFull() {
+        return count == sourceRows.length || (copies && oldBytes + newColumns.sizeBytes() >= MAX_BYTES);
+    }
+
+    /** Where each row is in the batch that {@link #build} returns. */
+    int[] positions() {
+        return positions;
+    }
+
+    Batch build() {
+        if (!copies) {
+            return source;
+        }
+        oldColumns.clear();
+        oldColumns.gather(source, sourceRows, 0, count);
+        return new Batch(count, oldColumns.build().columns())
+                .plus(newColumns.build().columns());
+    }
+}

@@ -1,0 +1,78 @@
+package io.evenjoin.spark.projection;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.result.Projection;
+import io.evenjoin.core.result.ResultColumn;
+import java.io.Serializable;
+import java.util.List;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+
+/**
+ * A {@link Projection}, as it is sent to the tasks.
+ *
+ * @param attributes the columns of each side's batches after the last step
+ * @param columns where each column of the result is among those
+ * @param keepsRows whether the result has exactly one row for each row of the join
+ */
+public record ProjectionPlan(
+        List<Step> steps, Both<List<Attribute>> attributes, List<ResultColumn> columns, boolean keepsRows)
+        implements Serializable {
+    /** One step, which each task compiles for itself. */
+    interface Step extends Serializable {
+        Projection open(Task task);
+    }
+
+    /** What the steps of one task share. */
+    static final class Task {
+        /** What a function such as {@code rand} takes for the index of its partition. */
+        final int index;
+
+        final int batchRows;
+
+        /** The rows that lookups have added, less those that they and filters have removed. */
+        long addedRows;
+
+        Task(int index, int batchRows) {
+            this.index = index;
+            this.batchRows = batchRows;
+        }
+    }
+
+    /** A sink's result, and how many more rows it was given than the join made. That may be negative. */
+    public record Projected<R>(R result, long addedRows) implements Serializable {}
+
+    /**
+     * Puts the projection in front of a sink.
+     *
+     * @param taskIndex differs between any two tasks of the join, and is the same in all attempts of one
+     */
+    public <R> OutputSink<Projected<R>> before(OutputSink<R> sink, int taskIndex, int batchRows) {
+        Task task = new Task(taskIndex, batchRows);
+        return new OutputSink<>() {
+            private Projection projection;
+
+            @Override
+            public void accept(OutputBatch output) {
+                if (projection == null) {
+                    projection =
+                            steps.stream().map(step -> step.open(task)).reduce(Projection.NONE, Projection::andThen);
+                }
+                if (output.rows() > 0) {
+                    projection.apply(output, sink::accept);
+                }
+            }
+
+            @Override
+            public Projected<R> finish() {
+                return new Projected<>(sink.finish(), task.addedRows);
+            }
+
+            @Override
+            public void close() {
+                sink.close();
+            }
+        };
+    }
+}

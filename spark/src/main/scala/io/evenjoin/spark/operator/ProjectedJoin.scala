@@ -1,0 +1,44 @@
+package io.evenjoin.spark.operator
+
+import scala.annotation.tailrec
+
+import io.evenjoin.spark.projection.{ProjectionPlan, ProjectionPlanner}
+import org.apache.spark.sql.catalyst.optimizer.BuildRight
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
+
+/**
+ * Our operator under projections, filters and broadcast hash joins, for a caller that takes output batches. Spark has
+ * prepared those operators, with their subqueries and broadcasts, but does not run them: a projection does their work.
+ *
+ * @param nodes the operators over ours, the lowest first
+ */
+final class ProjectedJoin private (val plan: SparkPlan, val operator: EvenJoinExec, nodes: Seq[SparkPlan]) {
+
+  /** Runs `run` once all subqueries have finished. */
+  def whenReady[T](run: => T): T = {
+    plan.prepare()
+    for (node <- nodes; expression <- node.expressions) expression.foreach {
+      case subquery: ExecSubqueryExpression => subquery.updateResult()
+      case _ =>
+    }
+    operator.whenReady(run)
+  }
+
+  def projection(indicator: Boolean): ProjectionPlan =
+    ProjectionPlanner.plan(operator.operands.layouts, operator.condition, nodes, plan.output, indicator)
+}
+
+object ProjectedJoin {
+  def of(plan: SparkPlan): ProjectedJoin = {
+    @tailrec
+    def descend(node: SparkPlan, above: List[SparkPlan]): ProjectedJoin = node match {
+      case operator: EvenJoinExec => new ProjectedJoin(plan, operator, above)
+      case _: ProjectExec | _: FilterExec => descend(node.children.head, node :: above)
+      case join: BroadcastHashJoinExec => descend(if (join.buildSide == BuildRight) join.left else join.right, join :: above)
+      case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowTransition => descend(node.children.head, above)
+      case _ => throw new IllegalStateException(s"Another extension has put ${node.nodeName} between the join and its write")
+    }
+    descend(plan, Nil)
+  }
+}

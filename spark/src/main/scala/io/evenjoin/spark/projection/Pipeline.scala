@@ -1,0 +1,86 @@
+package io.evenjoin.spark.projection
+
+import scala.collection.mutable
+
+import io.evenjoin.core.spec.JoinType
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.BuildRight
+import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftAnti, LeftSemi}
+import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, HashJoin}
+import org.apache.spark.sql.execution.metric.SQLMetric
+
+/**
+ * Spark's operators over the join as a list of operations, in the order in which Spark's generated code would run them.
+ * That order decides which rows an expression sees, and so which errors are raised.
+ *
+ * @param output the result's columns
+ */
+private final case class Pipeline(operations: Seq[Pipeline.Operation], output: Seq[Expression])
+
+private object Pipeline extends PredicateHelper {
+  sealed trait Operation
+
+  /** Names a value that is used several times, or is not deterministic. */
+  final case class Define(column: Alias) extends Operation
+
+  final case class Keep(conjunct: Expression) extends Operation
+
+  /** @param columns those of the table that are used */
+  final case class LookUp(joinType: JoinType, keys: Seq[Expression], condition: Expression, table: SparkPlan, columns: Seq[Attribute])
+      extends Operation
+
+  final case class Count(rows: SQLMetric) extends Operation
+
+  /**
+   * @param nodes the projections, filters and broadcast hash joins, the lowest first
+   * @param simplify is applied to each expression, once that is in terms of the join's own columns
+   */
+  def of(nodes: Seq[SparkPlan], output: Seq[Attribute], simplify: Expression => Expression): Pipeline = {
+    val uses = (nodes.flatMap(evaluatedBy) ++ output)
+      .flatMap(_.collect { case column: Attribute => column.exprId })
+      .groupMapReduce(identity)(_ => 1)(_ + _)
+    val inlined = mutable.Map.empty[ExprId, Expression]
+    def resolved(expression: Expression) = simplify(expression.transformUp { case column: Attribute => inlined.getOrElse(column.exprId, column) })
+
+    // Like Spark, evaluate a value with a single use only there: that may be in a branch which guards against its errors.
+    def define(column: Alias): Option[Operation] = resolved(column.child) match {
+      case value if value.isInstanceOf[Attribute] || (value.deterministic && uses.get(column.exprId).contains(1)) =>
+        inlined(column.exprId) = value
+        None
+      case value => Some(Define(Alias(value, column.name)(column.exprId)))
+    }
+    val operations = nodes.flatMap {
+      case project: ProjectExec => project.projectList.collect { case column: Alias => column }.flatMap(define)
+      case filter: FilterExec => conjuncts(filter).map(conjunct => Keep(resolved(conjunct))) :+ count(filter)
+      case join: BroadcastHashJoinExec =>
+        val (keys, table) = if (join.buildSide == BuildRight) (join.leftKeys, join.right) else (join.rightKeys, join.left)
+        val used = table.output.filter(column => join.outputSet.contains(column) && uses.contains(column.exprId))
+        val condition = resolved(join.condition.getOrElse(Literal.TrueLiteral))
+        Seq(LookUp(typeOf(join), HashJoin.rewriteKeyExpr(keys).map(resolved), condition, table, used), count(join))
+    }
+    Pipeline(operations, output.map(resolved))
+  }
+
+  private def evaluatedBy(node: SparkPlan): Seq[Expression] = node match {
+    case project: ProjectExec => project.projectList.filterNot(_.isInstanceOf[Attribute])
+    case join: BroadcastHashJoinExec => (if (join.buildSide == BuildRight) join.leftKeys else join.rightKeys) ++ join.condition
+    case other => other.expressions
+  }
+
+  /** Spark tests a column for null before any conjunct reads it, and tests other expressions for null last. */
+  private def conjuncts(filter: FilterExec): Seq[Expression] = splitConjunctivePredicates(filter.condition).sortBy {
+    case IsNotNull(_: Attribute) => 0
+    case IsNotNull(value) if isNullIntolerant(value) => 2
+    case _ => 1
+  }
+
+  private def typeOf(join: BroadcastHashJoinExec): JoinType = join.joinType match {
+    case _: InnerLike => JoinType.INNER
+    case LeftSemi => JoinType.SEMI
+    case LeftAnti => JoinType.ANTI
+    case _ => JoinType.LEFT
+  }
+
+  private def count(node: SparkPlan) = Count(node.metrics("numOutputRows"))
+}

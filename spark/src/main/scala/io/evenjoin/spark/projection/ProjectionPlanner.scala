@@ -1,0 +1,141 @@
+package io.evenjoin.spark.projection
+
+import scala.collection.mutable
+
+import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.core.result.ResultColumn
+import io.evenjoin.spark.projection.Pipeline.{Count, Define, Keep, LookUp}
+import io.evenjoin.spark.rows.{Expressions, SideLayout, ValueEncoding}
+import io.evenjoin.spark.shim.BroadcastTable
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.types.StringType
+
+/**
+ * Turns the operators over a join into steps, each of which reads as few sides as it can.
+ *
+ * {{{
+ *   SELECT cost * 1.1, upper(site), 'eu', l.ts - r.ts  ...  WHERE site IS DISTINCT FROM 'test'
+ *
+ *   step                     reads   evaluated once for each
+ *   keep site ...            right   right row that is in the result
+ *   add cost * 1.1, 'eu'     left    left row that has a partner left
+ *   add upper(site)          right   right row that was kept
+ *   add l.ts - r.ts          both    pair
+ * }}}
+ *
+ * A value is computed as late as it can be, after the filters that do not need it. One that is not deterministic is
+ * computed where the query has it, once for each pair.
+ */
+final class ProjectionPlanner private (layouts: Both[SideLayout]) {
+  private val columns = layouts.map[mutable.Buffer[Attribute]] { layout =>
+    (Expressions.seq(layout.scanned) ++ Expressions.seq(layout.computed).map(Alias(_, "key")().toAttribute)).toBuffer
+  }
+  private val steps = mutable.Buffer.empty[ProjectionPlan.Step]
+  private val pending = mutable.Map.empty[ExprId, Alias]
+
+  private def addIndicator(): Attribute = {
+    val indicator = AttributeReference("indicator", StringType)()
+    steps += new Indicator(columnTypes(Side.RIGHT))
+    columns.right += indicator
+    indicator
+  }
+
+  private def addCoalescedKeys(keys: Seq[(Both[Attribute], Attribute)]): Unit = if (keys.nonEmpty) {
+    steps += new CoalescedKeys(Expressions.list(keys.map(_._1.map[Integer](locate(_).get.index))), columnTypes(Side.LEFT))
+    columns.left ++= keys.map(_._2)
+  }
+
+  private def add(operation: Pipeline.Operation): Unit = operation match {
+    case Define(column) if column.deterministic => pending(column.exprId) = column
+    case Define(column) => compute(Seq(column))
+    case Keep(conjunct) => add(new RowFunction.Filter(conjunct))
+    case Count(rows) => steps += new CountRows(rows)
+    case LookUp(joinType, keys, condition, table, used) =>
+      val all = Expressions.list(table.output)
+      add(new Lookup(joinType, Expressions.list(keys), condition, new BroadcastTable(table), all, Expressions.list(used)))
+  }
+
+  private def add(function: RowFunction): Unit = {
+    val expressions = Expressions.seq(function.expressions)
+    computeInputs(expressions)
+    val sides = sidesOf(expressions)
+    val side = if (sides.size == 1) sides.head else narrowerSide
+    steps += new RowMapper.Spec(function, attributes, side, sides.size > 1)
+    columns.on(side) ++= Expressions.seq(function.output)
+  }
+
+  /** Adds at most three steps, those of one side first. Constants go with a side that has a step anyway. */
+  private def compute(values: Seq[Alias]): Unit = {
+    computeInputs(values)
+    val oneSided = values.map(value => sidesOf(Seq(value))).find(_.size == 1).getOrElse(Set.empty[Side])
+    val bySides = values.groupBy(value => Some(sidesOf(Seq(value))).filter(_.nonEmpty).getOrElse(oneSided))
+    for ((_, group) <- bySides.toSeq.sortBy { case (sides, _) => (sides.size, sides.headOption) })
+      add(new RowFunction.Columns(Expressions.list(group.map(_.child)), Expressions.list(group.map(_.toAttribute))))
+  }
+
+  /** Computes the pending values that these expressions read, each after those that it reads itself. */
+  private def computeInputs(expressions: Seq[Expression]): Unit = {
+    def inputs(of: Seq[Expression]) = of.flatMap(_.references.toSeq).distinctBy(_.exprId).flatMap(column => pending.get(column.exprId))
+    if (inputs(expressions).nonEmpty) {
+      computeInputs(inputs(expressions))
+      val remaining = inputs(expressions)
+      pending --= remaining.map(_.exprId)
+      compute(remaining)
+    }
+  }
+
+  private def finish(output: Seq[Expression], keepsRows: Boolean): ProjectionPlan = {
+    val named = output.map {
+      case column: Attribute => column
+      case value => Alias(value, "value")()
+    }
+    pending ++= named.collect { case value: Alias => value.exprId -> value }
+    computeInputs(named.map(_.toAttribute))
+    val located = named.map(column => locate(column.toAttribute).get)
+    new ProjectionPlan(Expressions.list(steps), attributes, Expressions.list(located), keepsRows)
+  }
+
+  /** The columns of a lookup's table count for nothing here: they are on no side until the lookup has run. */
+  private def sidesOf(expressions: Seq[Expression]): Set[Side] =
+    if (expressions.forall(_.deterministic)) expressions.flatMap(_.references).flatMap(locate).map(_.side).toSet
+    else Side.values.toSet
+
+  /** New columns make a copy of their side's rows, so those that belong to no one side go to the cheaper. */
+  private def narrowerSide: Side = Side.values.minBy(columns.on(_).size)
+
+  private def locate(column: Attribute): Option[ResultColumn] = Side.values
+    .map(side => new ResultColumn(side, columns.on(side).indexWhere(_.exprId == column.exprId)))
+    .find(_.index >= 0)
+
+  private def attributes = columns.map[java.util.List[Attribute]](Expressions.list(_))
+
+  private def columnTypes(side: Side) = ValueEncoding.columnTypes(attributes.on(side))
+}
+
+object ProjectionPlanner extends PredicateHelper {
+
+  /**
+   * Plans the projection, and waits for the tables that it looks up in.
+   *
+   * @param nodes the projections, filters and broadcast hash joins over the join, the lowest first
+   * @param indicator whether the result has pandas' indicator after the columns `output`
+   */
+  def plan(layouts: Both[SideLayout], condition: Expression, nodes: Seq[SparkPlan], output: Seq[Attribute], indicator: Boolean): ProjectionPlan = {
+    val planner = new ProjectionPlanner(layouts)
+    def areKeys(left: Attribute, right: Attribute) =
+      Seq(left, right).map(planner.locate(_).map(_.side)) == Seq(Some(Side.LEFT), Some(Side.RIGHT)) &&
+        splitConjunctivePredicates(condition).exists(_.semanticEquals(EqualTo(left, right)))
+    val coalesced = mutable.LinkedHashMap.empty[Both[Attribute], Attribute]
+    val pipeline = Pipeline.of(nodes, output, _.transformUp {
+      case key @ Coalesce(Seq(left: Attribute, right: Attribute)) if areKeys(left, right) =>
+        coalesced.getOrElseUpdate(new Both(left, right), Alias(key, left.name)().toAttribute)
+    })
+
+    // These two steps look for padding, which later steps replace by rows of nulls.
+    val extra = Option.when(indicator)(planner.addIndicator())
+    planner.addCoalescedKeys(coalesced.toSeq)
+    pipeline.operations.foreach(planner.add)
+    planner.finish(pipeline.output ++ extra, keepsRows = pipeline.operations.forall(_.isInstanceOf[Define]))
+  }
+}
