@@ -149,7 +149,7 @@ final class TaskPlacement {
         if (ended || paused || loadCap.isEmpty()) {
             return worker -> ended || !paused;
         }
-        if (isListenerLagging()) {
+        if (isListenerLagging() && available().contains(loadCap.get().preferred(task))) {
             return loadCap.get().preferred(task)::equals;
         }
         Set<Worker> available = available();
@@ -164,7 +164,7 @@ final class TaskPlacement {
 
     /**
      * Whether Spark's listener bus is late in reporting launches. The loads are then out of date, and a fast worker could take
-     * many tasks before the first is counted, so only a task's preferred worker may run it.
+     * many tasks before the first is counted, so only a task's preferred worker may run it, while that is available.
      */
     private boolean isListenerLagging() {
         long now = clockMillis.getAsLong();

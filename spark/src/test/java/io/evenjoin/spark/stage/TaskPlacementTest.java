@@ -71,13 +71,12 @@ class TaskPlacementTest {
     }
 
     @Test
-    void nobodyTakesATaskOverWhileLaunchesAreUnreported() {
-        placement.setWorkers(WORKERS.subList(0, 1), false);
+    void onlyTheTasksOfLostWorkersAreTakenOverWhileLaunchesAreUnreported() {
+        placement.setWorkers(List.of(WORKERS.get(0), WORKERS.get(3)), false);
         assertThat(placement.launch(2)).isEmpty();
         nowMillis += 100;
         assertThat(placement.launch(3)).containsExactly("0");
 
-        placement.started(2, 2, WORKERS.get(0));
         assertThat(placement.launch(1)).isEmpty();
     }
 
