@@ -89,10 +89,12 @@ public final class SqlCommand implements Callable<Integer> {
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             EvenJoinException error = JobFailures.of(failure);
             Throwable cause = failure instanceof AnalysisException ? failure : error.getCause();
-            if ((cause instanceof AnalysisException && error.code() != ErrorCode.MISSING_CLASS)
-                    || error.code() == ErrorCode.BAD_CONDITION) {
+            if (cause instanceof AnalysisException && error.code() != ErrorCode.MISSING_CLASS) {
                 throw new EvenJoinException(
                         ErrorCode.BAD_QUERY, JobFailures.gist(cause), "Correct the query.", failure);
+            }
+            if (error.code() == ErrorCode.BAD_CONDITION) {
+                throw new EvenJoinException(ErrorCode.BAD_QUERY, error.problem(), "Correct the query.", failure);
             }
             throw failure;
         }

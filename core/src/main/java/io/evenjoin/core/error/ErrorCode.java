@@ -16,7 +16,7 @@ public enum ErrorCode {
     UNKNOWN_COLUMN(USER, "A column is in neither table."),
     INCOMPARABLE_KEYS(USER, "The two sides' keys have types that cannot be compared."),
     DUPLICATE_KEY(USER, "A key that was declared unique is not."),
-    BAD_CONDITION(USER, "The extra condition cannot be parsed, resolved or evaluated."),
+    BAD_CONDITION(USER, "A condition or another expression cannot be parsed, resolved or evaluated."),
     BAD_QUERY(USER, "A query cannot be parsed, resolved or evaluated."),
 
     OUTPUT_EXISTS(USER, "The output folder holds something else."),

@@ -12,6 +12,7 @@ import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.time.DateTimeException;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.BlockMissingException;
@@ -19,7 +20,11 @@ import org.apache.spark.SparkThrowable;
 
 /** Turns whatever Spark or Hadoop threw into an error with a code, a problem and a remedy. */
 public final class JobFailures {
-    private static final String DATA_OR_RAISED_EXCEPTION = "22...|P0001";
+    /** The SQL states of bad data, of raise_error, and of a failed UDF. */
+    private static final String STATES_OF_THE_QUERY = "22...|P0001|39000";
+
+    private static final String EVALUATORS =
+            "org\\.apache\\.spark\\.(sql\\.(catalyst|errors|execution)|api\\.python|unsafe\\.types)\\..*";
     private static final String LOST_EXECUTOR = "ExecutorLostFailure";
     private static final String MORE_MEMORY = "Give it more memory, as in EVENJOIN_HEAP=8g.";
 
@@ -29,6 +34,7 @@ public final class JobFailures {
         return EvenJoinException.within(failure)
                 .or(() ->
                         chain(failure).flatMap(cause -> ofSpark(cause).stream()).findFirst())
+                .or(() -> ofQuery(failure))
                 .or(() -> SetupFailures.of(failure))
                 .orElseGet(() -> ofUnexpected(failure));
     }
@@ -124,7 +130,7 @@ public final class JobFailures {
 
     private static Optional<EvenJoinException> ofSpark(Throwable failure) {
         if (!(failure instanceof SparkThrowable error) || error.getCondition() == null) {
-            return isRaisedByAnExpression(failure) ? Optional.of(badCondition(failure)) : Optional.empty();
+            return Optional.empty();
         }
         if (error.getCondition().equals("SPARK_JOB_CANCELLED")) {
             return Optional.of(
@@ -140,28 +146,42 @@ public final class JobFailures {
         if (error.getCondition().startsWith("INVALID_DRIVER_MEMORY")) {
             return Optional.of(new EvenJoinException(ErrorCode.BAD_OPTION, gist(failure), MORE_MEMORY, failure));
         }
-        if (error.getSqlState() != null && error.getSqlState().matches(DATA_OR_RAISED_EXCEPTION)) {
-            return Optional.of(badCondition(failure));
-        }
         return Optional.empty();
     }
 
-    /** Spark gives some errors no SQL state, such as the overflow of a timestamp. */
-    private static boolean isRaisedByAnExpression(Throwable failure) {
-        return (failure instanceof ArithmeticException || failure instanceof DateTimeException)
-                && Stream.of(failure.getStackTrace())
-                        .map(StackTraceElement::getClassName)
-                        .filter(name -> !name.startsWith("java."))
-                        .limit(1)
-                        .anyMatch(name -> name.startsWith("org.apache.spark.sql.catalyst."));
+    /**
+     * The error for a failure of the query's own expressions or functions, which another attempt would only repeat. Its
+     * cause is the whole failure, as a stock Spark would have thrown it.
+     */
+    private static Optional<EvenJoinException> ofQuery(Throwable failure) {
+        boolean mayBeOfMachines =
+                has(failure, IOException.class) || has(failure, VirtualMachineError.class) || pointsAtMachines(failure);
+        return chain(failure)
+                .filter(cause -> hasStateOfTheQuery(cause) || (!mayBeOfMachines && isRaisedByEvaluation(cause)))
+                .findFirst()
+                .map(cause -> new EvenJoinException(
+                        ErrorCode.BAD_CONDITION,
+                        "An expression failed on some row: " + gist(cause),
+                        "Guard against such rows, as with try_cast or try_divide.",
+                        failure));
     }
 
-    private static EvenJoinException badCondition(Throwable failure) {
-        return new EvenJoinException(
-                ErrorCode.BAD_CONDITION,
-                "The condition failed on some row: " + gist(failure),
-                "Guard against such rows in --where, as with try_cast or try_divide.",
-                failure);
+    private static boolean hasStateOfTheQuery(Throwable failure) {
+        return failure instanceof SparkThrowable error
+                && String.valueOf(error.getSqlState()).matches(STATES_OF_THE_QUERY);
+    }
+
+    /** Whether it was thrown in code that Spark's operators had called. Most such errors have no SQL state. */
+    private static boolean isRaisedByEvaluation(Throwable failure) {
+        List<String> sparksFrames = Stream.of(failure.getStackTrace())
+                .map(StackTraceElement::getClassName)
+                .filter(name -> name.startsWith("org.apache.spark."))
+                .toList();
+        // The optimizer evaluates constants, outside any task.
+        boolean onAValue = failure instanceof ArithmeticException
+                || failure instanceof DateTimeException
+                || sparksFrames.contains("org.apache.spark.scheduler.Task");
+        return onAValue && sparksFrames.stream().limit(1).anyMatch(name -> name.matches(EVALUATORS));
     }
 
     private static EvenJoinException ofUnexpected(Throwable failure) {

@@ -10,4 +10,9 @@ public final class Determinism {
     public static boolean keepsOrder(RDD<?> rdd) {
         return rdd.outputDeterministicLevel().equals(DeterministicLevel.DETERMINATE());
     }
+
+    /** Whether all of its partitions must be computed at once, and again at once. */
+    public static boolean isBarrier(RDD<?> rdd) {
+        return rdd.isBarrier();
+    }
 }

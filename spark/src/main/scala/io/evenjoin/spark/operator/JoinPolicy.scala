@@ -3,13 +3,16 @@ package io.evenjoin.spark.operator
 import io.evenjoin.core.batch.Both
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.settings.Setting
+import io.evenjoin.spark.shim.{CatalystRules, Determinism}
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
-import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Join, LogicalPlan, NO_BROADCAST_AND_REPLICATION}
+import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Join, LogicalPlan, MapInArrow, MapInPandas, NO_BROADCAST_AND_REPLICATION}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
-import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, ShuffleQueryStageExec}
+import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
+import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, ShuffleQueryStageExec, TableCacheQueryStageExec}
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
 
@@ -41,6 +44,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
     else if (mustKeepMatchesTogether(join)) Some("a row's matches must stay in one task")
     else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin would read it twice")
+    else if (hasBarrier(join)) Some("a side runs as a barrier stage, whose tasks evenjoin could not place one by one")
     else if (TagRandomSplits.isTagged(join)) Some("randomSplit needs the same partitions from each run")
     else None
   }
@@ -54,6 +58,16 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
    */
   private def callsUdfUntilFirstMatch(join: Join): Boolean =
     JoinTypes.of(join.joinType).exists(!_.emitsPairs) && clauseOf(join).exists(_.callsUdf)
+
+  private def hasBarrier(plan: LogicalPlan): Boolean = plan.exists {
+    case batches: MapInArrow => batches.isBarrier
+    case frames: MapInPandas => frames.isBarrier
+    case rows: LogicalRDD => Determinism.isBarrier(rows.rdd)
+    case objects: ExternalRDD[_] => Determinism.isBarrier(objects.rdd)
+    case cached: InMemoryRelation => hasBarrier(CatalystRules.cachedPlan(cached))
+    case stage: LogicalQueryStage => stage.physicalPlan.isInstanceOf[TableCacheQueryStageExec] && hasBarrier(stage.logicalPlan)
+    case _ => false
+  }
 
   /** MERGE looks within each task for a target row that matched twice, and would miss one that is in two tiles. */
   private def mustKeepMatchesTogether(join: Join): Boolean =

@@ -8,7 +8,7 @@ import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.JoinInput
 import io.evenjoin.spark.rows.{Expressions, RowBatcher, RowOrder}
 import io.evenjoin.spark.scan.ParquetScan
-import io.evenjoin.spark.shim.Determinism
+import io.evenjoin.spark.shim.{Determinism, FileScans}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -34,7 +34,7 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
     parquet.map(_.sizesByTask(tuning)).toJava
 
-  override def storedBytes: Long = files.map(_.relation.sizeInBytes).getOrElse(0L)
+  override def storedBytes: Long = files.map(FileScans.listedBytes).getOrElse(0L)
 
   /**
    * Sets the metrics of the nodes that our scan bypassed. The scan's listing has already set those

@@ -22,6 +22,8 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget) {
     try job(spark, statement).run(() => PlannedJoin.of(schema, join), JoinProgress.NONE)
     catch {
       case failure: EvenJoinException if failure.code == ErrorCode.COMMIT_UNKNOWN => throw target.unknownOutcome(failure)
+      // The query's own error reaches the user as it would without us.
+      case failure: EvenJoinException if failure.code == ErrorCode.BAD_CONDITION => throw Option(failure.getCause).getOrElse(failure)
     }
   }
 
