@@ -34,7 +34,7 @@ took 3.1 s in a cold JVM, then 0.7 and 0.3 s, on a busy machine.
 
 ## Why a chmod counts as a change
 
-A `chmod`, `touch` or new hard link during a job fails it with `INPUT_CHANGED`, where Spark finishes. Each moves the change time and keeps the
+A `chmod`, `touch` or new hard link during a job makes it start over, where Spark just goes on. Each moves the change time and keeps the
 inode and the length, and so does a rewrite in place. We looked for a test that tells them apart once the change time has moved. These were
 judged on paper, and none was built:
 
@@ -48,8 +48,12 @@ judged on paper, and none was built:
 | compare Hadoop's `.crc` side files | Only files that Hadoop wrote have them, and every job would first read them all. |
 
 Every sound test needs something of the old content, taken in advance, at a cost to all jobs for a rare event. Every free test lets some rewrite
-through, which gives wrong rows where this gives an error, and the same command then succeeds. A job could also start over by itself with new
-versions. That would be sound, but tells nothing apart: it would join the new content after a real rewrite too. HDFS and object stores are not
+through, which gives wrong rows. So the job starts over with new versions, which is sound whatever the change was: after a real rewrite it joins the new content.
+At first it failed instead, which broke the rule that no query fails because of our jar. A file that was replaced, or has another length, still fails the job, since
+its table is being rewritten and the listing may be wrong too.
+
+In Spark SQL the whole statement is planned again (`StartOver`), because adaptive execution may have shuffled the old content already. Spark's readers let a change of times
+pass, since an error in their stages would end the statement before our write runs; the check before the commit finds it. HDFS and object stores are not
 affected by `chmod`, since their versions have no change time.
 
 ## When it is compared

@@ -55,7 +55,7 @@ final class BatchJob {
     void run() {
         state = new Running("start");
         try {
-            end(new Done(job.run(this::advance)));
+            end(new Done(job.runToTheEnd(this::advance)));
         } catch (Exception | Error failure) {
             end(new Failed(JobFailures.of(failure)));
         }

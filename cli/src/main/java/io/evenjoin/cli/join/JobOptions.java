@@ -73,7 +73,7 @@ public final class JobOptions {
                 options,
                 size.limit(definition()),
                 Partitioning.NONE);
-        return new JoinJob(inputs, query, declared, request, session.monitor());
+        return new JoinJob(inputs, query, declared, request, session.monitor(), () -> prepare(session));
     }
 
     private String destination(Session session) throws IOException {

@@ -64,7 +64,7 @@ public final class JoinCommand implements Callable<Integer> {
             progress.update("start", 0);
             JoinJob prepared = session.prepare(() -> job.prepare(session));
             session.awaitWorkers(console::tell);
-            return prepared.run(progress);
+            return prepared.runToTheEnd(progress);
         }
     }
 }

@@ -12,8 +12,10 @@ import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.version.FileVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.DataTypes;
@@ -27,14 +29,23 @@ public final class JoinJob {
     private final Cardinality cardinality;
     private final WriteRequest request;
     private final JobMonitor monitor;
+    private final Callable<JoinJob> preparation;
 
-    JoinJob(InputTables inputs, JoinQuery query, Cardinality cardinality, WriteRequest request, JobMonitor monitor) {
+    /** @param preparation prepares the job anew, on the input as it is then */
+    JoinJob(
+            InputTables inputs,
+            JoinQuery query,
+            Cardinality cardinality,
+            WriteRequest request,
+            JobMonitor monitor,
+            Callable<JoinJob> preparation) {
         this.inputs = inputs;
         this.query = query;
         this.joined = query.joined();
         this.cardinality = cardinality;
         this.request = request;
         this.monitor = monitor;
+        this.preparation = preparation;
         String indicator = request.options().get(JoinDefinition.INDICATOR);
         if (indicator != null
                 && ColumnNames.find(indicator, List.of(joined.columns())).isPresent()) {
@@ -61,11 +72,28 @@ public final class JoinJob {
     /** If the result is already committed, gives a job that only confirms it and overwrites nothing. */
     public Optional<JoinJob> ifCommitted() {
         return CommittedJoin.of(joined, output(), request).isCommitted()
-                ? Optional.of(new JoinJob(inputs, query, cardinality, request.withoutOverwrite(), monitor))
+                ? Optional.of(new JoinJob(inputs, query, cardinality, request.withoutOverwrite(), monitor, preparation))
                 : Optional.empty();
     }
 
-    public JoinSummary run(JoinProgress progress) {
+    /** Runs the job, and starts over if one of its input files is touched meanwhile. */
+    public JoinSummary runToTheEnd(JoinProgress progress) throws Exception {
+        JoinJob job = this;
+        for (int restarts = 0; ; restarts++) {
+            try {
+                return job.run(progress);
+            } catch (EvenJoinException failure) {
+                if (restarts == FileVersion.MAX_RESTARTS || !FileVersion.mayBeOnlyTouched(failure)) {
+                    throw failure;
+                }
+                progress.update("start over after " + failure.code(), 0);
+                job = preparation.call();
+            }
+        }
+    }
+
+    /** Runs the job on the versions of its input files that it was prepared with. */
+    JoinSummary run(JoinProgress progress) {
         for (Side side : cardinality.uniqueSides()) {
             progress.update("validate", 0);
             cardinality.requireUnique(side, query.matchableKeys(side), monitor);

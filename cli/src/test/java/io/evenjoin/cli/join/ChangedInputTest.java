@@ -101,6 +101,23 @@ class ChangedInputTest {
         assertChanged(prepare(reader), (stage, done) -> List.of(there, back).forEach(each -> each.update(stage, done)));
     }
 
+    /** A chmod looks the same as this change. */
+    @ParameterizedTest
+    @EnumSource
+    void aChangeThatKeepsTheFileAndItsLengthStartsTheJobOver(Reader reader) throws Exception {
+        prepare(reader).runToTheEnd(at("route 1", Change.REWRITTEN_IN_PLACE));
+
+        assertThat(work.rows()).hasSize(100).allMatch(row -> row.toString().contains("new"));
+    }
+
+    @Test
+    void aFileThatWasReplacedDoesNot() throws IOException {
+        JoinJob job = prepare(Reader.OURS);
+
+        assertThat(catchThrowable(() -> job.runToTheEnd(at("route 1", Change.RENAMED_OVER))))
+                .hasMessageContaining("[INPUT_CHANGED]");
+    }
+
     @Test
     void aFileThatCameAfterTheListingIsLeftOut() throws Exception {
         InputTables inputs = InputTables.open(session.hadoop(), options().definition());

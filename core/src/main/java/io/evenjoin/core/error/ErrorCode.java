@@ -29,6 +29,7 @@ public enum ErrorCode {
 
     DISK_FULL(RETRYABLE, "A disk filled up."),
     TOO_FEW_MACHINES(RETRYABLE, "Too few workers, or no copy of some input, could be reached for too long."),
+    WRITES_REFUSED(RETRYABLE, "The output's file system kept refusing files, though no worker was lost."),
     INPUT_CHANGED(RETRYABLE, "An input file changed while the job read it."),
     NOT_REPEATABLE(RETRYABLE, "A task that ran again computed other rows than the first time."),
     COUNTS_DISAGREE(RETRYABLE, "The rows routed, received, paired and padded do not reconcile."),

@@ -5,11 +5,13 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.storage.commit.StorageFailure;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
+import org.apache.spark.SparkException;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.internal.SQLConf;
 import org.slf4j.Logger;
@@ -27,7 +29,8 @@ import org.slf4j.LoggerFactory;
  *   a task, by Spark         input with no copy in reach    spark.task.maxFailures times; each fails 5 s late
  *
  *   a stage's unfinished     input with no copy in reach    until no task has finished for the input timeout
- *   tasks                    another failure of a machine   for as long as each submission finishes some task
+ *   tasks                    HDFS refusing their files      likewise; the job then starts over only if it has lost workers
+ *                            another failure of a machine   for as long as each submission finishes some task
  *                            all of them being declined     10 times in a row without a task finishing
  *
  *   a monitored job, from    NOT_REPEATABLE                 10 attempts
@@ -58,6 +61,7 @@ public final class RetryPolicy {
     private static final int STALLS_IN_A_ROW = 10;
 
     private static final Duration JOB_DELAY = Duration.ofSeconds(3);
+    private static final Duration REFUSAL_DELAY = Duration.ofMillis(500);
     private static final Duration LISTING_DELAY = Duration.ofMillis(200);
 
     /** Spark gives a stage up after four failures of one task. This delay lets the stage's other tasks finish first. */
@@ -110,6 +114,7 @@ public final class RetryPolicy {
         private int mostFinished;
         private int finishedAtLastStall;
         private int stalls;
+        private boolean wasRefused;
         private long lastProgressNanos = System.nanoTime();
 
         public ForStage(String stage, Duration inputTimeout) {
@@ -125,11 +130,16 @@ public final class RetryPolicy {
 
         public boolean shouldResubmit(Exception failure, int finishedTasks) {
             boolean advanced = finishedTasks > mostFinished;
-            if (advanced) {
+            boolean refused = StorageFailure.writesRefused(failure).isPresent();
+            if (advanced || (refused && !wasRefused)) {
                 mostFinished = finishedTasks;
                 lastProgressNanos = System.nanoTime();
             }
-            boolean resubmit = JobFailures.unreachableInput(failure).isPresent()
+            if (refused) {
+                wasRefused = true;
+                JobThread.pause(REFUSAL_DELAY);
+            }
+            boolean resubmit = (refused || JobFailures.unreachableInput(failure).isPresent())
                     ? isWithin(inputTimeout, lastProgressNanos)
                     : advanced && JobFailures.blamesOnlyMachines(failure);
             if (resubmit) {
@@ -152,7 +162,7 @@ public final class RetryPolicy {
                     return job.get();
                 } catch (Exception thrown) { // Scala throws checked exceptions without declaring them.
                     firstFailureNanos = attempt == 1 ? System.nanoTime() : firstFailureNanos;
-                    EvenJoinException failure = JobFailures.of(thrown);
+                    EvenJoinException failure = errorOf(thrown);
                     // A library may leave the interrupt flag set after a timeout. A real stop aborts the latch first.
                     Thread.interrupted();
                     if (spark.isStopped()
@@ -169,12 +179,21 @@ public final class RetryPolicy {
             }
         }
 
+        /** A stage that ends with a refusal has waited for the store already. With all workers up, a new shuffle cannot help. */
+        private EvenJoinException errorOf(Exception thrown) {
+            EvenJoinException failure = JobFailures.of(thrown);
+            return thrown instanceof SparkException && workers.missing() == 0
+                    ? StorageFailure.writesRefused(thrown).orElse(failure)
+                    : failure;
+        }
+
         /** Under a local master there is no other machine to try. */
         private boolean shouldRetry(EvenJoinException failure, int attempt, boolean withinTimeout) {
             return switch (failure.code()) {
                 case NOT_REPEATABLE -> attempt < NOT_REPEATABLE_ATTEMPTS;
                 // A plugin may exclude the few workers whose disks are full, but each may take an attempt to show.
-                case DISK_FULL -> attempt <= 1 + workers.missing() && !spark.isLocal();
+                case DISK_FULL ->
+                    attempt <= 1 + workers.missing() && !spark.isLocal() && !StorageFailure.isOverQuota(failure);
                 case TOO_FEW_MACHINES -> attempt < JOB_ATTEMPTS || withinTimeout;
                 case JOB_FAILED, COUNTS_DISAGREE ->
                     (attempt < JOB_ATTEMPTS && !spark.isLocal())

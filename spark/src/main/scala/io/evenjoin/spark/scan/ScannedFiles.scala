@@ -18,7 +18,7 @@ import scala.jdk.CollectionConverters._
  * change freely.
  *
  * @param leftToReaders whether a subquery selects the partitions. Only the readers learn which, so
- *   their checks must suffice.
+ *   their checks must suffice for a file that was replaced.
  */
 final class ScannedFiles private (
     files: Seq[FileStatus],
@@ -30,10 +30,12 @@ final class ScannedFiles private (
   /** The files' names and versions, in the same words in any application. */
   def describe: Seq[String] = files.map(versions.describe).sorted
 
-  def requireUnchanged(): Unit = if (!leftToReaders) {
+  def requireUnchanged(): Unit = {
     val now = FileVersions.of(files.map(_.getPath).asJava, hadoop)
     now.byPath.forEach { (file, found) =>
-      if (!(mayBeMissing && found.isMissing)) versions.find(file).ifPresent(_.require(file, found))
+      versions.find(file).ifPresent { version =>
+        if (!(mayBeMissing && found.isMissing) && (!leftToReaders || version.isSameFileAs(found))) version.require(file, found)
+      }
     }
   }
 }

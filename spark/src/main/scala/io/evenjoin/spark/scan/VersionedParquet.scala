@@ -54,6 +54,7 @@ private object VersionedParquet {
   private def check(file: Path, expected: FileVersions, mayBeMissing: Boolean, hadoop: Configuration): Unit =
     expected.find(file).ifPresent { version =>
       val now = FileVersion.of(file, hadoop)
-      if (!(mayBeMissing && now.isMissing)) version.require(file, now)
+      // A change of times alone is left to the check before the commit, which can start the write over.
+      if (!(mayBeMissing && now.isMissing) && !version.isSameFileAs(now)) version.require(file, now)
     }
 }

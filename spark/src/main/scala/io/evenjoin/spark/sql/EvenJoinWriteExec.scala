@@ -15,11 +15,8 @@ import scala.jdk.CollectionConverters._
  * our commit.
  */
 case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) extends UnaryExecNode {
-  @transient private lazy val written: Array[InternalRow] = join.whenReady {
-    val manifest = direct.run(session, join).manifest
-    join.operator.postMetrics(manifest.report)
-    postMetrics(manifest.files.asScala.toSeq)
-    direct.target.afterCommit(session, manifest)
+  @transient private lazy val written: Array[InternalRow] = {
+    StartOver.ifInputIsTouched(session)(join.whenReady(write()))
     Array.empty
   }
 
@@ -34,6 +31,13 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
   override protected def doExecute(): RDD[InternalRow] = sparkContext.parallelize(written.toSeq, 1)
 
   private def join = ProjectedJoin.of(child)
+
+  private def write(): Unit = {
+    val manifest = direct.run(session, join).manifest
+    join.operator.postMetrics(manifest.report)
+    postMetrics(manifest.files.asScala.toSeq)
+    direct.target.afterCommit(session, manifest)
+  }
 
   private def postMetrics(files: Seq[DataFile]): Unit = {
     metrics("numFiles").set(files.size.toLong)

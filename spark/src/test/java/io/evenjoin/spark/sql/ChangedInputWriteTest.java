@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.settings.Setting;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF2;
 import org.apache.spark.sql.types.DataTypes;
@@ -64,6 +69,39 @@ class ChangedInputWriteTest {
         CHANGE.set(() -> replace(fileOf(1)));
 
         assertThatThrownBy(() -> write(query)).hasStackTraceContaining("[INPUT_CHANGED]");
+        assertThat(folder.resolve("out")).doesNotExist();
+    }
+
+    /** The last query reads the table in a stage of Spark's, before our write begins. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            chmod | SELECT a, b FROM %s JOIN r ON t.k = r.k AND change(a, b)
+            touch | SELECT a, b FROM %s JOIN r ON t.k = r.k AND change(a, b)
+            touch | SELECT a, b FROM (SELECT a, max(k) k FROM %s WHERE change(a, a) GROUP BY a) LEFT JOIN r USING (k)
+            """)
+    void aChmodOrTouchMakesTheWriteStartOver(String change, String query) {
+        createTable("parquet");
+        Dataset<Row> expected = spark.sql(query.formatted("l t").replaceAll("change\\(.*?\\)", "true"));
+        CHANGE.set(() -> change.equals("chmod")
+                ? Files.setPosixFilePermissions(fileOf(2), PosixFilePermissions.fromString("r--r--r--"))
+                : Files.setLastModifiedTime(fileOf(2), FileTime.fromMillis(1)));
+
+        write(query.formatted("t"));
+
+        assertThat(folder.resolve("out/_manifest.json")).exists();
+        assertThat(TestSessions.sorted(
+                        spark.read().parquet(folder.resolve("out").toString())))
+                .isEqualTo(TestSessions.sorted(expected));
+    }
+
+    @Test
+    void aFileThatIsTouchedAllTheTimeFailsTheWrite() throws IOException {
+        createTable("parquet");
+        String file = fileOf(1).toString();
+        UDF2<Long, Long, Boolean> touch = (a, b) -> new File(file).setLastModified(System.nanoTime() % 1_000_000_000);
+        spark.udf().register("change", touch, DataTypes.BooleanType);
+
+        assertThatThrownBy(() -> write(JOIN)).hasStackTraceContaining("[INPUT_CHANGED]");
         assertThat(folder.resolve("out")).doesNotExist();
     }
 

@@ -14,8 +14,11 @@ public final class StorageFailure {
 
     private static final Pattern FULL = Pattern.compile(
             "No space left on device|Disk quota exceeded|File too large|QuotaExceededException|DiskOutOfSpace");
+    private static final Pattern OVER_QUOTA = Pattern.compile("QuotaExceededException");
     private static final Pattern NO_PIPELINE = Pattern.compile(
             "could only be written to \\d+ of|All datanodes .* are bad|Failed to replace a bad datanode");
+    private static final Pattern REFUSED =
+            Pattern.compile(NO_PIPELINE + "|" + ReplicaCheck.TOO_FEW + "|Name node is in safe mode");
     private static final Pattern UNUSABLE = Pattern.compile("Permission denied|Read-only file system|[Nn]ot a directory"
             + "|File name too long|FileAlreadyExistsException|UnknownHostException|"
             + AccessDeniedException.class.getName());
@@ -46,6 +49,21 @@ public final class StorageFailure {
                         "Too few data nodes are up, in reach and have room for the copies of a file.",
                         "Bring data nodes back or free their disks, and run the same command again.",
                         failure));
+    }
+
+    /** The error for an HDFS that answers, but takes no new file. */
+    public static Optional<EvenJoinException> writesRefused(Throwable failure) {
+        return find(failure, REFUSED)
+                .map(reason -> new EvenJoinException(
+                        ErrorCode.WRITES_REFUSED,
+                        "HDFS refuses the result's files (" + reason + ").",
+                        "Check its data nodes and their free space with hdfs dfsadmin -report, then run the same command again.",
+                        failure));
+    }
+
+    /** Whether the output has used up its quota on HDFS, which holds for all machines alike. */
+    public static boolean isOverQuota(Throwable failure) {
+        return find(failure, OVER_QUOTA).isPresent();
     }
 
     /** Whether a full disk may be the cause. HDFS reports full data nodes in the same words as dead ones. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.EtagSource;
 import org.apache.hadoop.fs.FileStatus;
@@ -16,7 +17,8 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 /**
  * Identifies one content of a file without reading it. Length and modification time are not enough, because
  * {@code cp -p}, {@code rsync} and a rename all keep them. The change time of a local file also moves on a
- * {@code chmod} or a new hard link; journal/input-versions.md says why those count as changes.
+ * {@code chmod}, a {@code touch} or a new hard link. Those cannot be told from a rewrite in place, so they count as
+ * changes, but ones after which a write starts over: see {@link #mayBeOnlyTouched}.
  *
  * @param identity a local file's inode and change time, an HDFS file's id, or an object's etag; else empty
  * @param mounts for a local file, the boot and mount namespace in which the version was taken: a worker may have its
@@ -26,6 +28,19 @@ public record FileVersion(long lengthBytes, long modifiedMillis, String identity
         implements Serializable {
     /** The version of a file that does not exist. {@link #require} fails on it, even against itself. */
     public static final FileVersion MISSING = new FileVersion(-1, 0, "", "");
+
+    /** The cause of a change that has left the same file, of the same length. */
+    private static final class Touched extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+
+    /** How often a write starts over because its input may have been only touched. */
+    public static final int MAX_RESTARTS = 3;
+
+    /** Whether the failure is a change of an input file that a {@code chmod} or a {@code touch} could have made. */
+    public static boolean mayBeOnlyTouched(Throwable failure) {
+        return ExceptionUtils.indexOfThrowable(failure, Touched.class) >= 0;
+    }
 
     public static FileVersion of(Path file, Configuration hadoop) throws IOException {
         try {
@@ -75,14 +90,17 @@ public record FileVersion(long lengthBytes, long modifiedMillis, String identity
                     "Keep the table where every worker can read it, such as on HDFS.");
         }
         if (now.isMissing() || (mounts.equals(now.mounts) ? !equals(now) : lengthBytes != now.lengthBytes)) {
-            throw changed(file, null);
+            throw changed(file, isSameFileAs(now) ? new Touched() : null);
         }
     }
 
-    boolean agreesWith(FileStatus listed) {
-        long modified = listed.getModificationTime();
-        return lengthBytes == listed.getLen()
-                && (modifiedMillis == modified || modifiedMillis == wholeSeconds(modified));
+    /** Whether the two versions differ at most in their times. */
+    public boolean isSameFileAs(FileVersion other) {
+        return !isMissing() && lengthBytes == other.lengthBytes && inode().equals(other.inode());
+    }
+
+    private String inode() {
+        return mounts.isEmpty() ? identity : identity.substring(0, identity.indexOf(' '));
     }
 
     private static long wholeSeconds(long millis) {

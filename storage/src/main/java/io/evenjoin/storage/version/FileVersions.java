@@ -51,11 +51,11 @@ public record FileVersions(Map<Path, FileVersion> byPath) implements Serializabl
         return new FileVersions(versions);
     }
 
-    /** The versions of listed files. A file that has changed since the listing gets {@link FileVersion#MISSING}. */
+    /** The versions of listed files. A file whose length has changed since the listing gets {@link FileVersion#MISSING}, since a scan takes only names and lengths from there. */
     public static FileVersions asListed(Collection<FileStatus> listing, Configuration hadoop) {
         FileVersions now = of(listing.stream().map(FileStatus::getPath).toList(), hadoop);
         listing.stream()
-                .filter(file -> !now.byPath.get(file.getPath()).agreesWith(file))
+                .filter(file -> now.byPath.get(file.getPath()).lengthBytes() != file.getLen())
                 .forEach(file -> now.byPath.put(file.getPath(), FileVersion.MISSING));
         return now;
     }
