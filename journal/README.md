@@ -90,7 +90,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [The fault harness](fault-harness.md): it records what clients see while machines fail, and checks that against the promises.
 - [SQL statements under faults](statements-under-faults.md): the same fault strikes Spark with our jar and without it.
 - [How long the tests take](test-times.md): three sizes of test run, and what made the build cheaper.
-- [Benchmarking fairly](peers.md): how Spark, Comet and DuckDB were tuned, and how each answer is checked.
+- [Benchmarking fairly](peers.md): how each peer was tuned, and how each answer is checked.
 
 ## The runs
 

@@ -1,4 +1,4 @@
-# Benchmarking fairly: how Spark, Comet and DuckDB were tuned, and how results are checked
+# Benchmarking fairly: how the peers were tuned, and how results are checked
 
 **Decision.** Each engine that we compare with runs under the fastest settings that we could find, experimental ones included.
 Every run's answer is checked against a fingerprint that DuckDB computes from the inputs, without making the pairs.
@@ -28,6 +28,45 @@ count. CPU seconds include generating and checking the data.
   the same.
 - **Spark with salted keys is given the keys' exact counts for free,** from a DuckDB query that is not timed.
 - DuckDB runs through its JDBC driver, so its time includes starting a small JVM and unpacking the library.
+
+## The engines for one machine
+
+Sail, Polars, DataFusion and ClickHouse come as Python packages, and `harness/peers/join.py` runs them. We tuned them, and DuckDB again, on 32 idle
+cores with two unlike workloads: `uniform` 2 (narrow rows) and `long-text` 1 (rows of 5 KB). These are single runs in seconds, whose answers
+were not checked; the harness checks those of the settings that we kept. A line with dashes changes the nearest line above it that has fewer.
+
+| | `uniform` | `long-text` | kept |
+| --- | --- | --- | --- |
+| **Sail 0.7**, default (zstd level 3) | 5.5 | 12.8 | |
+| - level 1 | 3.6 | 8.8 | yes |
+| - - 16 row groups written at once | 3.5 | 6.9 | yes |
+| - - - no dictionaries | **3.2** | 6.8 | yes |
+| - - - row groups of 131,072 rows | 4.0 | 5.0 | no |
+| - - - batches of 32,768 rows | 3.4 | 8.3 | no |
+| **Polars 2.2**, streaming, in any order, level 3 | 6.1 | 5.7 | |
+| - level 1 | 5.2 | 4.0 | yes |
+| - - row groups of 32,768 rows | 5.0 | **2.8** | yes |
+| - - row groups of a million rows | 5.8 | over 20 | no |
+| - - files of 2 million rows | 4.7 | 4.6 | no |
+| **DataFusion 55**, default (level 3, four files) | 6.7 | 13.2 | |
+| - level 1, and a file for each core | 5.7 | 3.2 | yes |
+| - - no dictionaries | 4.4 | **2.7** | yes |
+| - - batches of 32,768 rows | 4.7 | 3.1 | no |
+| - - one thread for each file; or smaller row groups and longer queues | 5.9; 6.2 | 2.7; 3.0 | no |
+| **ClickHouse 26**, default, with SQL's nulls | 6.9 | 14.2 | |
+| - level 1, and no Bloom filters | 6.0 | 8.8 | yes |
+| - - `parallel_hash`; or 32 insert threads; or no dictionaries | 5.9 to 6.0 | 9.0 to 9.1 | no |
+| - - row groups of 131,072 rows | 6.3 | 13.8 | no |
+| **DuckDB 2.0** from Python, a file for each thread, level 3 | 4.5 | 4.6 | |
+| - level 1 | 3.7 | 3.6 | yes |
+| - - row groups of at most 32 MB | 3.9 | **2.9** | yes |
+| - - Parquet version 2; or no Bloom filters | 3.6; 3.7 | 4.7; 3.6 | no |
+
+- **The writer decides, again.** No setting of a join changed anything, and the level of zstd always did.
+- **Our earlier figures against DuckDB were too kind to us.** It ran at its default level, 3, while we write at level 1. At level 1 it is a fifth
+  faster, and its result 2 to 8% larger. Every peer in this table now runs at level 1.
+- **Each peer has one set of settings for all workloads,** as we have. Sail would gain on long values from smaller row groups, but is not the fastest there either way.
+- **The grocery tables are written again before a run.** As they come, each is one row group, which DuckDB reads on one core.
 
 ## Checking results of 3 billion and of 108 billion rows
 

@@ -15,6 +15,9 @@ CORES = os.cpu_count()
 def sail(tables, result, spill, query, overrides):
     settings = {
         "parquet.compression": "zstd(1)",
+        "parquet.dictionary_enabled": "false",
+        "parquet.maximum_parallel_row_group_writers": 16,
+        "parquet.maximum_buffered_record_batches_per_stream": 128,
         "runtime.temporary_files.paths": f'["{spill}"]',
     }
     for name, value in (settings | overrides).items():
@@ -34,13 +37,11 @@ def polars(tables, result, spill, query, overrides):
     os.environ["POLARS_TEMP_DIR"] = spill
     import polars as pl
 
-    settings = {"compression_level": 1, "max_rows_per_file": 0, "row_group_size": 0} | overrides
+    settings = {"compression_level": 1, "row_group_size": 32768} | overrides
     scans = {name: pl.scan_parquet(f"{folder}/*.parquet") for name, folder in tables.items()}
-    rows = int(settings["max_rows_per_file"])
     pl.SQLContext(scans).execute(query).sink_parquet(
-        pl.PartitionBy(result, max_rows_per_file=rows) if rows else f"{result}/result.parquet",
-        compression_level=int(settings["compression_level"]),
-        row_group_size=int(settings["row_group_size"]) or None,
+        f"{result}/result.parquet",
+        **{name: int(value) for name, value in settings.items()},
         maintain_order=False,
         mkdir=True,
         engine="streaming",
@@ -52,6 +53,7 @@ def datafusion(tables, result, spill, query, overrides):
 
     settings = {
         "execution.parquet.compression": "zstd(1)",
+        "execution.parquet.dictionary_enabled": "false",
         "execution.minimum_parallel_output_files": CORES,
     }
     context = SessionContext(

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 /** Each engine's command line. */
 record Commands(BenchOptions options, Site site, Scratch scratch, Store store, Peers peers) {
     private static final String STATEMENTS = "io.evenjoin.peers.SparkStatements";
+    private static final String DUCKDB_OUTPUT =
+            "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, ROW_GROUP_SIZE_BYTES '32MB', PER_THREAD_OUTPUT";
 
     List<String> join(Engine engine, Job job, Path result) throws IOException, InterruptedException {
         String left = sparkScan(scratch.left());
@@ -31,9 +33,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
             case SPARK_TUNED, COMET -> sparkJoin(engine, hashJoin(job.query(left, right)), result);
             case SPARK_SALTED ->
                 sparkJoin(engine, hashJoin(Salts.query(job, left, right, sparkScan(scratch.heavyKeys()))), result);
-            case DUCKDB ->
-                duckDb("COPY (%s) TO '%s' (FORMAT parquet, COMPRESSION zstd, PER_THREAD_OUTPUT)"
-                        .formatted(job.duckDbQuery(), result));
+            case DUCKDB -> duckDb("COPY (%s) TO '%s' (%s)".formatted(job.duckDbQuery(), result, DUCKDB_OUTPUT));
             case SAIL, POLARS, DATAFUSION, CLICKHOUSE -> python(engine, job, result);
             case FLOOR -> throw new IllegalArgumentException("The floor is not a process");
         };
