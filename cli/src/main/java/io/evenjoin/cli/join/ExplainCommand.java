@@ -68,8 +68,9 @@ public final class ExplainCommand implements Callable<Integer> {
         try (ProgressDisplay progress = console.progress()) {
             progress.update("profile", 0);
             InputTables inputs = session.prepare(() -> InputTables.open(session.hadoop(), join.definition()));
-            PlannedJoin planned = session.prepare(
-                    () -> PlannedJoin.of(inputs.query(session.spark()).joined()));
+            JoinQuery query = session.prepare(() -> inputs.query(session.spark()));
+            size.requireStorable(query);
+            PlannedJoin planned = session.prepare(() -> PlannedJoin.of(query.joined()));
             session.awaitWorkers(console::tell);
             PlannedJoin stored = size.isPacked() ? planned.packed() : planned;
             return new Explanation(

@@ -8,7 +8,6 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.write.Partitioning;
 import io.evenjoin.spark.write.WriteRequest;
-import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
@@ -64,7 +63,8 @@ public final class JobOptions {
         SparkSession spark = session.spark();
         Map<String, String> options = manifestOptions(spark);
         JoinQuery query = inputs.query(spark);
-        query.whereAsRun().ifPresent(where -> options.put(JobDescription.WHERE_AS_RUN, where));
+        options.putAll(query.optionsAsRun());
+        size.requireStorable(query);
         WriteRequest request = new WriteRequest(
                 destination,
                 overwrite,

@@ -1,5 +1,6 @@
 package io.evenjoin.cli.join;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.definition.ColumnNames;
@@ -44,10 +45,20 @@ public final class JoinOptions {
     private String where = "";
 
     @Option(
+            names = "--left-filter",
+            paramLabel = "CONDITION",
+            description = "Joins only these rows of the left table, such as \"day >= DATE '2027-01-04'\".")
+    private String leftFilter = "";
+
+    @Option(names = "--right-filter", paramLabel = "CONDITION", description = "Likewise for the right table.")
+    private String rightFilter = "";
+
+    @Option(
             names = "--select",
             paramLabel = "COLUMNS",
-            description = "The result's columns, such as id,right.name. By default the left ones, then the right"
-                    + " ones; a clashing right name gets _right.")
+            description =
+                    "The result's columns, such as \"id, right.name, cost * 1.1 AS gross\". By default the left ones, then the right"
+                            + " ones; a clashing right name gets _right.")
     private String select = "";
 
     @Option(names = "--nulls-equal", description = "Null keys match each other. By default they match nothing.")
@@ -72,9 +83,14 @@ public final class JoinOptions {
                 JoinKind.parse(how),
                 ColumnNames.split(on.isEmpty() ? leftOn : on),
                 ColumnNames.split(on.isEmpty() ? rightOn : on),
-                Optional.of(where.strip()).filter(condition -> !condition.isEmpty()),
-                ColumnNames.split(select),
+                unlessBlank(where),
+                new Both<>(unlessBlank(leftFilter), unlessBlank(rightFilter)),
+                ColumnNames.splitSelection(select),
                 nullsEqual,
                 List.copyOf(neverMatch));
+    }
+
+    private static Optional<String> unlessBlank(String condition) {
+        return Optional.of(condition.strip()).filter(text -> !text.isEmpty());
     }
 }

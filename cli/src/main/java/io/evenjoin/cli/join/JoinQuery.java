@@ -4,68 +4,103 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.lit;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.Suggestions;
 import io.evenjoin.spark.failure.JobFailures;
-import io.evenjoin.spark.write.FixedCondition;
+import io.evenjoin.spark.write.FixedQuery;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.OutputColumn;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.NullType;
 
 /** Builds the DataFrame of a join definition, as a user would write it. Turns Spark's analysis errors into ours. */
 final class JoinQuery {
     private final JoinDefinition definition;
     private final Dataset<Row> left;
     private final Dataset<Row> right;
-    private final FixedCondition fixed;
-    private final Dataset<Row> joined;
+    private final List<OutputColumn> selection;
+    private final FixedQuery fixed;
 
     JoinQuery(JoinDefinition definition, Dataset<Row> left, Dataset<Row> right) {
         this.definition = definition;
-        this.left = left.as(ColumnNames.qualifier(Side.LEFT));
-        this.right = right.as(ColumnNames.qualifier(Side.RIGHT));
-        List<Column> columns = selection();
+        this.left = filtered(left, Side.LEFT);
+        this.right = filtered(right, Side.RIGHT);
+        selection = OutputColumn.of(definition, columns(Side.LEFT), columns(Side.RIGHT));
         Dataset<Row> join = join(keyCondition());
-        fixed = definition
-                .where()
-                .map(where -> fix(join, where))
-                .orElseGet(() -> new FixedCondition(join, Optional.empty()));
-        joined = fixed.joined().select(columns.toArray(Column[]::new));
+        fixed = new FixedQuery(join.select(
+                selection.stream().map(column -> selected(column, join)).toArray(Column[]::new)));
     }
 
     Dataset<Row> joined() {
-        return joined;
+        return fixed.joined();
     }
 
-    /** The condition with the values of {@code now()} and the like, if it has any. */
-    Optional<String> whereAsRun() {
-        return fixed.asRun();
+    boolean computesColumns() {
+        return selection.stream().anyMatch(OutputColumn.Computed.class::isInstance);
     }
 
-    private static FixedCondition fix(Dataset<Row> join, String where) {
-        if (FixedCondition.hasSubquery(join)) {
+    /** The options that have {@code now()} or the like, with its value. */
+    Map<String, String> optionsAsRun() {
+        return definition.optionsAsRun(
+                definition.where().map(fixed::where),
+                Both.of(side -> definition.filters().on(side).map(filter -> fixed.filter(side, filter))),
+                definition.select().stream().map(this::itemAsRun).toList());
+    }
+
+    private String itemAsRun(String item) {
+        return OutputColumn.Computed.parse(item)
+                .filter(selection::contains)
+                .flatMap(column -> Optional.of(fixed.column(selection.indexOf(column), column.expression()))
+                        .filter(asRun -> !asRun.equals(column.expression()))
+                        .map(asRun -> new OutputColumn.Computed(asRun, column.name()).item()))
+                .orElse(item);
+    }
+
+    private Dataset<Row> filtered(Dataset<Row> table, Side side) {
+        Dataset<Row> named = table.as(ColumnNames.qualifier(side));
+        return definition
+                .filters()
+                .on(side)
+                .map(filter ->
+                        analysed("--" + JoinDefinition.filterOption(side), filter, Map.of(side, named), named::where))
+                .orElse(named);
+    }
+
+    private Column selected(OutputColumn column, Dataset<Row> join) {
+        if (column instanceof OutputColumn.Plain plain) {
+            return column(plain.side(), plain.source()).as(plain.name());
+        }
+        String expression = ((OutputColumn.Computed) column).expression();
+        Dataset<Row> alone = analysed("--select", expression, tables(), value -> join.select(value.as(column.name())));
+        if (!FixedQuery.isProjectedJoin(alone) || alone.columns().length != 1) {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION,
-                    "--where \"" + where + "\" has a subquery, and a join reads only its two tables.",
-                    "Put its value into the condition, or write the join in Spark SQL.");
+                    "--select \"" + expression + "\" is not one value for each row.",
+                    "Write an aggregate, a window or a generator in Spark SQL.");
         }
-        return FixedCondition.of(join, where);
-    }
-
-    private List<Column> selection() {
-        return OutputColumn.of(definition, columns(Side.LEFT), columns(Side.RIGHT)).stream()
-                .map(column -> column(column.side(), column.source()).as(column.name()))
-                .toList();
+        DataType type = alone.schema().fields()[0].dataType();
+        if (type instanceof NullType || !new ParquetFileFormat().supportDataType(type)) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "--select \"" + expression + "\" has the type " + type.sql() + ", which Parquet lacks.",
+                    "Cast it to another type.");
+        }
+        return expr(expression).as(column.name());
     }
 
     private Column keyCondition() {
@@ -124,22 +159,45 @@ final class JoinQuery {
 
     private Dataset<Row> join(Column on) {
         try {
-            return left.join(
-                    right,
-                    definition.where().map(where -> on.and(expr(where))).orElse(on),
-                    definition.how().toString());
-        } catch (StackOverflowError tooDeep) {
-            throw new EvenJoinException(
-                    ErrorCode.BAD_CONDITION, "--where is nested too deeply.", "Simplify it.", tooDeep);
+            return definition
+                    .where()
+                    .map(where -> analysed(
+                            "--where",
+                            where,
+                            tables(),
+                            rest -> left.join(
+                                    right, on.and(rest), definition.how().toString())))
+                    .orElseGet(() -> left.join(right, on, definition.how().toString()));
         } catch (Exception failure) {
             if (failure instanceof AnalysisException rejection) {
-                throw definition
-                        .where()
-                        .map(where -> badCondition(where, rejection))
-                        .orElseGet(() -> badKeys(rejection));
+                throw badKeys(rejection);
             }
             throw failure;
         }
+    }
+
+    /** Has Spark analyse a query with the expression of an option, which may read these tables. */
+    private static Dataset<Row> analysed(
+            String option, String text, Map<Side, Dataset<Row>> tables, Function<Column, Dataset<Row>> with) {
+        Dataset<Row> query;
+        try {
+            query = with.apply(expr(text));
+        } catch (StackOverflowError tooDeep) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION, option + " is nested too deeply.", "Simplify it.", tooDeep);
+        } catch (Exception failure) {
+            if (failure instanceof AnalysisException rejection) {
+                throw badExpression(option, text, tables, rejection);
+            }
+            throw failure;
+        }
+        if (FixedQuery.hasSubquery(query)) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    option + " \"" + text + "\" has a subquery, and a join reads only its two tables.",
+                    "Put its value in its place, or write the join in Spark SQL.");
+        }
+        return query;
     }
 
     private static EvenJoinException badKeys(AnalysisException rejection) {
@@ -150,24 +208,30 @@ final class JoinQuery {
                 rejection);
     }
 
-    private EvenJoinException badCondition(String where, AnalysisException rejection) {
+    private static EvenJoinException badExpression(
+            String option, String text, Map<Side, Dataset<Row>> tables, AnalysisException rejection) {
         if (String.valueOf(rejection.getCondition()).startsWith("UNRESOLVED_COLUMN")) {
             String name = rejection.getMessageParameters().get("objectName").replace("`", "");
             List<String> known = Stream.of(Side.values())
-                    .flatMap(side -> columns(side).stream()
+                    .filter(tables::containsKey)
+                    .flatMap(side -> Stream.of(tables.get(side).columns())
                             .map(column -> name.contains(".") ? ColumnNames.qualifier(side) + "." + column : column))
                     .toList();
             return new EvenJoinException(
                     ErrorCode.UNKNOWN_COLUMN,
-                    "--where names '" + name + "', which is not a column.",
+                    option + " names '" + name + "', which is not a column.",
                     Suggestions.remedy(name, known),
                     rejection);
         }
         return new EvenJoinException(
                 ErrorCode.BAD_CONDITION,
-                "--where \"" + where + "\" cannot be used: " + JobFailures.gist(rejection),
-                "Write a Spark SQL condition, such as \"left.a < right.b\". Odd names go in backticks.",
+                option + " \"" + text + "\" cannot be used: " + JobFailures.gist(rejection),
+                "Write Spark SQL, such as \"left.a < right.b\". Odd names go in backticks.",
                 rejection);
+    }
+
+    private Map<Side, Dataset<Row>> tables() {
+        return Map.of(Side.LEFT, left, Side.RIGHT, right);
     }
 
     private List<String> columns(Side side) {

@@ -38,6 +38,15 @@ final class SizeOptions {
         return packed;
     }
 
+    void requireStorable(JoinQuery query) {
+        if (packed && query.computesColumns()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--packed stores the rows of the two tables, and no computed column.",
+                    "Compute it when you read the result.");
+        }
+    }
+
     SizeLimit limit(JoinDefinition join) {
         List<String> words = command.commandLine().getParseResult().originalArgs();
         // A line of a batch does not start with a command's name.

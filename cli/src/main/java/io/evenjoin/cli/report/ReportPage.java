@@ -30,7 +30,7 @@ record ReportPage(String name, Manifest manifest, boolean redacted) {
 
     /** The options that {@code --redact} keeps. Any other may quote a key's value. */
     private static final Set<String> OPTIONS_WITHOUT_VALUES =
-            Set.of("how", "left-on", "right-on", "select", "nulls-equal", "time-zone", "packed", "indicator");
+            Set.of("how", "left-on", "right-on", "nulls-equal", "time-zone", "packed", "indicator");
 
     String html() throws IOException {
         try (InputStream template = ReportPage.class.getResourceAsStream("report.html")) {

@@ -8,16 +8,21 @@ import io.evenjoin.cli.session.AuxiliaryJobs;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.session.SparkSettings;
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.reference.verify.DistributedDuckDb;
 import io.evenjoin.reference.verify.FingerprintCache;
+import io.evenjoin.reference.verify.Restatements;
 import io.evenjoin.reference.verify.VerificationResult;
 import io.evenjoin.reference.verify.Verifier;
+import io.evenjoin.storage.definition.ColumnNames;
+import io.evenjoin.storage.definition.OutputColumn;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.hadoop.conf.Configuration;
@@ -45,7 +50,25 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--where",
             paramLabel = "CONDITION",
             description = "The join's condition in DuckDB's SQL, if it uses something that only Spark has.")
-    private Optional<String> restated = Optional.empty();
+    private Optional<String> where = Optional.empty();
+
+    @Option(names = "--left-filter", paramLabel = "CONDITION", description = "Likewise, the filter of the left table.")
+    private Optional<String> leftFilter = Optional.empty();
+
+    @Option(names = "--right-filter", paramLabel = "CONDITION", description = "Likewise, that of the right table.")
+    private Optional<String> rightFilter = Optional.empty();
+
+    @Option(
+            names = "--select",
+            paramLabel = "COLUMNS",
+            description = "Likewise, some computed columns, each as EXPRESSION AS NAME.")
+    private String select = "";
+
+    @Option(
+            names = "--ignore",
+            paramLabel = "NAME[,NAME]",
+            description = "Columns that are not compared, such as random ones.")
+    private String ignored = "";
 
     @Option(
             names = "--memory",
@@ -115,13 +138,24 @@ public final class VerifyCommand implements Callable<Integer> {
                     ResultAsParquet.open(hadoop, folder, onWorkers ? Optional.empty() : Optional.of(duckDb.scratch()));
             Verifier verifier = new Verifier(
                     duckDb, hadoop, parquet.manifest(), workers, references.map(FingerprintCache::new), progress);
-            return Interruption.guard(() -> verifier.verify(parquet.files(), restated), () -> {
+            return Interruption.guard(() -> verifier.verify(parquet.files(), restatements()), () -> {
                 duckDb.cancel();
                 stopWorkers.run();
             });
         } catch (SQLException failure) {
             throw explained(failure);
         }
+    }
+
+    private Restatements restatements() {
+        List<OutputColumn.Computed> columns = ColumnNames.splitSelection(select).stream()
+                .map(item -> OutputColumn.Computed.parse(item)
+                        .orElseThrow(() -> new EvenJoinException(
+                                ErrorCode.BAD_OPTION,
+                                "--select has '" + item + "'.",
+                                "Write each column as EXPRESSION AS NAME.")))
+                .toList();
+        return new Restatements(where, new Both<>(leftFilter, rightFilter), columns, ColumnNames.split(ignored));
     }
 
     private static Exception explained(SQLException failure) {

@@ -58,6 +58,9 @@ class BadInputTest {
             --on=device_id --where=left.contry>''         | UNKNOWN_COLUMN    | Did you mean 'left.country'?
             --left-on=country --right-on=bid              | INCOMPARABLE_KEYS | 'country' (string) cannot be compared with the right key 'bid' (bigint)
             --on=tags                                     | INCOMPARABLE_KEYS | map<int,bigint>
+            --on=device_id --left-filter=bid>0            | UNKNOWN_COLUMN    | --left-filter names 'bid'
+            --on=device_id --right-filter=bid+1           | BAD_CONDITION     | --right-filter "bid+1"
+            --on=device_id --select=bid+1                 | UNKNOWN_COLUMN    | EXPRESSION AS NAME
             --on=device_id --where=bid<<                  | BAD_CONDITION     | Syntax error
             --on=device_id --where=bid+1                  | BAD_CONDITION     | "bid+1"
             --on=device_id --where=device_id>0            | BAD_CONDITION     | ambiguous

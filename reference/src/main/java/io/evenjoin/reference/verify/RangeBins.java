@@ -52,7 +52,7 @@ record RangeBins(Side points, String point, String from, String to) {
      * Finds bins if BETWEEN is the whole condition, and both its bounds are the same column plus or minus a constant.
      */
     static Optional<RangeBins> find(
-            DuckDb duckDb, DuckDbCondition condition, JoinKind how, Map<Side, ReferenceSide> sides)
+            DuckDb duckDb, DuckDbExpression condition, JoinKind how, Map<Side, ReferenceSide> sides)
             throws SQLException {
         Matcher parts = BETWEEN.matcher(condition.sql());
         if (!parts.matches()) {

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /**
  * Computes the fingerprint of the true result with DuckDB's own join. Rows that agree on every column that the ON
- * clause reads have the same partners, so each side is first aggregated into groups, and the groups are joined:
+ * clause or a column of the pair reads have the same partners, so each side is first aggregated into groups, and the groups are joined:
  *
  * <pre>
  *   left    key  rows  sum h         right   key  rows  sum g          rows   sum h * g
@@ -37,10 +37,9 @@ import java.util.stream.IntStream;
 record ReferenceJoin(
         DuckDb duckDb,
         JoinDefinition definition,
-        Optional<DuckDbCondition> condition,
+        ReferenceQuery query,
         Map<Side, ReferenceSide> sides,
-        Map<Side, RowHash> hashes,
-        IndicatorColumn indicator) {
+        PairColumns pairColumns) {
     private static final long BYTES_PER_GROUP = 200;
 
     Fingerprint fingerprint(DoubleConsumer progress) throws SQLException {
@@ -65,9 +64,9 @@ record ReferenceJoin(
     CompletableFuture<Fingerprint> fingerprint(DistributedDuckDb workers, long inputRows, String setUp)
             throws IOException, SQLException {
         List<String> keyTypes = keyTypes();
-        Optional<RangeBins> rangeBins = condition.isEmpty()
+        Optional<RangeBins> rangeBins = query.condition().isEmpty()
                 ? Optional.empty()
-                : RangeBins.find(duckDb, condition.get(), definition.how(), sides);
+                : RangeBins.find(duckDb, query.condition().get(), definition.how(), sides);
         Map<Side, Map<String, String>> types = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
             types.put(side.side(), duckDb.describe(groupsOfFile(side.side(), keyTypes, side.view(), rangeBins)));
@@ -122,13 +121,13 @@ record ReferenceJoin(
     private String groups(Side which, List<String> keyTypes, String rows, String wanted) {
         ReferenceSide side = sides.get(which);
         List<String> keys = definition.keys(which);
-        String tested = condition.stream()
-                .flatMap(where -> where.mentioned(side.columns()).stream())
+        String tested = query.readOnPairs(side).stream()
                 .map(column -> ", " + DuckDb.identifier(column))
                 .collect(Collectors.joining());
         return """
                 SELECT %s%s, count(*) AS "#rows", sum(%s) AS "#first", sum(%s) AS "#second"
-                FROM (SELECT %s, %s AS "#matchable"%s, %s AS "#hash" FROM %s)
+                FROM (SELECT %s, %s AS "#matchable"%s, %s AS "#hash" FROM %s %s WHERE (%s
+                ))
                 WHERE %s GROUP BY ALL""".formatted(
                 keyList(),
                 tested,
@@ -137,16 +136,19 @@ record ReferenceJoin(
                 eachKey(", ", i -> "CAST(" + side.key(keys.get(i)) + " AS " + keyTypes.get(i) + ") AS " + key(i)),
                 side.matchable(keys, definition.neverMatch()),
                 tested,
-                hashes.get(which).ofInputRow(),
+                query.hashes().get(which).ofInputRow(),
                 rows,
+                DuckDb.identifier(ColumnNames.qualifier(which)),
+                query.filters().on(which).map(DuckDbExpression::sql).orElse("true"),
                 wanted);
     }
 
     private GroupJoin groupJoin() {
-        List<String> signs = List.of("", indicator.signInReference(Side.LEFT), indicator.signInReference(Side.RIGHT));
+        List<String> ofPair =
+                List.of("", pairColumns.factorsInReference(Side.LEFT), pairColumns.factorsInReference(Side.RIGHT));
         String sums = IntStream.range(0, 3)
                 .mapToObj(i -> "sum(" + factors(Side.LEFT).get(i) + " * "
-                        + factors(Side.RIGHT).get(i) + signs.get(i) + ")")
+                        + factors(Side.RIGHT).get(i) + ofPair.get(i) + ")")
                 .collect(Collectors.joining(", "));
         return new GroupJoin(
                 definition.how().toString(),
@@ -154,13 +156,14 @@ record ReferenceJoin(
                         .mapToObj(ReferenceJoin::key)
                         .toList(),
                 definition.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ",
-                condition.map(DuckDbCondition::sql).orElse(""),
+                query.condition().map(DuckDbExpression::sql).orElse(""),
                 sums);
     }
 
     /** What one side contributes to a fingerprint's row count and two sums. A missing side counts as one row of nulls. */
     private List<String> factors(Side side) {
-        String padding = hashes.get(side).ofPadding();
+        String padding = "(SELECT " + query.hashes().get(side).ofInputRow() + " FROM "
+                + sides.get(side).padding() + ")";
         if (side == Side.RIGHT && !definition.how().hasRightColumns()) {
             return List.of("1", firstHalf(padding), secondHalf(padding));
         }

@@ -40,6 +40,13 @@ record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
         return viewOf(side);
     }
 
+    /** A table of one row, in which every column is null. */
+    String padding() {
+        return types.entrySet().stream()
+                .map(column -> "CAST(NULL AS " + column.getValue() + ") AS " + identifier(column.getKey()))
+                .collect(Collectors.joining(", ", "(SELECT ", ") " + identifier(ColumnNames.qualifier(side))));
+    }
+
     List<String> columns() {
         return List.copyOf(types.keySet());
     }

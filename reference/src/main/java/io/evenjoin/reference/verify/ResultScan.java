@@ -18,7 +18,7 @@ import java.util.function.DoubleConsumer;
 import org.apache.hadoop.fs.FileStatus;
 
 /** Computes the fingerprint of a result by reading every row with DuckDB. */
-record ResultScan(DuckDb duckDb, TableFiles result, IndicatorColumn indicator) {
+record ResultScan(DuckDb duckDb, TableFiles result) {
     /** The name of a view of one file, which gives the result's column names and types. */
     static final String FIRST_FILE = "first_result_file";
 
@@ -27,24 +27,24 @@ record ResultScan(DuckDb duckDb, TableFiles result, IndicatorColumn indicator) {
     private static final long BATCH_BYTES = 4L << 30;
     private static final int BATCH_FILES = 256;
 
-    static ResultScan open(DuckDb duckDb, TableFiles result, IndicatorColumn indicator)
-            throws IOException, SQLException {
+    static ResultScan open(DuckDb duckDb, TableFiles result) throws IOException, SQLException {
         DuckDbScan first = DuckDbScan.of(result, result.files().subList(0, 1), duckDb.scratch());
         duckDb.execute("CREATE VIEW " + FIRST_FILE + " AS FROM " + first.stored());
-        return new ResultScan(duckDb, result, indicator);
+        return new ResultScan(duckDb, result);
     }
 
     List<String> columns() throws SQLException {
         return List.copyOf(duckDb.describe("FROM " + FIRST_FILE).keySet());
     }
 
-    Fingerprint fingerprint(Map<Side, RowHash> hashes, DoubleConsumer progress) throws IOException, SQLException {
+    Fingerprint fingerprint(Map<Side, RowHash> hashes, PairColumns pairs, DoubleConsumer progress)
+            throws IOException, SQLException {
         List<List<FileStatus>> batches = batches();
         Fingerprint total = Fingerprint.EMPTY;
         for (int i = 0; i < batches.size(); i++) {
             progress.accept((double) i / batches.size());
             DuckDbScan scan = DuckDbScan.of(result, batches.get(i), duckDb.scratch());
-            total = total.plus(Fingerprint.of(duckDb.query(sums(scan.stored(), hashes))));
+            total = total.plus(Fingerprint.of(duckDb.query(sums(scan.stored(), hashes, pairs))));
             scan.deleteCopies();
         }
         return total;
@@ -55,7 +55,8 @@ record ResultScan(DuckDb duckDb, TableFiles result, IndicatorColumn indicator) {
      *
      * @param stored the manifest's list of files, which is used only to read the files with the most rows first
      */
-    Fingerprint fingerprint(Map<Side, RowHash> hashes, DistributedDuckDb workers, List<DataFile> stored)
+    Fingerprint fingerprint(
+            Map<Side, RowHash> hashes, PairColumns pairs, DistributedDuckDb workers, List<DataFile> stored)
             throws IOException {
         Map<String, Long> rows = stored.stream().collect(toMap(DataFile::baseName, DataFile::rows, Math::max));
         List<FileStatus> longestFirst = result.files().stream()
@@ -63,20 +64,20 @@ record ResultScan(DuckDb duckDb, TableFiles result, IndicatorColumn indicator) {
                         file -> -rows.getOrDefault(file.getPath().getName(), 0L)))
                 .toList();
         TableFiles table = new TableFiles(result.fileSystem(), result.root(), longestFirst);
-        return Fingerprint.of(
-                workers.query(table, sums(DistributedDuckDb.TASK_FILE, hashes)).join());
+        return Fingerprint.of(workers.query(table, sums(DistributedDuckDb.TASK_FILE, hashes, pairs))
+                .join());
     }
 
-    private String sums(String rows, Map<Side, RowHash> hashes) {
+    private String sums(String rows, Map<Side, RowHash> hashes, PairColumns pairs) {
         return """
                 SELECT count(*), sum(%s * %s%s), sum(%s * %s%s)
                 FROM (SELECT *, %s AS "#h", %s AS "#g" FROM %s)""".formatted(
                         firstHalf("\"#h\""),
                         firstHalf("\"#g\""),
-                        indicator.signInResult(Side.LEFT),
+                        pairs.factorsInResult(Side.LEFT),
                         secondHalf("\"#h\""),
                         secondHalf("\"#g\""),
-                        indicator.signInResult(Side.RIGHT),
+                        pairs.factorsInResult(Side.RIGHT),
                         hashes.get(Side.LEFT).ofResultRow(),
                         hashes.get(Side.RIGHT).ofResultRow(),
                         rows);

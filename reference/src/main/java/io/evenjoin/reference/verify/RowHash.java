@@ -2,63 +2,48 @@ package io.evenjoin.reference.verify;
 
 import static io.evenjoin.reference.duckdb.DuckDb.identifier;
 
-import io.evenjoin.core.batch.Side;
 import io.evenjoin.reference.duckdb.DuckDb;
-import io.evenjoin.storage.definition.OutputColumn;
 import java.sql.SQLException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Builds the SQL of a 64-bit hash of one side's columns of a result row.
+ * Builds the SQL of a 64-bit hash of some columns of a result row.
  *
- * @param types for each of that side's columns, in order, a type that holds both the input's and the result's values
+ * @param seed sets it apart from the hashes of the other columns
  */
-record RowHash(Side side, Map<OutputColumn, String> types) {
+record RowHash(String seed, List<Value> values) {
     private static final Pattern HASHED_DIRECTLY = Pattern.compile(
             "BOOLEAN|U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\\((\\d|1[0-8]),\\d+\\)|VARCHAR|BLOB|DATE|TIMESTAMP[A-Z_ ]*");
 
     /**
-     * Builds a side's hash. Input and result may store a column as different types, as with unsigned numbers, so both
-     * are widened to a common one.
+     * A column of the result, and how the inputs give it.
+     *
+     * @param type holds the values of both. They may differ in type, as with unsigned numbers.
      */
-    static RowHash forSide(DuckDb duckDb, ReferenceSide side, List<OutputColumn> columns) throws SQLException {
-        Map<OutputColumn, String> types = new LinkedHashMap<>();
-        for (OutputColumn column : columns) {
-            if (column.side() == side.side()) {
-                String both = "SELECT %s AS value FROM %s UNION ALL SELECT %s FROM %s"
-                        .formatted(
-                                identifier(column.source()),
-                                side.view(),
-                                identifier(column.name()),
-                                ResultScan.FIRST_FILE);
-                types.put(column, duckDb.describe(both).get("value"));
-            }
+    record Value(String name, DuckDbExpression expression, String type) {
+        static Value of(DuckDb duckDb, String name, DuckDbExpression expression, String tables) throws SQLException {
+            String both = "SELECT %s AS value FROM %s UNION ALL SELECT %s FROM %s"
+                    .formatted(expression.sql(), tables, identifier(name), ResultScan.FIRST_FILE);
+            return new Value(name, expression, duckDb.describe(both).get("value"));
         }
-        return new RowHash(side.side(), types);
     }
 
     String ofInputRow() {
-        return of(column -> identifier(column.source()));
+        return of(value -> value.expression().sql());
     }
 
     String ofResultRow() {
-        return of(column -> identifier(column.name()));
-    }
-
-    String ofPadding() {
-        return of(column -> "NULL");
+        return of(value -> identifier(value.name()));
     }
 
     /** DuckDB combines columns with little more than XOR, so the whole is hashed once more. */
-    private String of(Function<OutputColumn, String> value) {
-        return types.entrySet().stream()
-                .map(column -> ", " + hashArguments(value.apply(column.getKey()), column.getValue()))
-                .collect(Collectors.joining("", "hash(hash('" + side + "'", "))"));
+    private String of(Function<Value, String> sql) {
+        return values.stream()
+                .map(value -> ", " + hashArguments(sql.apply(value), value.type()))
+                .collect(Collectors.joining("", "hash(hash('" + seed + "'", "))"));
     }
 
     /**

@@ -37,7 +37,7 @@ public final class Verifier {
     private final Configuration hadoop;
     private final Manifest manifest;
     private final JoinDefinition definition;
-    private final IndicatorColumn indicator;
+    private final Optional<String> indicator;
     private final Optional<DistributedDuckDb> workers;
     private final Optional<FingerprintCache> cache;
     private final JoinProgress progress;
@@ -58,36 +58,28 @@ public final class Verifier {
         this.manifest = manifest;
         this.definition =
                 JoinDefinition.of(manifest.left().path(), manifest.right().path(), manifest.options());
-        this.indicator =
-                new IndicatorColumn(Optional.ofNullable(manifest.options().get(JoinDefinition.INDICATOR)));
+        this.indicator = Optional.ofNullable(manifest.options().get(JoinDefinition.INDICATOR));
         this.progress = progress;
     }
 
-    /** @param restated the join's condition in DuckDB's SQL, if the translation from Spark SQL does not suffice */
-    public VerificationResult verify(TableFiles visible, Optional<String> restated) throws IOException, SQLException {
+    public VerificationResult verify(TableFiles visible, Restatements restated) throws IOException, SQLException {
         Map<Side, ReferenceSide> sides =
                 new EnumMap<>(Map.of(Side.LEFT, input(Side.LEFT), Side.RIGHT, input(Side.RIGHT)));
-        Optional<DuckDbCondition> condition = restated.map(DuckDbCondition::ofDuckDb)
-                .or(() -> definition.where().map(DuckDbCondition::ofSpark));
-        if (condition.isPresent()) {
-            prepare(condition.get());
-        }
         List<OutputColumn> columns = OutputColumn.of(
                 definition,
                 sides.get(Side.LEFT).columns(),
                 sides.get(Side.RIGHT).columns());
         TableFiles flat = manifest.packed() ? ProductScan.files(visible, FileKind.FLAT) : visible;
-        ResultScan scan = ResultScan.open(duckDb, flat, indicator);
+        ResultScan scan = ResultScan.open(duckDb, flat);
         requireColumns(columns, scan.columns());
-        Map<Side, RowHash> hashes = new EnumMap<>(Side.class);
-        for (ReferenceSide side : sides.values()) {
-            hashes.put(side.side(), RowHash.forSide(duckDb, side, columns));
-        }
-        CompletableFuture<Fingerprint> expected =
-                expected(new ReferenceJoin(duckDb, definition, condition, sides, hashes, indicator));
+        duckDb.execute(setUp());
+        ReferenceQuery query = ReferenceQuery.of(duckDb, definition, restated, sides, columns);
+        Map<Side, RowHash> hashes = query.hashes();
+        PairColumns pairs = new PairColumns(indicator, query.pairHash());
+        CompletableFuture<Fingerprint> expected = expected(new ReferenceJoin(duckDb, definition, query, sides, pairs));
         if (!manifest.packed()) {
             return VerificationResult.of(
-                    manifest, Stream.of(visible), found(scan, hashes), expected.join(), changedInputs);
+                    manifest, Stream.of(visible), found(scan, hashes, pairs), expected.join(), changedInputs);
         }
         ProductScan products = ProductScan.open(duckDb, visible);
         CompletableFuture<Fingerprint> packed = workers.isEmpty()
@@ -96,7 +88,7 @@ public final class Verifier {
         Stream<TableFiles> tables = Stream.of(
                 visible, flat, products.chunks().left(), products.chunks().right());
         return VerificationResult.of(
-                manifest, tables, found(scan, hashes).plus(packed.join()), expected.join(), changedInputs);
+                manifest, tables, found(scan, hashes, pairs).plus(packed.join()), expected.join(), changedInputs);
     }
 
     private CompletableFuture<Fingerprint> expected(ReferenceJoin reference) throws IOException, SQLException {
@@ -115,16 +107,16 @@ public final class Verifier {
         report.accept(0);
         return workers.isEmpty()
                 ? completedFuture(reference.fingerprint(report))
-                : reference.fingerprint(
-                        workers.get(), inputRows(), reference.condition().isPresent() ? setUp() : "SELECT 1");
+                : reference.fingerprint(workers.get(), inputRows(), definition.hasExpressions() ? setUp() : "SELECT 1");
     }
 
-    private Fingerprint found(ResultScan scan, Map<Side, RowHash> hashes) throws IOException, SQLException {
+    private Fingerprint found(ResultScan scan, Map<Side, RowHash> hashes, PairColumns pairs)
+            throws IOException, SQLException {
         DoubleConsumer report = done -> progress.update("reading the result", inputShare() + (1 - inputShare()) * done);
         report.accept(0);
         return workers.isEmpty()
-                ? scan.fingerprint(hashes, report)
-                : scan.fingerprint(hashes, workers.get(), manifest.files());
+                ? scan.fingerprint(hashes, pairs, report)
+                : scan.fingerprint(hashes, pairs, workers.get(), manifest.files());
     }
 
     private long inputRows() {
@@ -153,7 +145,7 @@ public final class Verifier {
     }
 
     /**
-     * The statements that a DuckDB must run before it evaluates the condition: the time zone, and Spark's functions.
+     * The statements that a DuckDB must run before it evaluates an expression: the time zone, and Spark's functions.
      */
     private String setUp() throws IOException {
         String zone = manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC");
@@ -162,21 +154,8 @@ public final class Verifier {
         }
     }
 
-    private void prepare(DuckDbCondition condition) throws IOException, SQLException {
-        duckDb.execute(setUp());
-        try {
-            duckDb.describe("FROM left_input \"left\" JOIN right_input \"right\" ON " + condition.sql());
-        } catch (SQLException rejection) {
-            throw new EvenJoinException(
-                    ErrorCode.BAD_CONDITION,
-                    "DuckDB does not understand the condition " + condition.sql() + ": " + DuckDb.reason(rejection),
-                    "Restate it in DuckDB's SQL with `verify --where`.",
-                    rejection);
-        }
-    }
-
     private void requireColumns(List<OutputColumn> columns, List<String> found) {
-        List<String> expected = Stream.concat(columns.stream().map(OutputColumn::name), indicator.column().stream())
+        List<String> expected = Stream.concat(columns.stream().map(OutputColumn::name), indicator.stream())
                 .toList();
         if (!expected.equals(found)) {
             throw new EvenJoinException(

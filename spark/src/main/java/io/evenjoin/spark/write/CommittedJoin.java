@@ -138,13 +138,13 @@ public final class CommittedJoin {
         if (job.conditionDiffersFrom(result.job())) {
             throw new EvenJoinException(
                     ErrorCode.STALE_RESULT,
-                    "This command committed %s rows to %s at %s, when its condition meant %s. Now it means %s."
+                    "This command committed %s rows to %s at %s, when it meant %s. Now it means %s."
                             .formatted(
                                     result.rows(),
                                     output,
                                     result.committedAt(),
-                                    result.options().get(JobDescription.WHERE_AS_RUN),
-                                    job.options().get(JobDescription.WHERE_AS_RUN)),
+                                    String.join(" and ", result.job().asRun()),
+                                    String.join(" and ", job.asRun())),
                     "Keep that result, which is whole, or pass --overwrite for a new one.");
         }
         return found;

@@ -1,14 +1,14 @@
 package io.evenjoin.storage.commit;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /** The inputs and options that determine a job's result. Two runs with equal descriptions are the same job. */
 public record JobDescription(InputDescription left, InputDescription right, Map<String, String> options) {
-    /** The option that records the condition with {@code now()} and the like replaced by their values. */
-    public static final String WHERE_AS_RUN = "where-as-run";
+    /** Ends the name of an option that repeats another, with {@code now()} and the like replaced by their values. */
+    public static final String AS_RUN = "-as-run";
 
     /** The option that holds a digest of a statement and of the versions of all that it reads. */
     public static final String STATEMENT = "statement";
@@ -39,12 +39,21 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
 
     /** Whether {@code now()} and the like had other values in the earlier run, which makes its result stale. */
     public boolean conditionDiffersFrom(JobDescription earlier) {
-        return !Objects.equals(options.get(WHERE_AS_RUN), earlier.options.get(WHERE_AS_RUN));
+        return !asRun().equals(earlier.asRun());
+    }
+
+    /** The expressions that had such values, in the order of their options' names. */
+    public List<String> asRun() {
+        return options.keySet().stream()
+                .filter(name -> name.endsWith(AS_RUN))
+                .sorted()
+                .map(options::get)
+                .toList();
     }
 
     private Map<String, String> asGiven() {
         Map<String, String> given = new HashMap<>(options);
-        given.remove(WHERE_AS_RUN);
+        given.keySet().removeIf(name -> name.endsWith(AS_RUN));
         return given;
     }
 }

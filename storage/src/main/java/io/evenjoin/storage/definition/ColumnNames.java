@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.Suggestions;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,8 @@ import java.util.stream.Collectors;
  */
 public final class ColumnNames {
     private static final Pattern ITEM = Pattern.compile("(?:`[^`]*`|[^,])++");
+    private static final Pattern TOKEN =
+            Pattern.compile("`[^`]*`|'(?:[^'\\\\]|\\\\.)*+'|\"(?:[^\"\\\\]|\\\\.)*+\"|[(),]");
     private static final Pattern QUOTED = Pattern.compile("`((?:[^`]|``)*+)`");
     private static final Pattern PLAIN = Pattern.compile("[^\\s,`]([^,`]*[^\\s,`])?");
 
@@ -29,6 +32,26 @@ public final class ColumnNames {
                 .filter(item -> !item.isEmpty())
                 .map(ColumnNames::unquoted)
                 .toList();
+    }
+
+    /** Splits a list whose items may also be expressions, with commas in their brackets and strings. Those stay as written. */
+    public static List<String> splitSelection(String list) {
+        List<String> items = new ArrayList<>();
+        int start = 0;
+        int depth = 0;
+        for (Matcher token = TOKEN.matcher(list + ","); token.find(); ) {
+            depth += token.group().equals("(") ? 1 : token.group().equals(")") ? -1 : 0;
+            if (token.group().equals(",") && depth == 0) {
+                items.add(list.substring(start, token.start()).strip());
+                start = token.end();
+            }
+        }
+        return items.stream().noneMatch(OutputColumn.Computed::isOne) || depth != 0
+                ? split(list)
+                : items.stream()
+                        .filter(item -> !item.isEmpty())
+                        .map(item -> OutputColumn.Computed.isOne(item) ? item : unquoted(item))
+                        .toList();
     }
 
     /** The inverse of {@link #split}. */
@@ -60,7 +83,7 @@ public final class ColumnNames {
                         Suggestions.remedy(name, columns)));
     }
 
-    private static String unquoted(String item) {
+    static String unquoted(String item) {
         return QUOTED.matcher(item)
                 .replaceAll(part -> Matcher.quoteReplacement(part.group(1).replace("``", "`")));
     }

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.definition;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -13,7 +14,8 @@ import java.util.Optional;
  * Everything that decides the result of a join on the command line. The manifest records it, as {@link #options()}.
  *
  * @param where the rest of the ON clause, in Spark SQL
- * @param select empty for all columns
+ * @param filters which rows of each input take part, in Spark SQL
+ * @param select the items that {@link OutputColumn#of} takes; empty for all columns
  * @param neverMatch key values that match nothing
  */
 public record JoinDefinition(
@@ -23,6 +25,7 @@ public record JoinDefinition(
         List<String> leftKeys,
         List<String> rightKeys,
         Optional<String> where,
+        Both<Optional<String>> filters,
         List<String> select,
         boolean nullsEqual,
         List<String> neverMatch) {
@@ -52,8 +55,9 @@ public record JoinDefinition(
                 JoinKind.parse(options.getOrDefault("how", "")),
                 ColumnNames.split(options.getOrDefault("left-on", "")),
                 ColumnNames.split(options.getOrDefault("right-on", "")),
-                Optional.ofNullable(options.getOrDefault(JobDescription.WHERE_AS_RUN, options.get("where"))),
-                ColumnNames.split(options.getOrDefault("select", "")),
+                asRun("where", options),
+                Both.of(side -> asRun(filterOption(side), options)),
+                ColumnNames.split(asRun("select", options).orElse("")),
                 options.containsKey("nulls-equal"),
                 ColumnNames.split(options.getOrDefault("never-match", "")));
     }
@@ -64,11 +68,48 @@ public record JoinDefinition(
         options.put("left-on", ColumnNames.join(leftKeys));
         options.put("right-on", ColumnNames.join(rightKeys));
         options.put("where", where.orElse(""));
+        for (Side side : Side.values()) {
+            options.put(filterOption(side), filters.on(side).orElse(""));
+        }
         options.put("select", ColumnNames.join(select));
         options.put("nulls-equal", nullsEqual ? "true" : "");
         options.put("never-match", ColumnNames.join(neverMatch));
         options.values().removeIf(String::isEmpty);
         return options;
+    }
+
+    /** The options of the same join as it was run, where they differ: with the values of {@code now()} and the like. */
+    public Map<String, String> optionsAsRun(
+            Optional<String> whereAsRun, Both<Optional<String>> filtersAsRun, List<String> selectAsRun) {
+        Map<String, String> given = options();
+        Map<String, String> changed = new LinkedHashMap<>();
+        new JoinDefinition(
+                        left,
+                        right,
+                        how,
+                        leftKeys,
+                        rightKeys,
+                        whereAsRun,
+                        filtersAsRun,
+                        selectAsRun,
+                        nullsEqual,
+                        neverMatch)
+                .options()
+                .forEach((name, value) -> {
+                    if (!value.equals(given.get(name))) {
+                        changed.put(name + JobDescription.AS_RUN, value);
+                    }
+                });
+        return changed;
+    }
+
+    public boolean hasExpressions() {
+        return where.or(filters::left).or(filters::right).isPresent()
+                || select.stream().anyMatch(OutputColumn.Computed::isOne);
+    }
+
+    public static String filterOption(Side side) {
+        return ColumnNames.qualifier(side) + "-filter";
     }
 
     public String path(Side side) {
@@ -77,5 +118,9 @@ public record JoinDefinition(
 
     public List<String> keys(Side side) {
         return side.of(leftKeys, rightKeys);
+    }
+
+    private static Optional<String> asRun(String option, Map<String, String> options) {
+        return Optional.ofNullable(options.getOrDefault(option + JobDescription.AS_RUN, options.get(option)));
     }
 }

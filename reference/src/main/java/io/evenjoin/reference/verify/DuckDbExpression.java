@@ -12,8 +12,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.text.StringEscapeUtils;
 
-/** The non-key part of an ON clause, in DuckDB's SQL, over the tables "left" and "right". */
-record DuckDbCondition(String sql) {
+/** A condition or a computed column, in DuckDB's SQL, over the tables "left" and "right". */
+record DuckDbExpression(String sql) {
     private static final Pattern SPARK_TOKEN = Pattern.compile(
             "'(?:[^'\\\\]|\\\\.|'')*'|\"(?:[^\"\\\\]|\\\\.)*\"|`(?:[^`]|``)*`|<=>|!=|!|[\\w.]*\\d(?:L|BD|D)\\b|\\w+",
             Pattern.CASE_INSENSITIVE);
@@ -26,25 +26,30 @@ record DuckDbCondition(String sql) {
      * Translates Spark SQL token by token, which suffices for comparisons, arithmetic, intervals and the usual
      * functions.
      */
-    static DuckDbCondition ofSpark(String condition) {
+    static DuckDbExpression ofSpark(String condition) {
         String sql =
                 SPARK_TOKEN.matcher(condition).replaceAll(token -> Matcher.quoteReplacement(translated(token.group())));
         // Guard against SQL injection: anyone may have written the manifest, and a second statement could write files.
         if (sql.contains(";")) {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION,
-                    "The manifest's condition has a semicolon outside its strings: " + condition,
-                    "If you trust it, restate it in DuckDB's SQL with `verify --where`.");
+                    "An expression of the manifest has a semicolon outside its strings: " + condition,
+                    "If you trust it, restate it in DuckDB's SQL with the same option of `verify`.");
         }
         return ofDuckDb(sql);
     }
 
     /** Takes a condition in DuckDB's SQL, and quotes the qualifiers left and right, which are reserved words there. */
-    static DuckDbCondition ofDuckDb(String condition) {
-        return new DuckDbCondition(QUALIFIER.matcher(condition).replaceAll(DuckDbCondition::quotedQualifier));
+    static DuckDbExpression ofDuckDb(String condition) {
+        return new DuckDbExpression(QUALIFIER.matcher(condition).replaceAll(DuckDbExpression::quotedQualifier));
     }
 
-    /** The columns that the condition may read. It can include others, whose names merely occur in its text. */
+    /** The same, but null where it fails. The reference evaluates it on rows that are in no result, too. */
+    DuckDbExpression orNull() {
+        return new DuckDbExpression("TRY(" + sql + "\n)");
+    }
+
+    /** The columns that it may read. It can include others, whose names merely occur in its text. */
     List<String> mentioned(Collection<String> columns) {
         return columns.stream()
                 .filter(column -> Pattern.compile(

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class DuckDbConditionTest {
+class DuckDbExpressionTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
             left.a < RIGHT.b + 10L             | "left".a < "RIGHT".b + 10
@@ -15,6 +15,6 @@ class DuckDbConditionTest {
             !(a<=>b div 2)                     | ~ NOT (a IS NOT DISTINCT FROM b // 2)~
             """)
     void translatesSparkToDuckDb(String spark, String duckDb) {
-        assertThat(DuckDbCondition.ofSpark(spark).sql()).isEqualTo(duckDb);
+        assertThat(DuckDbExpression.ofSpark(spark).sql()).isEqualTo(duckDb);
     }
 }

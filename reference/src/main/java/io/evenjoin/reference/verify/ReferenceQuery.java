@@ -1,0 +1,116 @@
+package io.evenjoin.reference.verify;
+
+import static io.evenjoin.reference.duckdb.DuckDb.identifier;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.definition.ColumnNames;
+import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.definition.OutputColumn;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A join's condition, filters and columns in DuckDB's SQL, each checked against the inputs.
+ *
+ * @param hashes of the columns that one side decides alone
+ * @param pairHash of the columns that read both sides
+ */
+record ReferenceQuery(
+        Optional<DuckDbExpression> condition,
+        Both<Optional<DuckDbExpression>> filters,
+        Map<Side, RowHash> hashes,
+        RowHash pairHash) {
+    static ReferenceQuery of(
+            DuckDb duckDb,
+            JoinDefinition definition,
+            Restatements restated,
+            Map<Side, ReferenceSide> sides,
+            List<OutputColumn> columns)
+            throws SQLException {
+        Both<String> tables = Both.of(side -> sides.get(side).view() + " " + identifier(ColumnNames.qualifier(side)));
+        String both = tables.left() + ", " + tables.right();
+        Optional<DuckDbExpression> condition = translated(definition.where(), restated.where());
+        condition.ifPresent(where -> require(duckDb, where, both, "--where"));
+        Both<Optional<DuckDbExpression>> filters = Both.of(side ->
+                translated(definition.filters().on(side), restated.filters().on(side)));
+        for (Side side : Side.values()) {
+            filters.on(side)
+                    .ifPresent(filter ->
+                            require(duckDb, filter, tables.on(side), "--" + JoinDefinition.filterOption(side)));
+        }
+
+        Both<List<RowHash.Value>> oneSided = Both.of(side -> new ArrayList<>());
+        List<RowHash.Value> ofPairs = new ArrayList<>();
+        for (OutputColumn column :
+                columns.stream().filter(each -> !restated.ignores(each)).toList()) {
+            if (column instanceof OutputColumn.Plain plain) {
+                DuckDbExpression source = new DuckDbExpression(identifier(plain.source()));
+                oneSided.on(plain.side()).add(RowHash.Value.of(duckDb, plain.name(), source, tables.on(plain.side())));
+            } else if (column instanceof OutputColumn.Computed computed) {
+                DuckDbExpression value = translated(Optional.of(computed.expression()), restated.of(computed))
+                        .orElseThrow()
+                        .orNull();
+                require(
+                        duckDb,
+                        value,
+                        definition.how().hasRightColumns() ? both : tables.left(),
+                        "--select \"... AS " + computed.name() + "\"");
+                Optional<Side> side = Stream.of(Side.values())
+                        .filter(each -> problem(duckDb, value, tables.on(each)).isEmpty())
+                        .findFirst();
+                side.map(oneSided::on)
+                        .orElse(ofPairs)
+                        .add(RowHash.Value.of(
+                                duckDb,
+                                computed.name(),
+                                value,
+                                side.map(tables::on).orElse(both)));
+            }
+        }
+        Map<Side, RowHash> hashes = new EnumMap<>(Side.class);
+        sides.keySet().forEach(side -> hashes.put(side, new RowHash(side.name(), oneSided.on(side))));
+        return new ReferenceQuery(condition, filters, hashes, new RowHash("BOTH", ofPairs));
+    }
+
+    /** The columns of a side that are read after its rows have been grouped: by the condition, or by a column of the pair. */
+    List<String> readOnPairs(ReferenceSide side) {
+        List<DuckDbExpression> expressions = new ArrayList<>(condition.stream().toList());
+        pairHash.values().forEach(value -> expressions.add(value.expression()));
+        return expressions.stream()
+                .flatMap(each -> each.mentioned(side.columns()).stream())
+                .distinct()
+                .toList();
+    }
+
+    private static Optional<DuckDbExpression> translated(Optional<String> ofSpark, Optional<String> restated) {
+        return restated.map(DuckDbExpression::ofDuckDb).or(() -> ofSpark.map(DuckDbExpression::ofSpark));
+    }
+
+    private static void require(DuckDb duckDb, DuckDbExpression expression, String tables, String option) {
+        problem(duckDb, expression, tables).ifPresent(rejection -> {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "DuckDB does not understand " + expression.sql().strip() + ": " + DuckDb.reason(rejection),
+                    "Restate it in DuckDB's SQL with `verify " + option + "`.",
+                    rejection);
+        });
+    }
+
+    private static Optional<SQLException> problem(DuckDb duckDb, DuckDbExpression expression, String tables) {
+        try {
+            duckDb.describe("SELECT (" + expression.sql() + "\n) FROM " + tables);
+            return Optional.empty();
+        } catch (SQLException rejection) {
+            return Optional.of(rejection);
+        }
+    }
+}
