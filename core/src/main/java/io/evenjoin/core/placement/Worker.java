@@ -8,4 +8,9 @@ public record Worker(String id, String host) {
     public String name() {
         return id + "@" + host;
     }
+
+    /** Returns the host in a location, which is a worker's name or a host. */
+    public static String hostOf(String location) {
+        return location.substring(location.indexOf('@') + 1);
+    }
 }

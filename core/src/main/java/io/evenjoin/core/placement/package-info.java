@@ -1,5 +1,5 @@
 /**
- * Which worker runs which task. {@link Placement} gives each task of a stage a preferred worker so that the load is
- * even, and {@link LoadCap} limits what a fast worker may take over from the others. Start at {@link LoadCap}.
+ * Which worker may run a task. {@link LoadCap} is the rule by which a worker declines one, and {@link WorkerHistory} records the
+ * workers that a job has had.
  */
 package io.evenjoin.core.placement;

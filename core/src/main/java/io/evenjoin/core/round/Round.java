@@ -1,5 +1,6 @@
 package io.evenjoin.core.round;
 
+import io.evenjoin.core.task.TaskPacker;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
@@ -84,11 +85,11 @@ final class Round {
     DeferredWork run(Stages stages) {
         join(stages, "join", firstTasks());
         join(stages, "spread", sharesOfOverBudget());
-        join(stages, "pad", Task.merge(paddingAfterTiles.tasks(), limits));
+        join(stages, "pad", paddingAfterTiles.tasks());
         return deferredWork;
     }
 
-    /** Plans the stage "join". Hot keys start first, because their duration is least certain; buckets fill the gaps. */
+    /** Plans the stage "join". */
     private List<Task> firstTasks() {
         List<Task> tiles = new ArrayList<>();
         hotKeys.forEach((key, blocks) -> tiles.addAll(tilesOf(key, blocks)));
@@ -96,14 +97,8 @@ final class Round {
             paddingWithoutPartners.add(side, counts.blocks(counts.routes().nullKeyPartition(side)));
         }
         tiles.addAll(paddingWithoutPartners.tasks());
-        List<Task> tasks = new ArrayList<>(Task.merge(tiles, limits));
-        tasks.sort(Comparator.comparingDouble(task -> -task.cost().load()));
-        List<Task> buckets = bucketTasks();
-        // Buckets are merged into the hot keys' tasks only if the job has one worker. With several, a merged task
-        // would be too heavy for a fast worker to take over.
-        return counts.isOnOneWorker()
-                ? Task.blend(tasks, buckets)
-                : Stream.concat(tasks.stream(), buckets.stream()).toList();
+        tiles.addAll(bucketTasks());
+        return tiles;
     }
 
     /** Adds a hot key's pairs to the job's size, and returns the key's expected output. */
@@ -129,7 +124,7 @@ final class Round {
         List<Task> tasks = new ArrayList<>();
         overBudget.forEach(each ->
                 tasks.addAll(padAfterShares(each.tile(), raised.toShares(each.tile(), each.output(), List.of()))));
-        return Task.merge(tasks, known);
+        return tasks;
     }
 
     /**
@@ -184,10 +179,11 @@ final class Round {
         }
     }
 
-    private void join(Stages stages, String stage, List<Task> tasks) {
-        if (tasks.isEmpty()) {
+    private void join(Stages stages, String stage, List<Task> units) {
+        if (units.isEmpty()) {
             return;
         }
+        List<Task> tasks = TaskPacker.pack(units, limits, planner.spec().tuning().cores());
         List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
         for (int task = 0; task < tasks.size(); task++) {
             Finished result = results.get(task);

@@ -1,5 +1,7 @@
 package io.evenjoin.core.task;
 
+import java.io.Serializable;
+import java.util.Collection;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.shuffle.Fetch;
 import java.util.List;
@@ -13,7 +15,7 @@ import java.util.List;
  * @param certain the part of the load that is not a guess
  * @param locations the workers or hosts that have its input on their own disks
  */
-public record TaskCost(long rows, double pairs, double bytes, Volume certain, List<String> locations) {
+public record TaskCost(long rows, double pairs, double bytes, Volume certain, List<String> locations) implements Serializable {
     private static final int PRODUCT_RATIO = 4;
 
     /** The cost of a task that reads these rows and emits none. */
@@ -31,8 +33,12 @@ public record TaskCost(long rows, double pairs, double bytes, Volume certain, Li
         this(rows, pairs, 0, locations);
     }
 
-    /** Returns the cost of both tasks together, with this one's locations. */
-    TaskCost plus(TaskCost other) {
+    /** Returns the cost of all these tasks together, with the first one's locations. */
+    public static TaskCost sum(Collection<TaskCost> tasks) {
+        return tasks.stream().reduce(TaskCost::plus).orElse(new TaskCost(0, 0, List.of()));
+    }
+
+    private TaskCost plus(TaskCost other) {
         return new TaskCost(
                 rows + other.rows, pairs + other.pairs, bytes + other.bytes, certain.plus(other.certain), locations);
     }

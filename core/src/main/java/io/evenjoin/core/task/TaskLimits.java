@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.spec.Tuning;
 
 /**
- * How large one task may be: an eighth of a core's load, so that placement has parts small enough to even out. Rows and
+ * How large one unit of a task may be: an eighth of a core's load, so that there are parts small enough to even out. Rows and
  * pairs have separate limits, because a pair in a tile takes a hundredth of the time of a row that is shuffled.
  *
  * @param taskRows the rows that a task may read
@@ -23,7 +23,7 @@ public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volum
     private static final int EVEN_KEYS_PER_CORE = 128;
 
     /** A task may have this many times its part of the bytes. A pair is two rows wide, and keys differ a little anyway. */
-    static final int TOLERATED_WIDTH = 2;
+    private static final int TOLERATED_WIDTH = 2;
 
     /** A task numbers its rows with integers. */
     private static final long MAX_TASK_ROWS = 1 << 28;

@@ -132,7 +132,8 @@ final class BandTiler {
         if (indivisible || rows(blocks) <= limits.taskRows()) {
             double pairs = pairs(spec, blocks);
             double overload = Math.max((double) rows(blocks) / (double) limits.taskRows(), pairs / limits.taskPairs());
-            if (indivisible || overload <= 1) {
+            boolean tooWide = ShuffleCounts.total(blocks.on(larger)).volume().exceeds(limits.input(limits.taskRows()));
+            if (indivisible || (overload <= 1 && !tooWide)) {
                 tiles.add(new TileBlocks(blocks, pairs));
                 rowsAffordable -= (double) rows(blocks);
                 tooCoarse |= overload > TOLERATED_OVERLOAD;

@@ -4,83 +4,63 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.task.TaskCost;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+/** One worker is so fast that it is offered every task of a stage. */
 class LoadCapTest {
-    private static final List<Worker> WORKERS = IntStream.range(0, 4)
-            .mapToObj(index -> new Worker("" + index, "host" + index))
-            .toList();
-    private static final Worker FAST = WORKERS.get(0);
+    private static final String FAST = "fast";
+    private static final List<TaskCost> EQUAL = Collections.nCopies(80, new TaskCost(100, 0, List.of()));
 
     @Test
-    void aFastWorkerTakesOverTasksUpToTheCap() {
-        assertThat(tasksTakenOver(1, (cap, task) -> cap.admits(task, 4))).isEqualTo(3);
-        assertThat(tasksTakenOver(1, urgently(4, WORKERS))).isEqualTo(12);
-    }
-
-    /** The fast worker gets fewer tasks than the others, yet has no room for theirs. */
-    @Test
-    void theLoadOfEarlierStagesCountsTowardsTheCap() {
-        List<TaskCost> tasks = Collections.nCopies(80, new TaskCost(100, 0, List.of()));
-        LoadCap cap = new LoadCap(tasks, WORKERS, 1, Map.of(FAST.name(), new Volume(2000, 0)));
-        assertThat(IntStream.range(0, 80).mapToObj(cap::preferred).filter(FAST::equals))
-                .hasSizeLessThan(20);
-        assertThat(tasksTakenOver(cap, (same, task) -> same.admits(task, 4))).isZero();
-    }
-
-    @Test
-    void roomIsKeptForAllOfItsCoresToTakeATaskAtOnce() {
-        assertThat(tasksTakenOver(4, urgently(4, WORKERS))).isEqualTo(9);
+    void itTakesTasksUpToTheCap() {
+        assertThat(taken(EQUAL, Map.of(), 4, 0)).isBetween(22, 23);
+        assertThat(taken(EQUAL, Map.of(), 4, 2)).isBetween(26, 27);
+        assertThat(taken(EQUAL, Map.of(), 4, 99)).isEqualTo(32);
     }
 
     @Test
     void theCapRisesWhenWorkersAreLost() {
-        assertThat(tasksTakenOver(1, urgently(2, WORKERS.subList(0, 2)))).isEqualTo(44);
+        assertThat(taken(EQUAL, Map.of(), 2, 99)).isEqualTo(64);
     }
 
     @Test
-    void theOnlyWorkerThatAsksForTasksGetsThemAll() {
-        assertThat(tasksTakenOver(1, urgently(4, List.of(FAST)))).isEqualTo(60);
+    void theLoadOfEarlierStagesCountsTowardsTheCap() {
+        assertThat(taken(EQUAL, Map.of(FAST, new Volume(2000, 0)), 4, 0)).isEqualTo(8);
+    }
+
+    @Test
+    void havingDoneNothingEarlierEarnsItNoMoreOfThisStage() {
+        assertThat(taken(EQUAL, Map.of("another", new Volume(8000, 0)), 4, 99)).isEqualTo(32);
+    }
+
+    @Test
+    void theCapHoldsInBytesToo() {
+        List<TaskCost> tasks = new ArrayList<>(Collections.nCopies(16, new TaskCost(100, 0, 1000, List.of())));
+        tasks.addAll(Collections.nCopies(64, new TaskCost(100, 0, 0, List.of())));
+
+        LoadCap cap = LoadCap.of(tasks, Map.of());
+        assertThat(cap.admits(FAST, tasks.subList(0, 4), tasks.get(4), 4, 0)).isFalse();
+        assertThat(cap.admits(FAST, tasks.subList(0, 4), tasks.get(16), 4, 0)).isTrue();
     }
 
     @Test
     void aTaskThatFitsNowhereGoesToAWorkerThatHasNone() {
-        LoadCap cap = equalTasks(2, 1);
-
-        assertThat(WORKERS.stream().filter(cap.admitsUrgently(0, 4, Set.copyOf(WORKERS))))
-                .hasSize(3)
-                .doesNotContain(cap.preferred(1));
+        assertThat(taken(EQUAL.subList(0, 2), Map.of(), 4, 0)).isOne();
+        assertThat(taken(EQUAL.subList(0, 2), Map.of(), 4, 99)).isOne();
     }
 
-    private static BiFunction<LoadCap, Integer, Predicate<Worker>> urgently(int liveWorkers, List<Worker> available) {
-        return (cap, task) -> cap.admitsUrgently(task, liveWorkers, Set.copyOf(available));
-    }
-
-    /** Returns how many of 80 equal tasks the fast worker takes over, beyond its own 20. */
-    private static int tasksTakenOver(int coresPerWorker, BiFunction<LoadCap, Integer, Predicate<Worker>> rule) {
-        return tasksTakenOver(equalTasks(80, coresPerWorker), rule);
-    }
-
-    private static int tasksTakenOver(LoadCap cap, BiFunction<LoadCap, Integer, Predicate<Worker>> rule) {
-        int taken = 0;
-        for (int task = 0; task < 80; task++) {
-            if (!cap.preferred(task).equals(FAST) && rule.apply(cap, task).test(FAST)) {
-                cap.assign(task, FAST);
-                taken++;
+    private static int taken(List<TaskCost> tasks, Map<String, Volume> earlier, int workers, int declines) {
+        LoadCap cap = LoadCap.of(tasks, earlier);
+        List<TaskCost> taken = new ArrayList<>();
+        for (TaskCost task : tasks) {
+            if (cap.admits(FAST, taken, task, workers, declines)) {
+                taken.add(task);
             }
         }
-        return taken;
-    }
-
-    private static LoadCap equalTasks(int count, int coresPerWorker) {
-        return new LoadCap(
-                Collections.nCopies(count, new TaskCost(100, 0, List.of())), WORKERS, coresPerWorker, Map.of());
+        return taken.size();
     }
 }

@@ -4,6 +4,10 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.placement.LoadCap;
 import io.evenjoin.core.placement.Worker;
@@ -20,12 +24,11 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * Simulates Spark's scheduler: a free core takes a waiting task that prefers its worker, or else one that the load cap
- * allows it.
+ * Simulates Spark's scheduler: a free core is offered the waiting tasks that prefer its worker, then the others, and takes the first
+ * that the load cap admits. If every worker declines the rest, the cap is raised, and then lifted.
  */
 final class Scheduler {
-    /** Unless the tasks are urgent, a worker that has declined this many asks for no more. */
-    private static final int OFFERS = 8;
+    private static final int MANY_DECLINES = 10;
 
     private final List<Worker> workers;
     private final int coresEach;
@@ -40,7 +43,7 @@ final class Scheduler {
         double run(int task, String worker);
     }
 
-    /** @param urgent whether every task counts as urgent, which is the worst case for the load */
+    /** @param urgent whether every task counts as declined many times, which is the worst case for the load */
     Scheduler(double[] speeds, int coresEach, boolean urgent, WorkerLoads loads) {
         this.urgent = urgent;
         this.speeds = speeds.clone();
@@ -52,38 +55,45 @@ final class Scheduler {
     }
 
     void run(List<TaskCost> costs, Body body) {
-        LoadCap loadCap = new LoadCap(costs, workers, coresEach, loads.volumes());
-        Set<Worker> available = Set.copyOf(workers);
+        LoadCap cap = LoadCap.of(costs, loads.volumes());
         Set<Integer> waiting = IntStream.range(0, costs.size()).boxed().collect(toCollection(LinkedHashSet::new));
-        Map<Worker, List<Integer>> preferring = waiting.stream().collect(groupingBy(loadCap::preferred));
+        Map<String, List<TaskCost>> taken = new HashMap<>();
+        workers.forEach(worker -> taken.put(worker.name(), new ArrayList<>()));
+        for (int stalls = 0; !waiting.isEmpty(); stalls++) {
+            int declines = urgent ? MANY_DECLINES : stalls;
+            boolean lifted = stalls > MANY_DECLINES;
+            run(costs, waiting, (task, worker) -> lifted || cap.admits(worker, taken.get(worker), costs.get(task), workers.size(), declines),
+                    (task, worker) -> {
+                        taken.get(worker).add(costs.get(task));
+                        return body.run(task, worker);
+                    });
+        }
+    }
+
+    private void run(List<TaskCost> costs, Set<Integer> waiting, BiPredicate<Integer, String> admits, Body body) {
+        Map<String, List<Integer>> preferring = new HashMap<>();
+        waiting.forEach(task -> costs.get(task)
+                .locations()
+                .forEach(worker -> preferring.computeIfAbsent(worker, any -> new ArrayList<>()).add(task)));
         PriorityQueue<Core> cores = new PriorityQueue<>(Comparator.comparingDouble(Core::freeAt));
         // Spark offers a stage's first tasks to the workers that they prefer, before any other.
         IntStream.range(0, workers.size() * coresEach).forEach(core -> {
             int worker = core % workers.size();
-            int own = preferring.getOrDefault(workers.get(worker), List.of()).size();
-            cores.add(new Core(worker, core / workers.size() < own ? 0 : Double.MIN_VALUE));
+            int own = preferring.getOrDefault(workers.get(worker).name(), List.of()).size();
+            cores.add(new Core(worker, core / workers.size() < own ? 0 : (core + 1) * Double.MIN_VALUE));
         });
         while (!cores.isEmpty()) {
             Core core = cores.remove();
-            Worker worker = workers.get(core.worker());
-            preferring.getOrDefault(worker, List.of()).stream()
-                    .filter(waiting::contains)
+            String worker = workers.get(core.worker()).name();
+            Stream.concat(preferring.getOrDefault(worker, List.of()).stream().filter(waiting::contains), waiting.stream())
+                    .filter(task -> admits.test(task, worker))
                     .findFirst()
-                    .or(() -> waiting.stream()
-                            .limit(urgent ? waiting.size() : OFFERS)
-                            .filter(task -> (urgent
-                                            ? loadCap.admitsUrgently(task, workers.size(), available)
-                                            : loadCap.admits(task, workers.size()))
-                                    .test(worker))
-                            .findFirst())
                     .ifPresent(task -> {
                         waiting.remove(task);
-                        loadCap.assign(task, worker);
-                        double time = (1 + body.run(task, worker.name())) / speeds[core.worker()];
+                        double time = (1 + body.run(task, worker)) / speeds[core.worker()];
                         cores.add(new Core(core.worker(), core.freeAt() + time));
                     });
         }
-        assertThat(waiting).as("tasks that no worker ran").isEmpty();
     }
 
     /** The busiest worker's load over the average. */

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *   a stage's unfinished     input with no copy in reach    until no task has finished for the input timeout
  *   tasks                    HDFS refusing their files      likewise; the job then starts over only if it has lost workers
  *                            another failure of a machine   for as long as each submission finishes some task
- *                            all of them being declined     10 times in a row without a task finishing
+ *                            all of them being declined     until the load cap is lifted; see StageRunner
  *
  *   a monitored job, from    NOT_REPEATABLE                 10 attempts
  *   its start (an            TOO_FEW_MACHINES               3 attempts, or more within the input timeout
@@ -56,9 +56,6 @@ public final class RetryPolicy {
 
     /** Each of these attempts follows the loss of some map output, and Spark by default survives four such losses in a row. */
     private static final int NOT_REPEATABLE_ATTEMPTS = 10;
-
-    /** Each resubmission resets Spark's count of a task's failures, so there must be a limit. */
-    private static final int STALLS_IN_A_ROW = 10;
 
     private static final Duration JOB_DELAY = Duration.ofSeconds(3);
     private static final Duration REFUSAL_DELAY = Duration.ofMillis(500);
@@ -112,20 +109,12 @@ public final class RetryPolicy {
         private final String stage;
         private final Duration inputTimeout;
         private int mostFinished;
-        private int finishedAtLastStall;
-        private int stalls;
         private boolean wasRefused;
         private long lastProgressNanos = System.nanoTime();
 
         public ForStage(String stage, Duration inputTimeout) {
             this.stage = stage;
             this.inputTimeout = inputTimeout;
-        }
-
-        public boolean shouldResubmitStalled(int finishedTasks) {
-            stalls = finishedTasks > finishedAtLastStall ? 1 : stalls + 1;
-            finishedAtLastStall = finishedTasks;
-            return stalls <= STALLS_IN_A_ROW;
         }
 
         public boolean shouldResubmit(Exception failure, int finishedTasks) {

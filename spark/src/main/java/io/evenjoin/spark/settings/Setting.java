@@ -33,7 +33,7 @@ public enum Setting {
     PLACEMENT_WAIT_SECONDS(
             "placementWaitSeconds",
             "3",
-            "How long a stage keeps tasks for a worker that runs none of them, before the others may exceed the load cap."),
+            "How long a stage may do nothing but decline tasks, because the workers that should run them are busy, before the load cap is lifted."),
     TIMEOUT_SECONDS(
             "timeoutSeconds",
             "60",

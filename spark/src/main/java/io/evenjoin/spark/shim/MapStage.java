@@ -1,5 +1,6 @@
 package io.evenjoin.spark.shim;
 
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SimpleFutureAction;
@@ -33,6 +34,12 @@ public final class MapStage {
                 (ClassTag<Integer>) any,
                 (ClassTag<V>) any,
                 (ClassTag<V>) any);
+    }
+
+    /** Returns how many mappers have their output in place. */
+    public static int finished(ShuffleDependency<?, ?, ?> shuffle) {
+        return ((MapOutputTrackerMaster) shuffle.rdd().context().env().mapOutputTracker())
+                .getNumAvailableOutputs(shuffle.shuffleId());
     }
 
     /** Starts a job for the mappers whose output is missing. */

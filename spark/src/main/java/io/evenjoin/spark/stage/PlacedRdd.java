@@ -1,11 +1,15 @@
 package io.evenjoin.spark.stage;
 
+import java.util.LinkedHashMap;
+import io.evenjoin.core.placement.Worker;
+import io.evenjoin.core.placement.LoadCap;
+import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.ExecutorState;
-import java.io.IOException;
-import java.io.ObjectOutputStream;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.spark.Partition;
@@ -16,88 +20,107 @@ import scala.collection.Iterator;
 import scala.collection.immutable.Seq;
 
 /**
- * The last RDD of a stage whose load must be even. It has its parent's rows, and says where its tasks may run.
+ * The last RDD of a stage whose load must be even. It has its parent's rows.
  *
- * <p>Spark has preferred locations, but no forbidden ones: after {@code spark.locality.wait} it gives a task to any free
- * executor. So each task carries the list of executors that it would overload, and on one of those it declines to run.
- * It ends as killed, which Spark does not count as a failure, and is offered again.
+ * <p>Spark has preferred locations, but no forbidden ones. So an executor counts the tasks that it takes, and declines one that
+ * the {@link LoadCap} does not admit. The task ends as killed, which Spark does not count as a failure, and is offered again.
  *
  * <pre>
- *   driver     Spark launches a task --> its partition is serialised, with the list as of that moment
- *   executor   on the list? --no--> compute
- *                   +-------yes--> wait a little, and throw TaskKilledException --> Spark launches it again
+ *   driver     submits the stage, and says in a property of the job how many workers share it
+ *   executor   under the cap? --yes--> count the task, and compute
+ *                     +--------no----> wait a little, and throw TaskKilledException
  * </pre>
+ *
+ * Map tasks that run again for a later stage lack that property, and are placed by Spark alone.
  */
 final class PlacedRdd<T> extends RDD<T> {
     private static final long serialVersionUID = 1;
 
     /** Without a wait, an idle executor would decline as fast as the driver can launch tasks. */
-    private static final Duration DELAY_PER_ATTEMPT = Duration.ofMillis(100);
+    private static final Duration FIRST_DELAY = Duration.ofMillis(10);
 
-    private static final int MAX_DELAY_STEPS = 10;
+    private static final int MAX_DOUBLINGS = 6;
 
-    /**
-     * After this many attempts, about half an hour, a task runs wherever it is offered. Otherwise a driver that had missed the
-     * end of another task could have it declined for ever.
-     */
-    private static final int MAX_DECLINES = 1800;
+    /** How many stages an executor remembers. It is never told that one has ended. */
+    private static final int REMEMBERED_STAGES = 1024;
 
-    private final transient TaskPlacement placement;
+    /** On an executor, the tasks that it is running or has finished, by RDD and partition. The least recently used RDD is first. */
+    private static final Map<Integer, Map<Integer, TaskCost>> TAKEN = new LinkedHashMap<>(16, 0.75f, true);
 
-    PlacedRdd(RDD<T> parent, TaskPlacement placement) {
+    private final LoadCap cap;
+    private final transient List<TaskCost> costs;
+    private transient volatile List<String> preferredByAll = List.of();
+
+    private record Placed(int index, Partition parent, TaskCost cost) implements Partition {}
+
+    PlacedRdd(RDD<T> parent, List<TaskCost> costs, LoadCap cap) {
         super(parent, MappedRdd.anyTag());
-        this.placement = placement;
+        this.costs = costs;
+        this.cap = cap;
+    }
+
+    /** The job's property that has the number of workers. Without it, no task is declined. */
+    String workersProperty() {
+        return "evenjoin.workers." + id();
+    }
+
+    /** Makes every task prefer these hosts, in later submissions. Spark would offer a task to its own host again and again. */
+    void preferAll(List<String> hosts) {
+        preferredByAll = hosts;
     }
 
     @Override
     public Partition[] getPartitions() {
         return Stream.of(parent().partitions())
-                .map(partition -> new PlacedPartition(partition, placement))
+                .map(partition -> new Placed(partition.index(), partition, costs.get(partition.index())))
                 .toArray(Partition[]::new);
     }
 
-    /** Uses Spark's syntax for one executor among several on a host. */
+    /** Names hosts only. The executors of a host read each other's disks, and Spark would wait twice for a busy one. */
     @Override
     public Seq<String> getPreferredLocations(Partition partition) {
-        return Expressions.seq(placement.preferred(partition.index()).stream()
-                .map(worker -> "executor_" + worker.host() + "_" + worker.id())
-                .toList());
+        return Expressions.seq(
+                preferredByAll.isEmpty()
+                        ? ((Placed) partition).cost().locations().stream()
+                                .map(Worker::hostOf)
+                                .filter(host -> !host.isEmpty())
+                                .toList()
+                        : preferredByAll);
     }
 
     @Override
     public Iterator<T> compute(Partition partition, TaskContext context) {
-        PlacedPartition placed = (PlacedPartition) partition;
-        if (placed.overloaded.contains(ExecutorState.self().id()) && context.attemptNumber() < MAX_DECLINES) {
-            LockSupport.parkNanos(DELAY_PER_ATTEMPT.toNanos() * Math.min(context.attemptNumber() + 1, MAX_DELAY_STEPS));
+        Placed task = (Placed) partition;
+        String workers = context.getLocalProperty(workersProperty());
+        if (workers != null && !take(task, Integer.parseInt(workers), context)) {
+            LockSupport.parkNanos(FIRST_DELAY.toNanos() << Math.min(context.attemptNumber(), MAX_DOUBLINGS));
             throw new TaskKilledException("left for another executor, to keep the join's load even");
         }
-        return parent().iterator(placed.parent, context);
+        return parent().iterator(task.parent(), context);
+    }
+
+    private boolean take(Placed task, int workers, TaskContext context) {
+        synchronized (TAKEN) {
+            Map<Integer, TaskCost> taken = TAKEN.computeIfAbsent(id(), any -> new HashMap<>());
+            if (TAKEN.size() > REMEMBERED_STAGES) {
+                TAKEN.remove(TAKEN.keySet().iterator().next());
+            }
+            taken.remove(task.index());
+            String worker = ExecutorState.self().name();
+            if (!cap.admits(worker, taken.values(), task.cost(), workers, context.attemptNumber())) {
+                return false;
+            }
+            taken.put(task.index(), task.cost());
+            context.addTaskFailureListener((failed, failure) -> {
+                synchronized (TAKEN) {
+                    taken.remove(task.index());
+                }
+            });
+            return true;
+        }
     }
 
     private RDD<T> parent() {
         return firstParent(MappedRdd.anyTag());
-    }
-
-    private static final class PlacedPartition implements Partition {
-        private static final long serialVersionUID = 1;
-
-        private final Partition parent;
-        private final transient TaskPlacement placement;
-        private List<String> overloaded = List.of();
-
-        PlacedPartition(Partition parent, TaskPlacement placement) {
-            this.parent = parent;
-            this.placement = placement;
-        }
-
-        @Override
-        public int index() {
-            return parent.index();
-        }
-
-        private void writeObject(ObjectOutputStream output) throws IOException {
-            overloaded = placement.launch(index());
-            output.defaultWriteObject();
-        }
     }
 }

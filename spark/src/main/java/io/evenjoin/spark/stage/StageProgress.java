@@ -46,13 +46,11 @@ public final class StageProgress {
     }
 
     /** The share of the stage that is done, from 0 to 1. It changes whenever a task does any work, and only then. */
-    double share(List<Integer> unfinished) {
-        Set<Integer> open = new HashSet<>(unfinished);
+    double share() {
         double left = 0;
         for (int task = 0; task < costs.size(); task++) {
             double planned = work(costs.get(task));
-            boolean done = completed.contains(task) && !open.contains(task);
-            left += done ? 0 : planned * shareLeft(workByTask.getOrDefault(task, 0.0) / planned);
+            left += completed.contains(task) ? 0 : planned * shareLeft(workByTask.getOrDefault(task, 0.0) / planned);
         }
         return Math.max(0, 1 - left / plannedWork);
     }

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.stage;
 
+import java.util.function.IntSupplier;
+import io.evenjoin.spark.shim.RunningAttempts;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.placement.LoadCap;
@@ -29,9 +31,15 @@ import scala.runtime.BoxedUnit;
 /**
  * Runs each stage of a join as an ordinary Spark job, and waits for it. Spark schedules the tasks, speculates if it is set
  * to, and makes lost output again. All that we add is {@link PlacedRdd}, which keeps the load even.
+ *
+ * <p>A stage has <i>stalled</i> if all its running attempts are declined: the workers that have room for its tasks are lost, or busy
+ * with other jobs. It is then cancelled, which loses no work, and after a pause submitted again for the workers that are live. The pause
+ * lets jobs exchange their workers, since Spark's fair scheduler gives a free core back to the job that had it. If a stage has stalled
+ * for {@link Setting#PLACEMENT_WAIT_SECONDS} with no task finishing, the cap is lifted for the rest of the join.
  */
 public final class StageRunner {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration STALL = Duration.ofMillis(400);
     private static final String INTERRUPT_ON_CANCEL = "spark.job.interruptOnCancel";
 
     private final SparkContext spark;
@@ -41,6 +49,7 @@ public final class StageRunner {
     private final Optional<Quorum> quorum;
     private final Duration placementWait;
     private final Duration inputTimeout;
+    private boolean capLifted;
 
     public StageRunner(SparkContext spark, SQLConf conf, LiveWorkers workers, WorkerLoads loads, Timeline timeline) {
         this.spark = spark;
@@ -52,116 +61,144 @@ public final class StageRunner {
         inputTimeout = RetryPolicy.inputTimeout(spark, conf);
     }
 
-    /** Runs a result stage, and returns the one value of each partition. */
+    /** Runs a result stage that is no part of the load, and returns the one value of each partition. */
     public <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs) {
-        TaskPlacement placement = place(costs);
-        RDD<T> placed = new PlacedRdd<>(tasks, placement);
-        TaskResults<T> results = new TaskResults<>(placed);
-        run(name, placed, costs, placement, results::submitUnfinished);
-        return results.values();
+        return collect(name, tasks, costs, false);
     }
 
-    /** Runs the map stage of the shuffle that is made from these mappers. */
+    /** Like {@link #collect}, under the load cap. */
+    public <T> List<T> collectEvenly(String name, RDD<T> tasks, List<TaskCost> costs) {
+        return collect(name, tasks, costs, true);
+    }
+
+    /** Runs the map stage of the shuffle that is made from these mappers, under the load cap. */
     public <T, S extends ShuffleDependency<?, ?, ?>> S shuffle(
             String name, RDD<T> mappers, List<TaskCost> costs, Function<RDD<T>, S> dependency) {
-        TaskPlacement placement = place(costs);
-        RDD<T> placed = new PlacedRdd<>(mappers, placement);
+        PlacedRdd<T> placed = new PlacedRdd<>(mappers, costs, LoadCap.of(costs, loads.volumes()));
         S shuffle = dependency.apply(placed);
-        run(name, placed, costs, placement, () -> MapStage.submit(shuffle));
+        new Stage(placed, true, () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle)).run(name, costs);
         return shuffle;
     }
 
-    private TaskPlacement place(List<TaskCost> costs) {
-        quorum.ifPresent(needed -> needed.await(() -> workers.now().size()));
-        List<Worker> live = workers.now();
-        Optional<LoadCap> cap = spark.isLocal() || live.isEmpty()
-                ? Optional.empty()
-                : Optional.of(
-                        new LoadCap(costs, live, LiveWorkers.coresPerWorker(spark, live.size()), loads.volumes()));
-        TaskPlacement placement =
-                new TaskPlacement(cap, placementWait, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-        updateWorkers(placement);
-        return placement;
+    private <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs, boolean even) {
+        PlacedRdd<T> placed = new PlacedRdd<>(tasks, costs, LoadCap.of(costs, loads.volumes()));
+        TaskResults<T> results = new TaskResults<>(placed);
+        new Stage(placed, even, results::submitUnfinished, results::finished).run(name, costs);
+        return results.values();
     }
 
-    private void run(
-            String name,
-            RDD<?> placed,
-            List<TaskCost> costs,
-            TaskPlacement placement,
-            Supplier<SimpleFutureAction<?>> submit) {
-        int tasks = costs.size();
-        StageProgress progress = timeline.begin(name, costs);
-        RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout);
-        try (TaskEvents unused = new TaskEvents(placed, placement, progress)) {
-            for (boolean done = tasks == 0; !done; ) {
-                try {
-                    done = await(submitInterruptibly(submit), placement, retries, tasks);
-                } catch (InterruptedException e) {
-                    Thread.currentThread().interrupt();
-                    throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
-                } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
-                    if (!retries.shouldResubmit(
-                            failure, tasks - placement.unfinished(tasks).size())) {
-                        throw failure;
+    private final class Stage {
+        private final PlacedRdd<?> placed;
+        private final boolean even;
+        private final Supplier<SimpleFutureAction<?>> submitUnfinished;
+        private final IntSupplier finished;
+        private int finishedBeforeStall;
+        private Duration stalled = Duration.ZERO;
+
+        Stage(PlacedRdd<?> placed, boolean even, Supplier<SimpleFutureAction<?>> submitUnfinished, IntSupplier finished) {
+            this.placed = placed;
+            this.even = even;
+            this.submitUnfinished = submitUnfinished;
+            this.finished = finished;
+        }
+
+        void run(String name, List<TaskCost> costs) {
+            StageProgress progress = timeline.begin(name, costs);
+            RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout);
+            try (TaskEvents unused = new TaskEvents(placed, progress)) {
+                for (boolean done = costs.isEmpty(); !done; ) {
+                    try {
+                        done = await(submit());
+                        if (!done) {
+                            pauseAfterStall();
+                        }
+                    } catch (InterruptedException e) {
+                        Thread.currentThread().interrupt();
+                        throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
+                    } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+                        if (!retries.shouldResubmit(failure, finished.getAsInt())) {
+                            throw failure;
+                        }
                     }
                 }
             }
+            timeline.end();
         }
-        timeline.end();
-    }
 
-    /**
-     * Returns whether the stage is done, or throws the job's failure as Spark would. However this ends, the job no longer runs.
-     *
-     * <p>A job whose tasks are all being declined is given up, which loses no work. Once Spark's locality wait has run out it
-     * offers them to every free core, and two such jobs can each occupy the cores that the other waits for. Submitting the
-     * tasks again starts that wait anew.
-     */
-    private boolean await(SimpleFutureAction<?> job, TaskPlacement placement, RetryPolicy.ForStage retries, int tasks)
-            throws InterruptedException {
-        CountDownLatch ended = new CountDownLatch(1);
-        job.onComplete(
-                outcome -> {
-                    ended.countDown();
-                    return BoxedUnit.UNIT;
-                },
-                ExecutionContext.global());
-        try {
-            while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
-                List<Integer> unfinished = placement.unfinished(tasks);
-                timeline.advance(unfinished);
-                updateWorkers(placement);
-                if (placement.takeStall() && retries.shouldResubmitStalled(tasks - unfinished.size())) {
-                    return false;
+        /** Makes Spark interrupt the tasks that it cancels. One may be waiting for a machine that is gone, and must give up its core. */
+        private SimpleFutureAction<?> submit() {
+            awaitQuorum();
+            int live = workers.now().size();
+            String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
+            spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
+            spark.setLocalProperty(placed.workersProperty(), even && !capLifted && live > 1 ? "" + live : null);
+            try {
+                return submitUnfinished.get();
+            } finally {
+                spark.setLocalProperty(INTERRUPT_ON_CANCEL, before);
+                spark.setLocalProperty(placed.workersProperty(), null);
+            }
+        }
+
+        /** Returns false if the stage has stalled, or throws the job's failure as Spark would. However this ends, the job no longer runs. */
+        private boolean await(SimpleFutureAction<?> job) throws InterruptedException {
+            CountDownLatch ended = new CountDownLatch(1);
+            job.onComplete(
+                    outcome -> {
+                        ended.countDown();
+                        return BoxedUnit.UNIT;
+                    },
+                    ExecutionContext.global());
+            try {
+                RunningAttempts watched = new RunningAttempts(spark, placed.workersProperty());
+                Duration declining = Duration.ZERO;
+                while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
+                    timeline.advance();
+                    checkQuorum();
+                    declining = declining.plus(POLL);
+                    if (watched.haveEnded()) {
+                        if (hasAdvanced() || !watched.wereKilled()) {
+                            declining = Duration.ZERO;
+                        } else if (declining.compareTo(STALL) >= 0) {
+                            stalled = stalled.plus(declining);
+                            return false;
+                        }
+                        watched = new RunningAttempts(spark, placed.workersProperty());
+                    }
+                }
+                job.value().get().get();
+                return true;
+            } finally {
+                if (!job.isCompleted()) {
+                    job.cancel();
                 }
             }
-            job.value().get().get();
-            return true;
-        } finally {
-            if (!job.isCompleted()) {
-                job.cancel();
-            }
+        }
+
+        private boolean hasAdvanced() {
+            int before = finishedBeforeStall;
+            finishedBeforeStall = finished.getAsInt();
+            stalled = finishedBeforeStall > before ? Duration.ZERO : stalled;
+            return finishedBeforeStall > before;
+        }
+
+        private void pauseAfterStall() throws InterruptedException {
+            Thread.sleep(POLL.toMillis());
+            placed.preferAll(workers.now().stream().map(Worker::host).distinct().toList());
+            capLifted = stalled.compareTo(placementWait) >= 0;
         }
     }
 
-    /** Tells the placement which workers are up, and throws if they have been too few for the timeout. */
-    private void updateWorkers(TaskPlacement placement) {
-        List<Worker> live = workers.now();
-        placement.setWorkers(live, quorum.isPresent() && !quorum.get().isMetBy(live.size()));
-        quorum.flatMap(needed -> needed.check(live.size())).ifPresent(tooFew -> {
+    /** Waits while the workers are too few, so that a minority does not take the whole load. Throws after the timeout. */
+    private void awaitQuorum() {
+        quorum.ifPresent(needed -> needed.await(() -> workers.now().size()));
+        checkQuorum();
+    }
+
+    private void checkQuorum() {
+        int live = workers.now().size();
+        quorum.flatMap(needed -> needed.check(live)).ifPresent(tooFew -> {
             throw tooFew;
         });
-    }
-
-    /** Makes Spark interrupt the tasks that it cancels. One may be waiting for a machine that is gone, and must give up its core. */
-    private SimpleFutureAction<?> submitInterruptibly(Supplier<SimpleFutureAction<?>> submit) {
-        String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
-        spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
-        try {
-            return submit.get();
-        } finally {
-            spark.setLocalProperty(INTERRUPT_ON_CANCEL, before);
-        }
     }
 }

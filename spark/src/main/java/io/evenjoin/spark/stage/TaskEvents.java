@@ -14,18 +14,16 @@ import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.TaskInfo;
 
-/** Finds the tasks of one RDD among Spark's events, and tells the stage's placement and progress of them, until it is closed. */
+/** Finds the tasks of one RDD among Spark's events, and tells the stage's progress of them, until it is closed. */
 final class TaskEvents extends SparkListener implements AutoCloseable {
     private final RDD<?> tasks;
-    private final TaskPlacement placement;
     private final StageProgress progress;
     private final Set<Integer> stageIds = new HashSet<>();
     private final Map<Long, Integer> taskByAttempt = new HashMap<>();
 
-    TaskEvents(RDD<?> tasks, TaskPlacement placement, StageProgress progress) {
+    TaskEvents(RDD<?> tasks, StageProgress progress) {
         this.progress = progress;
         this.tasks = tasks;
-        this.placement = placement;
         tasks.context().addSparkListener(this);
     }
 
@@ -41,18 +39,14 @@ final class TaskEvents extends SparkListener implements AutoCloseable {
         TaskInfo task = event.taskInfo();
         if (stageIds.contains(event.stageId())) {
             taskByAttempt.put(task.taskId(), task.partitionId());
-            placement.started(task.taskId(), task.partitionId(), new Worker(task.executorId(), task.host()));
         }
     }
 
     @Override
     public void onTaskEnd(SparkListenerTaskEnd event) {
         TaskInfo task = event.taskInfo();
-        if (stageIds.contains(event.stageId())) {
-            placement.ended(task.taskId(), task.partitionId(), task.successful());
-            if (taskByAttempt.remove(task.taskId()) != null && task.successful()) {
-                progress.succeeded(task.partitionId(), Expressions.list(task.accumulables()));
-            }
+        if (taskByAttempt.remove(task.taskId()) != null && task.successful()) {
+            progress.succeeded(task.partitionId(), Expressions.list(task.accumulables()));
         }
     }
 
@@ -68,7 +62,6 @@ final class TaskEvents extends SparkListener implements AutoCloseable {
 
     @Override
     public void close() {
-        placement.end();
         tasks.context().removeSparkListener(this);
     }
 }

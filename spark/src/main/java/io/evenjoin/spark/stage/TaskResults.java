@@ -40,6 +40,10 @@ public final class TaskResults<T> {
                         () -> BoxedUnit.UNIT);
     }
 
+    int finished() {
+        return results.size();
+    }
+
     /** The values, in the order of the partitions. */
     public List<T> values() {
         return results.values().stream().map(JavaSerialized::deserialize).toList();

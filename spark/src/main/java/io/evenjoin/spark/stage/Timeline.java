@@ -73,8 +73,8 @@ public final class Timeline implements AutoCloseable {
         return running;
     }
 
-    void advance(List<Integer> unfinished) {
-        shown = doneBefore + (doneAfter - doneBefore) * running.share(unfinished);
+    void advance() {
+        shown = doneBefore + (doneAfter - doneBefore) * running.share();
         progress.update(current.name(), shown);
     }
 

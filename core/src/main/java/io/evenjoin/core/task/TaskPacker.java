@@ -1,0 +1,138 @@
+package io.evenjoin.core.task;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Packs a stage's units into about two tasks for each core. A task writes one file, and fetches each unit while it joins the one
+ * before, so it should have many.
+ *
+ * <p>The units go largest first, each to the task that has least of the measure that the unit has most of. So all tasks get the same
+ * mixture of buckets and products. Their time and their load are then in proportion, and a reader, who splits the result by its bytes,
+ * gets even parts too. The tasks that run last are smaller, so that the cores finish together.
+ *
+ * <pre>
+ *   core 1   [ tile | tile | in place | bucket | bucket | bucket ]   [ tile | bucket | bucket ]
+ *   core 2   [ tile | in place | tile | bucket | bucket | bucket ]   [ bucket | tile | bucket ]
+ * </pre>
+ */
+public final class TaskPacker {
+    private static final int TASKS_PER_CORE = Integer.getInteger("tpc", 2);
+
+    /** A large stage has a task for this much input. Its file is then large enough, and a longer task would be dear to lose. */
+    private static final double TASK_INPUT_BYTES = 256 << 20;
+
+    /** A small stage has a task for this many shuffle blocks, which take time however few rows they have. */
+    private static final double TASK_BLOCKS = 1024;
+
+    /** The size of the last task of each core, beside its others. */
+    private static final double LAST_TASK_SIZE = Double.parseDouble(System.getProperty("last", "0.5"));
+
+    private static final List<ToDoubleFunction<Task>> MEASURES = List.of(
+            unit -> (double) unit.cost().rows(), unit -> unit.cost().pairs(), unit -> unit.cost().bytes(), Task::blocks);
+
+    private final double[] totals;
+    private final List<Bin> bins = new ArrayList<>();
+
+    /** A task that is being filled. Its loads are fractions of the stage's, divided by its size. */
+    private record Bin(int index, double size, double[] loads, List<Task> units) {}
+
+    private TaskPacker(List<Task> units) {
+        totals = MEASURES.stream()
+                .mapToDouble(measure -> Math.max(1, units.stream().mapToDouble(measure).sum()))
+                .toArray();
+    }
+
+    /**
+     * Returns the tasks, largest first. The same units always give the same tasks.
+     *
+     * @param units each as a task of its own
+     */
+    public static List<Task> pack(List<Task> units, TaskLimits limits, int cores) {
+        return new TaskPacker(units).pack(units, count(units, limits, cores), cores);
+    }
+
+    private static int count(List<Task> units, TaskLimits limits, int cores) {
+        TaskCost all = TaskCost.sum(units.stream().map(Task::cost).toList());
+        double inputBytes = units.stream().mapToDouble(Task::inputBytes).sum();
+        double worthwhile = Math.max(
+                Math.max((double) all.rows() / (double) limits.taskRows(), all.pairs() / limits.taskPairs()),
+                Math.max(
+                        all.bytes() / limits.taskLoad().bytes(),
+                        units.stream().mapToDouble(Task::blocks).sum() / TASK_BLOCKS));
+        double wanted = cores * Math.max(TASKS_PER_CORE, Math.floor(inputBytes / TASK_INPUT_BYTES / cores));
+        return (int) Math.min(units.size(), Math.min(wanted, Math.ceil(worthwhile)));
+    }
+
+    /** Units that should run where their rows lie go first, into tasks of that worker's: one for each of its cores, if that will do. */
+    private List<Task> pack(List<Task> units, int count, int cores) {
+        Map<List<String>, List<Task>> byLocation =
+                units.stream().collect(groupingBy(unit -> unit.cost().locations(), LinkedHashMap::new, toList()));
+        List<Task> anywhere = byLocation.getOrDefault(List.of(), List.of());
+        byLocation.remove(List.of());
+        for (List<Task> local : byLocation.values()) {
+            double part = IntStream.range(0, totals.length)
+                    .mapToDouble(measure -> local.stream().mapToDouble(unit -> part(unit, measure)).sum())
+                    .max()
+                    .orElseThrow();
+            int wanted = Math.max((int) Math.ceil(part * count), Math.min(count, cores) / byLocation.size());
+            fill(addBins(Math.min(wanted, local.size()), count, cores), local);
+        }
+        addBins(count - bins.size(), count, cores);
+        fill(bins, anywhere);
+        return bins.stream()
+                .filter(bin -> !bin.units().isEmpty())
+                .sorted(Comparator.comparingDouble(bin -> -bin.size() * Arrays.stream(bin.loads()).sum()))
+                .map(bin -> Task.ofAll(bin.units()))
+                .toList();
+    }
+
+    private List<Bin> addBins(int more, int count, int cores) {
+        int first = bins.size();
+        for (int index = first; index < first + more; index++) {
+            boolean last = index >= Math.max(cores, count - cores);
+            bins.add(new Bin(index, last ? LAST_TASK_SIZE : 1, new double[totals.length], new ArrayList<>()));
+        }
+        return List.copyOf(bins.subList(first, bins.size()));
+    }
+
+    private void fill(List<Bin> candidates, List<Task> units) {
+        List<NavigableSet<Bin>> byMeasure = IntStream.range(0, totals.length)
+                .<NavigableSet<Bin>>mapToObj(measure -> new TreeSet<>(
+                        Comparator.comparingDouble((Bin bin) -> bin.loads()[measure]).thenComparingInt(Bin::index)))
+                .toList();
+        byMeasure.forEach(sorted -> sorted.addAll(candidates));
+        for (Task unit : units.stream()
+                .sorted(Comparator.comparingDouble(each -> -part(each, greatestMeasure(each))))
+                .toList()) {
+            Bin bin = byMeasure.get(greatestMeasure(unit)).first();
+            byMeasure.forEach(sorted -> sorted.remove(bin));
+            bin.units().add(unit);
+            Arrays.setAll(bin.loads(), measure -> bin.loads()[measure] + part(unit, measure) / bin.size());
+            byMeasure.forEach(sorted -> sorted.add(bin));
+        }
+    }
+
+    private int greatestMeasure(Task unit) {
+        int greatest = 0;
+        for (int measure = 1; measure < totals.length; measure++) {
+            greatest = part(unit, measure) > part(unit, greatest) ? measure : greatest;
+        }
+        return greatest;
+    }
+
+    private double part(Task unit, int measure) {
+        return MEASURES.get(measure).applyAsDouble(unit) / totals[measure];
+    }
+}
