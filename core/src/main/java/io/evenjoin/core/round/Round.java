@@ -1,5 +1,8 @@
 package io.evenjoin.core.round;
 
+import java.util.Set;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import io.evenjoin.core.task.TaskPacker;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -179,20 +182,21 @@ final class Round {
         }
     }
 
+    /** Runs a stage, and runs it again for the units that its tasks did not come to. Each task finishes at least one. */
     private void join(Stages stages, String stage, List<Task> units) {
-        if (units.isEmpty()) {
-            return;
-        }
-        List<Task> tasks = TaskPacker.pack(units, limits, planner.spec().tuning().cores());
-        List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
-        for (int task = 0; task < tasks.size(); task++) {
-            Finished result = results.get(task);
-            for (int tile = 0; tile < result.outcomes().size(); tile++) {
-                accept(
-                        result.worker(),
-                        tasks.get(task).units().get(tile),
-                        result.outcomes().get(tile));
+        for (List<Task> left = units; !left.isEmpty(); ) {
+            List<Task> tasks = TaskPacker.pack(left, limits, planner.spec().tuning().cores());
+            List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
+            Set<WorkUnit> joined = Collections.newSetFromMap(new IdentityHashMap<>());
+            for (int task = 0; task < tasks.size(); task++) {
+                Finished result = results.get(task);
+                for (int index = 0; index < result.outcomes().size(); index++) {
+                    WorkUnit unit = tasks.get(task).units().get(index);
+                    accept(result.worker(), unit, result.outcomes().get(index));
+                    joined.add(unit);
+                }
             }
+            left = left.stream().filter(unit -> !joined.contains(unit.units().get(0))).toList();
         }
     }
 

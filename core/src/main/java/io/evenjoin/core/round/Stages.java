@@ -16,7 +16,7 @@ public interface Stages {
     /** The input of one mapper of a later round: some deferred rows in the previous round's shuffle. */
     record Source(Fetch fetch, TaskCost cost) {}
 
-    /** The winning attempt of a task, with an outcome for each of its tiles. */
+    /** The winning attempt of a task, with an outcome for each of its units, or for the first few if blocks were lost. */
     record Finished(String worker, List<TileOutcome> outcomes) implements Serializable {}
 
     /** Scans both tables and routes their rows into the first round's shuffle. */

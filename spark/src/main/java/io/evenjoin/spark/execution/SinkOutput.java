@@ -1,5 +1,6 @@
 package io.evenjoin.spark.execution;
 
+import io.evenjoin.spark.shim.ShuffleRange;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
@@ -14,7 +15,12 @@ import java.util.List;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
-/** Gives the output of each task attempt to a sink of its own. */
+/**
+ * Gives the output of each task attempt to a sink of its own.
+ *
+ * <p>When a worker is lost, every running task misses some of its shuffle blocks. A task that has finished some units then ends
+ * successfully with those, and the driver plans the rest anew. So the loss costs the other workers none of their work.
+ */
 record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializable {
     @Override
     public MappedRdd<WorkUnit, Attempt<R>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
@@ -28,10 +34,18 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
         String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
         OutputBatches outputs = work.join(tiles, outcomes::add, context);
         try (OutputSink<R> sink = sinks.open(name, work.sinkMemoryBytes())) {
-
-            for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
-                TaskKill.throwIfKilled(context);
-                sink.accept(output);
+            int begun = 0;
+            try {
+                for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
+                    TaskKill.throwIfKilled(context);
+                    begun = outcomes.size() + 1;
+                    sink.accept(output);
+                }
+            } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+                boolean betweenUnits = !outcomes.isEmpty() && begun <= outcomes.size();
+                if (!betweenUnits || !ShuffleRange.isFetchFailure(failure)) {
+                    throw failure;
+                }
             }
             return Attempt.ended(outcomes, sink.finish(), context);
         }

@@ -110,7 +110,7 @@ final class SparkStages<R extends Serializable> implements Stages {
     }
 
     private static List<WorkUnit> replayOf(List<WorkUnit> tiles, List<TileOutcome> outcomes) {
-        return IntStream.range(0, tiles.size())
+        return IntStream.range(0, outcomes.size())
                 .boxed()
                 .flatMap(tile -> outcomes.get(tile).replayOf(tiles.get(tile)).stream())
                 .toList();

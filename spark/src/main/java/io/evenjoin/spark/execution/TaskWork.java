@@ -71,7 +71,7 @@ record TaskWork(
         long kept = keepMinimum(context);
         TaskResources resources =
                 resources(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), context);
-        Iterator<Frame> frames = bucketCache.find(fetch, context).orElseGet(() -> shuffles.read(fetch, context));
+        Iterator<Frame> frames = bucketCache.find(fetch, context).orElseGet(() -> shuffles.read(List.of(fetch), context).next());
         Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, frames, resources);
         bucketCache.count(fetch, context);
         return List.of(
@@ -84,19 +84,21 @@ record TaskWork(
         return spec.tuning().taskMemoryBytes() / 3;
     }
 
-    /** Joins the tiles one after another, as their output is read. */
-    OutputBatches join(Iterator<WorkUnit> tiles, Consumer<TileOutcome> outcomes, TaskContext context) {
+    /** Joins the units one after another, as their output is read. */
+    OutputBatches join(Iterator<WorkUnit> ofTask, Consumer<TileOutcome> outcomes, TaskContext context) {
         PairFilter condition = operands.filter();
-
+        List<WorkUnit> units = new ArrayList<>();
+        ofTask.forEachRemaining(units::add);
+        ShuffleBlockReader reader = shuffles.read(units.stream().map(WorkUnit::fetch).toList(), context);
         long kept = keepMinimum(context);
-        return OutputBatches.ofEach(() -> tiles, tile -> {
+        return OutputBatches.ofEach(units, tile -> {
             long wantedBytes =
                     TaskResources.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
             TaskMemory memory = TaskMemory.reserve(
                     context, Math.min(wantedBytes, spec.tuning().joinMemoryBytes()) - kept);
             TaskResources resources = resources(kept + memory.getUsed(), context);
             TileJoin join = new TileJoin(spec, counting(condition, tile), tile, resources);
-            Iterator<Frame> frames = shuffles.read(tile.fetch(), context);
+            Iterator<Frame> frames = reader.next();
             // If the tile got all the memory that it wanted, its frames fit until it ends, and can then be cached.
             List<Frame> held = new ArrayList<>();
             if (bucketCache.enabled()

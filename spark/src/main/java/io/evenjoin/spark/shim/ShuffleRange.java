@@ -71,6 +71,11 @@ public final class ShuffleRange<V> {
         metrics.incRecordsRead(records);
     }
 
+    /** Whether this says that blocks are lost or damaged. If it ends a task, Spark runs their mappers again. */
+    public static boolean isFetchFailure(Exception failure) {
+        return failure instanceof FetchFailedException;
+    }
+
     /** Fails the task with a fetch failure, so that Spark runs that mapper again. */
     public void failFetch(int mapper, String message) {
         MapOutput location = locationByMapper.get(mapper);

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.shuffle;
 
+import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.spark.rows.Iterators;
@@ -28,19 +29,25 @@ import scala.Product2;
  *   frame frame frame end | frame fr#me frame end | frame fra
  *   whole                   stops at the damage     stops short
  * </pre>
+ *
+ * A reader serves all the fetches of a task, and reads ahead. Spark's client receives in the background once a span is opened, so
+ * the next unit's blocks arrive while the task joins this one, with no thread of ours.
  */
 public final class ShuffleBlockReader {
     private static final int MAX_OPEN_SPANS = 8;
 
-    private final ShuffleHandle shuffle;
+    private final List<ShuffleHandle> shuffleByRound;
     private final TaskContext task;
-    private final Queue<Span> unopened;
-    private final Queue<OpenSpan> open = new ArrayDeque<>();
+    private final long maxBytesInFlight = SparkEnv.get().conf().getSizeAsMb("spark.reducer.maxSizeInFlight", "48m") << 20;
+    private final Queue<Fetch> unread;
+    private final Queue<SpanReader> unopened = new ArrayDeque<>();
+    private final Queue<SpanReader> open = new ArrayDeque<>();
 
-    private ShuffleBlockReader(ShuffleHandle shuffle, List<Span> spans, TaskContext task) {
-        this.shuffle = shuffle;
+    ShuffleBlockReader(List<ShuffleHandle> shuffleByRound, List<Fetch> fetches, TaskContext task) {
+        this.shuffleByRound = shuffleByRound;
         this.task = task;
-        unopened = new ArrayDeque<>(spans);
+        unread = new ArrayDeque<>(fetches);
+        fetches.forEach(fetch -> fetch.spans().forEach(span -> unopened.add(new SpanReader(fetch.round(), span))));
     }
 
     /** One mapper's frames, and then an end marker for each partition that it has used. The shuffle keeps their order in a partition. */
@@ -56,44 +63,62 @@ public final class ShuffleBlockReader {
         return Iterators.flatMap(List.of(recorded, markers).iterator(), Supplier::get);
     }
 
-    /** The frames of the spans, in no fixed order and without the end markers. */
-    static Iterator<Frame> read(ShuffleHandle shuffle, List<Span> spans, TaskContext task) {
-        ShuffleBlockReader reader = new ShuffleBlockReader(shuffle, spans, task);
-        return Iterators.flatMap(spans.iterator(), span -> reader.nextSpan().frames());
+    /** The frames of the next fetch, in no fixed order and without the end markers. Read them all before asking again. */
+    public Iterator<Frame> next() {
+        return Iterators.thenRun(
+                Iterators.flatMap(unread.remove().spans().iterator(), span -> {
+                    if (open.isEmpty()) {
+                        open.add(unopened.remove().start());
+                    }
+                    openAhead();
+                    return open.remove().frames();
+                }),
+                this::openAhead);
     }
 
-    /** Small spans are fetched side by side, up to Spark's limit on a reader's bytes in flight, so that their waits overlap. */
-    private OpenSpan nextSpan() {
-        long limit = SparkEnv.get().conf().getSizeAsMb("spark.reducer.maxSizeInFlight", "48m") << 20;
-        long bytes = open.stream().mapToLong(span -> span.range.bytes()).sum();
-        while (!unopened.isEmpty() && open.size() < MAX_OPEN_SPANS) {
-            OpenSpan span = new OpenSpan(unopened.element());
-            bytes += span.range.bytes();
-            if (!open.isEmpty() && bytes > limit) {
-                break;
+    /** Opens spans up to Spark's limit on a reader's bytes in flight. A single larger one keeps to that limit by itself. */
+    private void openAhead() {
+        try {
+            while (!unopened.isEmpty() && open.size() < MAX_OPEN_SPANS) {
+                long bytes = open.stream().mapToLong(span -> span.range().bytes()).sum();
+                if (!open.isEmpty() && bytes + unopened.element().range().bytes() > maxBytesInFlight) {
+                    return;
+                }
+                open.add(unopened.element().start());
+                unopened.remove();
             }
-            unopened.remove();
-            open.add(span.start());
+        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+            // Lost blocks fail the unit that needs them, and not the one before it.
+            if (!ShuffleRange.isFetchFailure(failure)) {
+                throw failure;
+            }
         }
-        return open.remove();
     }
 
-    private final class OpenSpan {
+    private final class SpanReader {
+        private final int round;
         private final Span span;
-        private final ShuffleRange<Frame> range;
+        private ShuffleRange<Frame> range;
 
         /** The mappers whose end marker has not come yet. */
-        private final Set<Integer> awaited;
+        private Set<Integer> awaited;
 
         private Iterator<Product2<Integer, Frame>> records;
 
-        OpenSpan(Span span) {
+        SpanReader(int round, Span span) {
+            this.round = round;
             this.span = span;
-            range = new ShuffleRange<>(shuffle, span.partition(), span.fromMapper(), span.toMapper());
-            awaited = new HashSet<>(range.mappers());
         }
 
-        OpenSpan start() {
+        ShuffleRange<Frame> range() {
+            if (range == null) {
+                range = new ShuffleRange<>(shuffleByRound.get(round - 1), span.partition(), span.fromMapper(), span.toMapper());
+            }
+            return range;
+        }
+
+        SpanReader start() {
+            awaited = new HashSet<>(range().mappers());
             records = range.read(task);
             return this;
         }

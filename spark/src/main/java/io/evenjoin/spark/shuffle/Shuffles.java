@@ -27,7 +27,8 @@ public record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
         return new Tuple2<>(frame.header().partition(), frame);
     }
 
-    public Iterator<Frame> read(Fetch fetch, TaskContext context) {
-        return ShuffleBlockReader.read(byRound.get(fetch.round() - 1), fetch.spans(), context);
+    /** Returns a reader of these fetches, in this order. */
+    public ShuffleBlockReader read(List<Fetch> fetches, TaskContext context) {
+        return new ShuffleBlockReader(byRound, fetches, context);
     }
 }
