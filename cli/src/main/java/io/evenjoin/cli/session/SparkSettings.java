@@ -2,6 +2,8 @@ package io.evenjoin.cli.session;
 
 import static java.util.Map.entry;
 
+import io.evenjoin.resilience.ResiliencePlugin;
+import io.evenjoin.spark.warmup.WarmUpPlugin;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.layout.Installation;
@@ -63,7 +65,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             // Spark would rate a task by the records that it reads, which says little about a tile's work.
             entry("spark.speculation.efficiency.enabled", "false"),
             entry(Setting.MIN_WORKERS.key(), Quorum.MAJORITY),
-            // A worker that runs none of a job's tasks is busy with another job of a batch, and will come to this one.
+            // The workers that have room for a job's tasks are busy with other jobs of a batch, and will come to this one.
             entry(Setting.PLACEMENT_WAIT_SECONDS.key(), "60"));
 
     private static final Map<String, String> EMBEDDED = Map.of(
@@ -78,6 +80,9 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             "spark.io.mode.default", "NIO",
             "spark.rpc.io.threads", "1",
             "spark.shuffle.io.threads", "1");
+
+    private static final Map<String, String> PLUGINS =
+            Map.of("spark.plugins", ResiliencePlugin.class.getName() + "," + WarmUpPlugin.class.getName());
 
     public static SparkSettings defaultsFor(String master) {
         if (!master.matches("local(\\[.+]|-cluster.+)?|\\w+://.+")) {
@@ -100,13 +105,13 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
                 .with(Map.of("spark.master", master));
         return isEmbedded(master)
                 ? settings.with(EMBEDDED)
-                : settings.with(FaultSettings.OF_CLUSTER).with(Map.of("spark.jars", engineJars()));
+                : settings.with(FaultSettings.OF_CLUSTER).with(PLUGINS).with(Map.of("spark.jars", engineJars()));
     }
 
     public static SparkSettings defaultsFor(ClusterClient cluster) {
         return new SparkSettings(EVERYWHERE, Optional.of(cluster))
                 .with(FaultSettings.OF_HDFS_CLIENT)
-                .with(FaultSettings.OF_CLUSTER)
+                .with(FaultSettings.OF_CLUSTER).with(PLUGINS)
                 .with(cluster.settings());
     }
 

@@ -33,7 +33,7 @@ public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume
     private static final double STEP = 0.1;
 
     /** The promised bound is 2. The rest is left for the errors of the estimates. */
-    private static final double LAST_CAP = Double.parseDouble(System.getProperty("raised", "1.6"));
+    private static final double LAST_CAP = 1.6;
 
     public static LoadCap of(List<TaskCost> tasks, Map<String, Volume> earlier) {
         TaskCost all = TaskCost.sum(tasks);
@@ -59,12 +59,13 @@ public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume
     }
 
     /**
-     * A large task may fit under the cap nowhere. So a worker also takes it if it has no load, or once it has been declined, no more
+     * A large task may fit under the cap nowhere. So a worker also takes it if it has no load, or under the last cap, no more
      * than the average without that task. Some worker always has.
      */
     private static boolean fits(Volume load, Volume task, Volume total, int workers, int declines) {
-        Volume underCap = total.times(Math.min(FIRST_CAP + STEP * declines, LAST_CAP) / workers).minus(task);
+        double cap = Math.min(FIRST_CAP + STEP * declines, LAST_CAP);
+        Volume underCap = total.times(cap / workers).minus(task);
         Volume average = total.minus(task).times(1.0 / workers);
-        return !load.exceeds(underCap.atLeast(declines > 0 ? average : Volume.NONE));
+        return !load.exceeds(underCap.atLeast(cap == LAST_CAP ? average : Volume.NONE));
     }
 }

@@ -3,6 +3,7 @@ package io.evenjoin.core.task;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import io.evenjoin.core.key.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
  * </pre>
  */
 public final class TaskPacker {
-    private static final int TASKS_PER_CORE = Integer.getInteger("tpc", 2);
+    private static final int TASKS_PER_CORE = 2;
 
     /** A large stage has a task for this much input. Its file is then large enough, and a longer task would be dear to lose. */
     private static final double TASK_INPUT_BYTES = 256 << 20;
@@ -37,10 +38,18 @@ public final class TaskPacker {
     private static final double TASK_BLOCKS = 1024;
 
     /** The size of the last task of each core, beside its others. */
-    private static final double LAST_TASK_SIZE = Double.parseDouble(System.getProperty("last", "0.5"));
+    private static final double LAST_TASK_SIZE = 0.5;
 
     private static final List<ToDoubleFunction<Task>> MEASURES = List.of(
             unit -> (double) unit.cost().rows(), unit -> unit.cost().pairs(), unit -> unit.cost().bytes(), Task::blocks);
+
+    /**
+     * Largest first, but mixed among tasks of about one size. A bucket that is a little larger than the rest may hide much output, and
+     * one fast worker should not get all of those.
+     */
+    private static final Comparator<Bin> LAUNCH_ORDER = Comparator.comparingDouble(
+                    (Bin bin) -> -Math.rint(3 * Math.log(bin.size() * Arrays.stream(bin.loads()).sum())))
+            .thenComparingLong(bin -> Key.mix(bin.index()));
 
     private final double[] totals;
     private final List<Bin> bins = new ArrayList<>();
@@ -93,7 +102,7 @@ public final class TaskPacker {
         fill(bins, anywhere);
         return bins.stream()
                 .filter(bin -> !bin.units().isEmpty())
-                .sorted(Comparator.comparingDouble(bin -> -bin.size() * Arrays.stream(bin.loads()).sum()))
+                .sorted(LAUNCH_ORDER)
                 .map(bin -> Task.ofAll(bin.units()))
                 .toList();
     }

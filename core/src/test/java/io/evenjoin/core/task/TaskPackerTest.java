@@ -1,0 +1,70 @@
+package io.evenjoin.core.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.RowStats;
+import io.evenjoin.core.spec.Tuning;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TaskPackerTest {
+    private static final int CORES = 8;
+
+    private final List<Task> units = new ArrayList<>();
+
+    @Test
+    void eachCoreGetsALargeAndASmallTaskOfTheSameMixture() {
+        add(12 * CORES, 100_000, 100_000, List.of());
+        add(6 * CORES, 1000, 50_000_000, List.of());
+
+        List<Task> tasks = pack();
+
+        assertThat(tasks).hasSize(2 * CORES);
+        assertThat(tasks.subList(0, CORES)).allMatch(task -> task.units().size() == 8 + 4);
+        assertThat(tasks.subList(CORES, 2 * CORES)).allMatch(task -> task.units().size() == 4 + 2);
+        assertThat(tasks).allMatch(task -> task.cost().isProduct());
+    }
+
+    @Test
+    void aUnitStaysWithItsWorker() {
+        add(8 * CORES, 100_000, 100_000, List.of());
+        add(CORES, 1000, 1000, List.of("a"));
+        add(CORES, 2000, 2000, List.of("b"));
+
+        List<Task> tasks = pack();
+
+        assertThat(tasks).hasSize(2 * CORES);
+        for (Task unit : units) {
+            assertThat(tasks)
+                    .filteredOn(task -> task.units().containsAll(unit.units()))
+                    .singleElement()
+                    .matches(task -> task.cost().locations().containsAll(unit.cost().locations()));
+        }
+    }
+
+    @Test
+    void aLargeStageHasMoreTasks() {
+        add(40 * CORES, 1 << 20, 1 << 20, List.of());
+
+        assertThat(pack()).hasSize(10 * CORES);
+    }
+
+    private void add(int count, long rows, double pairs, List<String> locations) {
+        for (int unit = 0; unit < count; unit++) {
+            Fetch fetch = new Fetch(
+                    1,
+                    List.of(new Fetch.Span(units.size(), 0, 1)),
+                    1,
+                    new Both<>(new RowStats(rows, 64 * rows, 0), RowStats.NONE));
+            units.add(Task.of(new WorkUnit.Bucket(fetch, WorkUnit.Budget.UNLIMITED), pairs, locations));
+        }
+    }
+
+    private List<Task> pack() {
+        long rows = units.stream().mapToLong(unit -> unit.cost().rows()).sum();
+        return TaskPacker.pack(units, TaskLimits.of(new Tuning(CORES, 1 << 30, 4096, 4096, 64, 4), 1, rows, 0), CORES);
+    }
+}
