@@ -43,19 +43,15 @@ public final class TaskPacker {
     private static final List<ToDoubleFunction<Task>> MEASURES = List.of(
             unit -> (double) unit.cost().rows(), unit -> unit.cost().pairs(), unit -> unit.cost().bytes(), Task::blocks);
 
-    /**
-     * Largest first, but mixed among tasks of about one size. A bucket that is a little larger than the rest may hide much output, and
-     * one fast worker should not get all of those.
-     */
-    private static final Comparator<Bin> LAUNCH_ORDER = Comparator.comparingDouble(
-                    (Bin bin) -> -Math.rint(3 * Math.log(bin.size() * Arrays.stream(bin.loads()).sum())))
-            .thenComparingLong(bin -> Key.mix(bin.index()));
-
     private final double[] totals;
     private final List<Bin> bins = new ArrayList<>();
 
     /** A task that is being filled. Its loads are fractions of the stage's, divided by its size. */
-    private record Bin(int index, double size, double[] loads, List<Task> units) {}
+    private record Bin(int index, double size, double[] loads, List<Task> units) {
+        double load() {
+            return size * Arrays.stream(loads).sum();
+        }
+    }
 
     private TaskPacker(List<Task> units) {
         totals = MEASURES.stream()
@@ -100,11 +96,20 @@ public final class TaskPacker {
         }
         addBins(count - bins.size(), count, cores);
         fill(bins, anywhere);
-        return bins.stream()
-                .filter(bin -> !bin.units().isEmpty())
-                .sorted(LAUNCH_ORDER)
-                .map(bin -> Task.ofAll(bin.units()))
-                .toList();
+        return inLaunchOrder(cores).stream().map(bin -> Task.ofAll(bin.units())).toList();
+    }
+
+    /**
+     * Largest first. After the first task of each core, those of about one size are mixed: a bucket that is a little larger than the
+     * rest may hide much output, and one fast worker should not get all of those in a row.
+     */
+    private List<Bin> inLaunchOrder(int cores) {
+        bins.removeIf(bin -> bin.units().isEmpty());
+        bins.sort(Comparator.comparingDouble(bin -> -bin.load()));
+        bins.subList(Math.min(cores, bins.size()), bins.size())
+                .sort(Comparator.comparingDouble((Bin bin) -> -Math.rint(3 * Math.log(bin.load())))
+                        .thenComparingLong(bin -> Key.mix(bin.index())));
+        return bins;
     }
 
     private List<Bin> addBins(int more, int count, int cores) {

@@ -47,9 +47,9 @@ class TaskPackerTest {
 
     @Test
     void aLargeStageHasMoreTasks() {
-        add(40 * CORES, 1 << 20, 1 << 20, List.of());
+        add(20 * CORES, 1 << 20, 1 << 20, List.of());
 
-        assertThat(pack()).hasSize(10 * CORES);
+        assertThat(pack()).hasSize(5 * CORES);
     }
 
     private void add(int count, long rows, double pairs, List<String> locations) {
