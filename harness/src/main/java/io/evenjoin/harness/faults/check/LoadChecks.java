@@ -1,5 +1,7 @@
 package io.evenjoin.harness.faults.check;
 
+import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
@@ -7,7 +9,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Works the load ratio out again from each worker's counts, and does not take the job's word for it alone. */
+/** Works the load ratio out from Spark's event log, and again from each worker's counts. It never takes the job's word alone. */
 final class LoadChecks {
     private static final double MAX_RATIO = 2.0;
     private static final long MIN_AVERAGE_ROWS = 100_000;
@@ -48,15 +50,23 @@ final class LoadChecks {
     }
 
     /**
-     * The higher of the job's figure and ours. The average is over the workers that were up throughout, idle ones
+     * The highest of the job's figure and our two. The average is over the workers that were up throughout, idle ones
      * included. Those include every worker that no fault took down, so the total divided by their number is never below
      * it, and equals it in a calm job.
      */
     static double ratio(JobUnderFaults tested) {
-        long busiest = workers(tested).mapToLong(LoadChecks::load).max().orElse(0);
         return Math.max(
                 tested.job().reply().summary().path("load_ratio").asDouble(),
-                (double) busiest * tested.workersUpThroughout() / Math.max(1, total(tested)));
+                Math.max(ratio(tested, workers(tested).mapToLong(LoadChecks::load)), ratio(tested, logged(tested))));
+    }
+
+    private static double ratio(JobUnderFaults tested, LongStream loads) {
+        LongSummaryStatistics all = loads.summaryStatistics();
+        return all.getSum() == 0 ? 0 : (double) all.getMax() * tested.workersUpThroughout() / all.getSum();
+    }
+
+    private static LongStream logged(JobUnderFaults tested) {
+        return tested.job().loggedLoads().values().stream().mapToLong(Long::longValue);
     }
 
     private static Optional<String> miscount(JobUnderFaults tested) {
@@ -80,10 +90,10 @@ final class LoadChecks {
     /** A batch gives no counts, so its jobs are taken to be large enough. */
     private static Optional<String> excess(JobUnderFaults tested) {
         boolean promised = !tested.job().mode().detailed()
-                || total(tested) >= MIN_AVERAGE_ROWS * tested.setup().workers().size();
+                || Math.max(total(tested), logged(tested).sum()) >= MIN_AVERAGE_ROWS * tested.setup().workers().size();
         return promised && ratio(tested) > MAX_RATIO
-                ? Optional.of("has a load ratio of %.2f: %s"
-                        .formatted(ratio(tested), workers(tested).toList()))
+                ? Optional.of("has a load ratio of %.2f: %s; in Spark's event log, %s"
+                        .formatted(ratio(tested), workers(tested).toList(), tested.job().loggedLoads()))
                 : Optional.empty();
     }
 

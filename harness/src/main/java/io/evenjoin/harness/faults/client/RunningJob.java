@@ -1,5 +1,6 @@
 package io.evenjoin.harness.faults.client;
 
+import java.util.Map;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Request;
 import io.evenjoin.harness.faults.schedule.InjectionPoint;
@@ -19,8 +20,14 @@ public final class RunningJob {
     public RunningJob(String name, int episode, Client client, List<Request> requests, Path logFolder)
             throws IOException {
         this.client = client;
+        ProcessBuilder submit = client.submit(requests, logFolder.resolve(name + ".batch"));
+        EventLog events = new EventLog(logFolder.resolve(name + ".events").toAbsolutePath());
+        boolean logged = requests.get(0).mode().detailed();
+        if (logged) {
+            submit.command().addAll(events.options());
+        }
         command = new RunningCommand(
-                client.submit(requests, logFolder.resolve(name + ".batch")),
+                submit,
                 RunningCommand.PROGRESS,
                 logFolder.resolve(name));
         jobs = command.outcome()
@@ -32,7 +39,8 @@ public final class RunningJob {
                                 requests.get(i),
                                 outcome.span(),
                                 outcome.stages(),
-                                outcome.reply().ofLine(i + 1)))
+                                outcome.reply().ofLine(i + 1),
+ logged && outcome.reply().committed() ? events.loads() : Map.of()))
                         .toList());
     }
 

@@ -1,11 +1,20 @@
 package io.evenjoin.harness.faults.history;
 
+import java.util.Map;
 import java.util.List;
 import java.util.Optional;
 
-/** One run of {@code evenjoin join}, from submit to exit. */
-public record Job(String name, int episode, String client, Request request, Span span, List<Stage> stages, Reply reply)
+/**
+ * One run of {@code evenjoin join}, from submit to exit.
+ *
+ * @param loggedLoads by host, from Spark's event log; empty for a batch, whose jobs share one
+ */
+public record Job(String name, int episode, String client, Request request, Span span, List<Stage> stages, Reply reply, Map<String, Long> loggedLoads)
         implements Event {
+    public Job {
+        loggedLoads = loggedLoads == null ? Map.of() : loggedLoads;
+    }
+
     /** A stage that the job announced on stderr. */
     public record Stage(String name, long atMillis) {
         public static String at(List<Stage> stages, long millis) {

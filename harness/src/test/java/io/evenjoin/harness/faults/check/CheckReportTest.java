@@ -18,6 +18,7 @@ import static io.evenjoin.harness.faults.history.Read.Purpose.AUDIT;
 import static io.evenjoin.harness.faults.history.Read.Purpose.POLL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.History;
@@ -265,6 +266,14 @@ class CheckReportTest {
         builder.job(0, 10, INNER, committed(2.05, 410_000, 290_000, 300_000))
                 .fault(5, 6, KILL, "w1")
                 .audit(11, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesAnOverloadThatOnlySparksEventLogShows() {
+        builder.job(0, 10, INNER, committed(1.0, 200_000, 200_000, 200_000, 200_000, 200_000)).audit(11, INNER, "a");
+        assertBroken();
+        builder.loggedLoads.putAll(Map.of("w1", 500_000L, "w2", 250_000L, "w3", 250_000L));
         assertBroken(Promise.EVEN_LOAD);
     }
 

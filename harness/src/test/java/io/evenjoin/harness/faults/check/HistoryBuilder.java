@@ -1,5 +1,7 @@
 package io.evenjoin.harness.faults.check;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.evenjoin.harness.faults.history.Event;
 import io.evenjoin.harness.faults.history.Fault;
 import io.evenjoin.harness.faults.history.FaultKind;
@@ -30,6 +32,7 @@ final class HistoryBuilder {
     static final Reply REFUSED = failure(Reply.REFUSED, "RESULT_TOO_LARGE");
     static final Reply KILLED = new Reply(128 + 9, "", "");
 
+    final Map<String, Long> loggedLoads = new HashMap<>();
     private final List<Event> events = new ArrayList<>();
 
     HistoryBuilder() {
@@ -41,7 +44,7 @@ final class HistoryBuilder {
                 new Request(SubmitMode.FOLDER, "calm", false, List.of(), INNER),
                 span(-20, -10),
                 List.of(),
-                COMMITTED));
+                COMMITTED, Map.of()));
         add(new Read(Purpose.AUDIT, "calm", span(-9, -9), Observation.ROWS, List.of("a"), INNER, ""));
     }
 
@@ -73,7 +76,7 @@ final class HistoryBuilder {
     /** The same command again, which finds the result of the job that gave this reply and does no work. */
     HistoryBuilder repeat(int from, int until, Fingerprint expected, Reply reply) {
         Request request = new Request(SubmitMode.FOLDER, "out", false, List.of(expected.hashSum()), expected);
-        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), List.of(), repeated(reply)));
+        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), List.of(), repeated(reply), loggedLoads));
     }
 
     HistoryBuilder overwrite(int from, int until, Fingerprint expected, Reply reply) {
@@ -97,7 +100,7 @@ final class HistoryBuilder {
     HistoryBuilder stoppedIn(String stage, int from, int until, Reply reply) {
         List<Job.Stage> stages = List.of(new Job.Stage(stage, 1000L * (until - 1)));
         Request request = new Request(SubmitMode.FOLDER, "out", true, List.of(), FULL);
-        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply));
+        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply, loggedLoads));
     }
 
     /** An overwriting job that tells of its stages, and ends 10 s after its commit. */
@@ -107,7 +110,7 @@ final class HistoryBuilder {
                 .limit(reply.committed() ? 3 : 2)
                 .forEach(name -> stages.add(new Job.Stage(name, 1000L * commitsAt)));
         Request request = new Request(SubmitMode.FOLDER, "out", true, List.of(expected.hashSum()), expected);
-        return add(new Job("job" + events.size(), 1, "client", request, span(from, commitsAt + 10), stages, reply))
+        return add(new Job("job" + events.size(), 1, "client", request, span(from, commitsAt + 10), stages, reply, loggedLoads))
                 .fault(from, commitsAt, FaultKind.LATE_RENAMES, "relay");
     }
 
@@ -141,7 +144,7 @@ final class HistoryBuilder {
 
     private HistoryBuilder job(int from, int until, Request request, Reply reply) {
         List<Job.Stage> stages = List.of(new Job.Stage("commit", 1000L * (until - 1)));
-        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply));
+        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), stages, reply, loggedLoads));
     }
 
     HistoryBuilder add(Event event) {
