@@ -1,6 +1,7 @@
 package io.evenjoin.cli.join;
 
 import io.evenjoin.cli.console.JsonSummary;
+import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.report.Units;
@@ -38,6 +39,7 @@ public record JoinSummary(Committed committed, String out) {
         return brief().withUptime()
                 .withRounded("sent_ratio", report.sentRatio())
                 .with("rounds", report.rounds())
+                .with("core_seconds", json(CoreTime.of(report.stages())))
                 .with(
                         "workers",
                         report.workers().stream().map(JoinSummary::json).toList())
@@ -60,6 +62,14 @@ public record JoinSummary(Committed committed, String out) {
                 .with("out", out)
                 .with("job_id", committed.manifest().jobId())
                 .with("already_committed", committed.alreadyThere());
+    }
+
+    private static JsonSummary json(CoreTime time) {
+        return new JsonSummary()
+                .withRounded("computing", time.computing() / 1000.0)
+                .withRounded("fetching", time.fetching() / 1000.0)
+                .withRounded("writing", time.writing() / 1000.0)
+                .withRounded("idle", time.idle() / 1000.0);
     }
 
     private static JsonSummary json(WorkerLoad worker) {

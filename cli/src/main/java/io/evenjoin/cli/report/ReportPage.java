@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.cli.join.HotKeyTable;
 import io.evenjoin.cli.report.LoadChart.Bar;
+import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.RowCounts;
@@ -63,6 +64,7 @@ record ReportPage(String name, Manifest manifest, boolean redacted) {
         parts.put("plain", plain.svg());
         parts.put("paths", paths());
         parts.put("keys", keys());
+        parts.put("coreTime", coreTime());
         parts.put("timeline", Html.join(report().stages().stream().map(this::stage)));
         return parts;
     }
@@ -146,6 +148,19 @@ record ReportPage(String name, Manifest manifest, boolean redacted) {
                 count(key.pairs()),
                 HotKeyTable.route(key),
                 key.round());
+    }
+
+    private Html coreTime() {
+        CoreTime time = CoreTime.of(report().stages());
+        double percent = 100.0 / (double) time.total();
+        return time.total() == 0
+                ? Html.of("")
+                : Html.of(
+                        "<p>During these stages the cores were <b>computing</b> for %.0f%% of the time, <b>fetching</b> for %.0f%%, <b>encoding and writing</b> for %.0f%% and <b>idle</b> for %.0f%%.</p>",
+                        percent * (double) time.computing(),
+                        percent * (double) time.fetching(),
+                        percent * (double) time.writing(),
+                        percent * (double) time.idle());
     }
 
     private Html stage(StageSpan stage) {

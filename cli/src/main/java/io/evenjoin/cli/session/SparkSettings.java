@@ -2,8 +2,6 @@ package io.evenjoin.cli.session;
 
 import static java.util.Map.entry;
 
-import io.evenjoin.resilience.ResiliencePlugin;
-import io.evenjoin.spark.warmup.WarmUpPlugin;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.layout.Installation;
@@ -11,9 +9,11 @@ import io.evenjoin.cluster.shim.StaleExecutorCheck;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.resilience.FaultSettings;
+import io.evenjoin.resilience.ResiliencePlugin;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.warmup.WarmUpPlugin;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -65,7 +65,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             // Spark would rate a task by the records that it reads, which says little about a tile's work.
             entry("spark.speculation.efficiency.enabled", "false"),
             entry(Setting.MIN_WORKERS.key(), Quorum.MAJORITY),
-            // The workers that have room for a job's tasks are busy with other jobs of a batch, and will come to this one.
+            // The workers that have room for a job's tasks are busy with other jobs of a batch, and will come to this
+            // one.
             entry(Setting.PLACEMENT_WAIT_SECONDS.key(), "60"));
 
     private static final Map<String, String> EMBEDDED = Map.of(
@@ -111,7 +112,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     public static SparkSettings defaultsFor(ClusterClient cluster) {
         return new SparkSettings(EVERYWHERE, Optional.of(cluster))
                 .with(FaultSettings.OF_HDFS_CLIENT)
-                .with(FaultSettings.OF_CLUSTER).with(PLUGINS)
+                .with(FaultSettings.OF_CLUSTER)
+                .with(PLUGINS)
                 .with(cluster.settings());
     }
 

@@ -37,7 +37,8 @@ public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume
 
     public static LoadCap of(List<TaskCost> tasks, Map<String, Volume> earlier) {
         TaskCost all = TaskCost.sum(tasks);
-        return new LoadCap(inputOf(all), all.volume(), earlier.values().stream().reduce(all.certain(), Volume::plus), earlier);
+        return new LoadCap(
+                inputOf(all), all.volume(), earlier.values().stream().reduce(all.certain(), Volume::plus), earlier);
     }
 
     /**
@@ -50,7 +51,8 @@ public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume
     public boolean admits(String worker, Collection<TaskCost> taken, TaskCost task, int workers, int declines) {
         TaskCost own = TaskCost.sum(taken);
         Volume inJob = earlier.getOrDefault(worker, Volume.NONE).plus(own.certain());
-        return fits(inputOf(own), inputOf(task), input, workers, declines) && fits(own.volume(), task.volume(), stage, workers, declines)
+        return fits(inputOf(own), inputOf(task), input, workers, declines)
+                && fits(own.volume(), task.volume(), stage, workers, declines)
                 && fits(inJob, task.certain(), job, workers, declines);
     }
 

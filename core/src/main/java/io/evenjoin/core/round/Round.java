@@ -1,9 +1,5 @@
 package io.evenjoin.core.round;
 
-import java.util.Set;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import io.evenjoin.core.task.TaskPacker;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
@@ -17,6 +13,7 @@ import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.task.TaskPacker;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.core.tiling.BroadcastPolicy;
 import io.evenjoin.core.tiling.BucketTasks;
@@ -25,11 +22,12 @@ import io.evenjoin.core.tiling.Tiler;
 import io.evenjoin.core.tiling.Tiling;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /**
  * One round after its routing: it plans tasks from the shuffle's exact counts, and runs them in up to three stages.
@@ -185,7 +183,8 @@ final class Round {
     /** Runs a stage, and runs it again for the units that its tasks did not come to. Each task finishes at least one. */
     private void join(Stages stages, String stage, List<Task> units) {
         for (List<Task> left = units; !left.isEmpty(); ) {
-            List<Task> tasks = TaskPacker.pack(left, limits, planner.spec().tuning().cores());
+            List<Task> tasks =
+                    TaskPacker.pack(left, limits, planner.spec().tuning().cores());
             List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
             Set<WorkUnit> joined = Collections.newSetFromMap(new IdentityHashMap<>());
             for (int task = 0; task < tasks.size(); task++) {
@@ -196,7 +195,9 @@ final class Round {
                     joined.add(unit);
                 }
             }
-            left = left.stream().filter(unit -> !joined.contains(unit.units().get(0))).toList();
+            left = left.stream()
+                    .filter(unit -> !joined.contains(unit.units().get(0)))
+                    .toList();
         }
     }
 

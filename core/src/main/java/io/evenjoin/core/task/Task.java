@@ -3,12 +3,7 @@ package io.evenjoin.core.task;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.RowStats;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** One task of a join stage: units that a worker joins one after another, and their expected cost. */
 public record Task(List<WorkUnit> units, TaskCost cost) {

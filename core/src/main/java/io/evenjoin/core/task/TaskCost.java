@@ -1,9 +1,9 @@
 package io.evenjoin.core.task;
 
-import java.io.Serializable;
-import java.util.Collection;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.shuffle.Fetch;
+import java.io.Serializable;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -15,7 +15,8 @@ import java.util.List;
  * @param certain the part of the load that is not a guess
  * @param locations the workers or hosts that have its input on their own disks
  */
-public record TaskCost(long rows, double pairs, double bytes, Volume certain, List<String> locations) implements Serializable {
+public record TaskCost(long rows, double pairs, double bytes, Volume certain, List<String> locations)
+        implements Serializable {
     private static final int PRODUCT_RATIO = 4;
 
     /** The cost of a task that reads these rows and emits none. */

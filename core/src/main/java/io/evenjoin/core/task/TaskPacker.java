@@ -41,7 +41,10 @@ public final class TaskPacker {
     private static final double LAST_TASK_SIZE = 0.5;
 
     private static final List<ToDoubleFunction<Task>> MEASURES = List.of(
-            unit -> (double) unit.cost().rows(), unit -> unit.cost().pairs(), unit -> unit.cost().bytes(), Task::blocks);
+            unit -> (double) unit.cost().rows(),
+            unit -> unit.cost().pairs(),
+            unit -> unit.cost().bytes(),
+            Task::blocks);
 
     private final double[] totals;
     private final List<Bin> bins = new ArrayList<>();
@@ -55,7 +58,8 @@ public final class TaskPacker {
 
     private TaskPacker(List<Task> units) {
         totals = MEASURES.stream()
-                .mapToDouble(measure -> Math.max(1, units.stream().mapToDouble(measure).sum()))
+                .mapToDouble(measure ->
+                        Math.max(1, units.stream().mapToDouble(measure).sum()))
                 .toArray();
     }
 
@@ -88,7 +92,9 @@ public final class TaskPacker {
         byLocation.remove(List.of());
         for (List<Task> local : byLocation.values()) {
             double part = IntStream.range(0, totals.length)
-                    .mapToDouble(measure -> local.stream().mapToDouble(unit -> part(unit, measure)).sum())
+                    .mapToDouble(measure -> local.stream()
+                            .mapToDouble(unit -> part(unit, measure))
+                            .sum())
                     .max()
                     .orElseThrow();
             int wanted = Math.max((int) Math.ceil(part * count), Math.min(count, cores) / byLocation.size());
@@ -123,8 +129,9 @@ public final class TaskPacker {
 
     private void fill(List<Bin> candidates, List<Task> units) {
         List<NavigableSet<Bin>> byMeasure = IntStream.range(0, totals.length)
-                .<NavigableSet<Bin>>mapToObj(measure -> new TreeSet<>(
-                        Comparator.comparingDouble((Bin bin) -> bin.loads()[measure]).thenComparingInt(Bin::index)))
+                .<NavigableSet<Bin>>mapToObj(
+                        measure -> new TreeSet<>(Comparator.comparingDouble((Bin bin) -> bin.loads()[measure])
+                                .thenComparingInt(Bin::index)))
                 .toList();
         byMeasure.forEach(sorted -> sorted.addAll(candidates));
         for (Task unit : units.stream()

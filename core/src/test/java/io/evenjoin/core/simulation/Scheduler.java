@@ -1,27 +1,25 @@
 package io.evenjoin.core.simulation;
 
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.placement.LoadCap;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.TaskCost;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Simulates Spark's scheduler: a free core is offered the waiting tasks that prefer its worker, then the others, and takes the first
@@ -62,7 +60,11 @@ final class Scheduler {
         for (int stalls = 0; !waiting.isEmpty(); stalls++) {
             int declines = urgent ? MANY_DECLINES : stalls;
             boolean lifted = stalls > MANY_DECLINES;
-            run(costs, waiting, (task, worker) -> lifted || cap.admits(worker, taken.get(worker), costs.get(task), workers.size(), declines),
+            run(
+                    costs,
+                    waiting,
+                    (task, worker) ->
+                            lifted || cap.admits(worker, taken.get(worker), costs.get(task), workers.size(), declines),
                     (task, worker) -> {
                         taken.get(worker).add(costs.get(task));
                         return body.run(task, worker);
@@ -74,18 +76,24 @@ final class Scheduler {
         Map<String, List<Integer>> preferring = new HashMap<>();
         waiting.forEach(task -> costs.get(task)
                 .locations()
-                .forEach(worker -> preferring.computeIfAbsent(worker, any -> new ArrayList<>()).add(task)));
+                .forEach(worker -> preferring
+                        .computeIfAbsent(worker, any -> new ArrayList<>())
+                        .add(task)));
         PriorityQueue<Core> cores = new PriorityQueue<>(Comparator.comparingDouble(Core::freeAt));
         // Spark offers a stage's first tasks to the workers that they prefer, before any other.
         IntStream.range(0, workers.size() * coresEach).forEach(core -> {
             int worker = core % workers.size();
-            int own = preferring.getOrDefault(workers.get(worker).name(), List.of()).size();
+            int own = preferring
+                    .getOrDefault(workers.get(worker).name(), List.of())
+                    .size();
             cores.add(new Core(worker, core / workers.size() < own ? 0 : (core + 1) * Double.MIN_VALUE));
         });
         while (!cores.isEmpty()) {
             Core core = cores.remove();
             String worker = workers.get(core.worker()).name();
-            Stream.concat(preferring.getOrDefault(worker, List.of()).stream().filter(waiting::contains), waiting.stream())
+            Stream.concat(
+                            preferring.getOrDefault(worker, List.of()).stream().filter(waiting::contains),
+                            waiting.stream())
                     .filter(task -> admits.test(task, worker))
                     .findFirst()
                     .ifPresent(task -> {

@@ -24,7 +24,8 @@ class TaskPackerTest {
 
         assertThat(tasks).hasSize(2 * CORES);
         assertThat(tasks.subList(0, CORES)).allMatch(task -> task.units().size() == 8 + 4);
-        assertThat(tasks.subList(CORES, 2 * CORES)).allMatch(task -> task.units().size() == 4 + 2);
+        assertThat(tasks.subList(CORES, 2 * CORES))
+                .allMatch(task -> task.units().size() == 4 + 2);
         assertThat(tasks).allMatch(task -> task.cost().isProduct());
     }
 
@@ -41,7 +42,8 @@ class TaskPackerTest {
             assertThat(tasks)
                     .filteredOn(task -> task.units().containsAll(unit.units()))
                     .singleElement()
-                    .matches(task -> task.cost().locations().containsAll(unit.cost().locations()));
+                    .matches(task ->
+                            task.cost().locations().containsAll(unit.cost().locations()));
         }
     }
 

@@ -103,7 +103,8 @@ final class RoutedTables implements AutoCloseable {
                 new Shuffles(
                         shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()),
                 bucketCache,
-                spark.longAccumulator(StageProgress.PAIRS_TRIED));
+                spark.longAccumulator(StageProgress.PAIRS_TRIED),
+                runner.clock());
     }
 
     @Override

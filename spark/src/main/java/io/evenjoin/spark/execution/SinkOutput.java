@@ -1,11 +1,11 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.spark.shim.ShuffleRange;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.task.WorkUnit;
+import io.evenjoin.spark.shim.ShuffleRange;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
@@ -39,7 +39,9 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
                 for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                     TaskKill.throwIfKilled(context);
                     begun = outcomes.size() + 1;
+                    long startNanos = System.nanoTime();
                     sink.accept(output);
+                    work.clock().wroteSince(startNanos);
                 }
             } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
                 boolean betweenUnits = !outcomes.isEmpty() && begun <= outcomes.size();
@@ -47,7 +49,10 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
                     throw failure;
                 }
             }
-            return Attempt.ended(outcomes, sink.finish(), context);
+            long startNanos = System.nanoTime();
+            R result = sink.finish();
+            work.clock().wroteSince(startNanos);
+            return Attempt.ended(outcomes, result, context);
         }
     }
 }

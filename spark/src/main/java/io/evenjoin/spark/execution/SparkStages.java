@@ -63,8 +63,8 @@ final class SparkStages<R extends Serializable> implements Stages {
         }
         MappedRdd<?, Attempt<R>> attempts = setup.taskOutput()
                 .attempts(tables.tasks(tasks.stream().map(Task::units).toList()), tables.work());
-        List<Attempt<R>> winners =
-                runner.collectEvenly(stage, attempts, tasks.stream().map(Task::cost).toList());
+        List<Attempt<R>> winners = runner.collectEvenly(
+                stage, attempts, tasks.stream().map(Task::cost).toList());
         for (int task = 0; task < tasks.size(); task++) {
             taskResults.add(winners.get(task).result());
             shuffledBytes += winners.get(task).fetchedBytes();

@@ -26,6 +26,7 @@ import io.evenjoin.spark.shuffle.BucketCache;
 import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.ShuffleBlockReader;
 import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.stage.TaskClock;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -37,7 +38,12 @@ import scala.Product2;
 
 /** What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle. */
 record TaskWork(
-        JoinSpec spec, Operands operands, Shuffles shuffles, BucketCache bucketCache, LongAccumulator pairsTried)
+        JoinSpec spec,
+        Operands operands,
+        Shuffles shuffles,
+        BucketCache bucketCache,
+        LongAccumulator pairsTried,
+        TaskClock clock)
         implements Serializable {
     /** The memory that a task reserves before anything else. With less it would be very slow. */
     private static final long MIN_JOIN_BYTES = 4 << 20;
@@ -71,7 +77,9 @@ record TaskWork(
         long kept = keepMinimum(context);
         TaskResources resources =
                 resources(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), context);
-        Iterator<Frame> frames = bucketCache.find(fetch, context).orElseGet(() -> shuffles.read(List.of(fetch), context).next());
+        Iterator<Frame> frames = bucketCache
+                .find(fetch, context)
+                .orElseGet(() -> shuffles.read(List.of(fetch), context).next());
         Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, frames, resources);
         bucketCache.count(fetch, context);
         return List.of(
@@ -89,7 +97,8 @@ record TaskWork(
         PairFilter condition = operands.filter();
         List<WorkUnit> units = new ArrayList<>();
         ofTask.forEachRemaining(units::add);
-        ShuffleBlockReader reader = shuffles.read(units.stream().map(WorkUnit::fetch).toList(), context);
+        ShuffleBlockReader reader =
+                shuffles.read(units.stream().map(WorkUnit::fetch).toList(), context);
         long kept = keepMinimum(context);
         return OutputBatches.ofEach(units, tile -> {
             long wantedBytes =

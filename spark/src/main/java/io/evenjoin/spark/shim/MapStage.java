@@ -1,7 +1,7 @@
 package io.evenjoin.spark.shim;
 
-import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.HashPartitioner;
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.rdd.RDD;

@@ -38,7 +38,8 @@ public final class ShuffleBlockReader {
 
     private final List<ShuffleHandle> shuffleByRound;
     private final TaskContext task;
-    private final long maxBytesInFlight = SparkEnv.get().conf().getSizeAsMb("spark.reducer.maxSizeInFlight", "48m") << 20;
+    private final long maxBytesInFlight =
+            SparkEnv.get().conf().getSizeAsMb("spark.reducer.maxSizeInFlight", "48m") << 20;
     private final Queue<Fetch> unread;
     private final Queue<SpanReader> unopened = new ArrayDeque<>();
     private final Queue<SpanReader> open = new ArrayDeque<>();
@@ -80,7 +81,8 @@ public final class ShuffleBlockReader {
     private void openAhead() {
         try {
             while (!unopened.isEmpty() && open.size() < MAX_OPEN_SPANS) {
-                long bytes = open.stream().mapToLong(span -> span.range().bytes()).sum();
+                long bytes =
+                        open.stream().mapToLong(span -> span.range().bytes()).sum();
                 if (!open.isEmpty() && bytes + unopened.element().range().bytes() > maxBytesInFlight) {
                     return;
                 }
@@ -112,7 +114,8 @@ public final class ShuffleBlockReader {
 
         ShuffleRange<Frame> range() {
             if (range == null) {
-                range = new ShuffleRange<>(shuffleByRound.get(round - 1), span.partition(), span.fromMapper(), span.toMapper());
+                range = new ShuffleRange<>(
+                        shuffleByRound.get(round - 1), span.partition(), span.fromMapper(), span.toMapper());
             }
             return range;
         }

@@ -5,7 +5,6 @@ import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.TaskCounters;
 import java.io.Serializable;
-import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;

@@ -1,13 +1,13 @@
 package io.evenjoin.spark.stage;
 
-import java.util.LinkedHashMap;
-import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.LoadCap;
+import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.ExecutorState;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -48,15 +48,17 @@ final class PlacedRdd<T> extends RDD<T> {
     private static final Map<Integer, Map<Integer, TaskCost>> TAKEN = new LinkedHashMap<>(16, 0.75f, true);
 
     private final LoadCap cap;
+    private final TaskClock clock;
     private final transient List<TaskCost> costs;
     private transient volatile List<String> preferredByAll = List.of();
 
     private record Placed(int index, Partition parent, TaskCost cost) implements Partition {}
 
-    PlacedRdd(RDD<T> parent, List<TaskCost> costs, LoadCap cap) {
+    PlacedRdd(RDD<T> parent, List<TaskCost> costs, LoadCap cap, TaskClock clock) {
         super(parent, MappedRdd.anyTag());
         this.costs = costs;
         this.cap = cap;
+        this.clock = clock;
     }
 
     /** The job's property that has the number of workers. Without it, no task is declined. */
@@ -81,10 +83,11 @@ final class PlacedRdd<T> extends RDD<T> {
     public Seq<String> getPreferredLocations(Partition partition) {
         return Expressions.seq(
                 preferredByAll.isEmpty()
-                        ? ((Placed) partition).cost().locations().stream()
-                                .map(Worker::hostOf)
-                                .filter(host -> !host.isEmpty())
-                                .toList()
+                        ? ((Placed) partition)
+                                .cost().locations().stream()
+                                        .map(Worker::hostOf)
+                                        .filter(host -> !host.isEmpty())
+                                        .toList()
                         : preferredByAll);
     }
 
@@ -96,6 +99,7 @@ final class PlacedRdd<T> extends RDD<T> {
             LockSupport.parkNanos(FIRST_DELAY.toNanos() << Math.min(context.attemptNumber(), MAX_DOUBLINGS));
             throw new TaskKilledException("left for another executor, to keep the join's load even");
         }
+        clock.start(context);
         return parent().iterator(task.parent(), context);
     }
 

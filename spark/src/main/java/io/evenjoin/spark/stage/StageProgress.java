@@ -2,7 +2,6 @@ package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.shim.TaskCounters;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

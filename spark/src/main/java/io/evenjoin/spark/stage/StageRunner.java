@@ -1,7 +1,5 @@
 package io.evenjoin.spark.stage;
 
-import java.util.function.IntSupplier;
-import io.evenjoin.spark.shim.RunningAttempts;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.placement.LoadCap;
@@ -13,12 +11,14 @@ import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.MapStage;
+import io.evenjoin.spark.shim.RunningAttempts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SimpleFutureAction;
@@ -61,6 +61,10 @@ public final class StageRunner {
         inputTimeout = RetryPolicy.inputTimeout(spark, conf);
     }
 
+    public TaskClock clock() {
+        return timeline.clock();
+    }
+
     /** Runs a result stage that is no part of the load, and returns the one value of each partition. */
     public <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs) {
         return collect(name, tasks, costs, false);
@@ -74,14 +78,14 @@ public final class StageRunner {
     /** Runs the map stage of the shuffle that is made from these mappers, under the load cap. */
     public <T, S extends ShuffleDependency<?, ?, ?>> S shuffle(
             String name, RDD<T> mappers, List<TaskCost> costs, Function<RDD<T>, S> dependency) {
-        PlacedRdd<T> placed = new PlacedRdd<>(mappers, costs, LoadCap.of(costs, loads.volumes()));
+        PlacedRdd<T> placed = new PlacedRdd<>(mappers, costs, LoadCap.of(costs, loads.volumes()), clock());
         S shuffle = dependency.apply(placed);
         new Stage(placed, true, () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle)).run(name, costs);
         return shuffle;
     }
 
     private <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs, boolean even) {
-        PlacedRdd<T> placed = new PlacedRdd<>(tasks, costs, LoadCap.of(costs, loads.volumes()));
+        PlacedRdd<T> placed = new PlacedRdd<>(tasks, costs, LoadCap.of(costs, loads.volumes()), clock());
         TaskResults<T> results = new TaskResults<>(placed);
         new Stage(placed, even, results::submitUnfinished, results::finished).run(name, costs);
         return results.values();
@@ -95,7 +99,11 @@ public final class StageRunner {
         private int finishedBeforeStall;
         private Duration stalled = Duration.ZERO;
 
-        Stage(PlacedRdd<?> placed, boolean even, Supplier<SimpleFutureAction<?>> submitUnfinished, IntSupplier finished) {
+        Stage(
+                PlacedRdd<?> placed,
+                boolean even,
+                Supplier<SimpleFutureAction<?>> submitUnfinished,
+                IntSupplier finished) {
             this.placed = placed;
             this.even = even;
             this.submitUnfinished = submitUnfinished;
@@ -114,7 +122,8 @@ public final class StageRunner {
                         }
                     } catch (InterruptedException e) {
                         Thread.currentThread().interrupt();
-                        throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
+                        throw new EvenJoinException(
+                                ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
                     } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
                         if (!retries.shouldResubmit(failure, finished.getAsInt())) {
                             throw failure;

@@ -1,6 +1,5 @@
 package io.evenjoin.spark.stage;
 
-import io.evenjoin.core.placement.Worker;
 import io.evenjoin.spark.rows.Expressions;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.stage;
 
+import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.spec.JoinSpec;
@@ -31,6 +32,8 @@ public final class Timeline implements AutoCloseable {
     private final double pairsPerRow;
     private final boolean visitsAllPairs;
     private final JoinProgress progress;
+    private final TaskClock clock;
+    private final int cores;
 
     private final long startNanos = System.nanoTime();
     private final FailedAttempts failedAttempts;
@@ -49,6 +52,8 @@ public final class Timeline implements AutoCloseable {
         pairsPerRow = spec.conditional() ? TESTED_PAIRS_PER_ROW : TILED_PAIRS_PER_ROW;
         visitsAllPairs = spec.type().emitsPairs();
         this.progress = progress;
+        clock = TaskClock.of(spark);
+        cores = spec.tuning().cores();
         failedAttempts = new FailedAttempts(spark, "evenjoin.run", attempt -> failures.incrementAndGet());
     }
 
@@ -56,9 +61,13 @@ public final class Timeline implements AutoCloseable {
         pairsExpected = pairs;
     }
 
+    TaskClock clock() {
+        return clock;
+    }
+
     StageProgress begin(String stage, List<TaskCost> costs) {
         failedAttempts.followThisThread();
-        current = new StageSpan(stage, elapsedMillis(), 0, costs.size(), 0);
+        current = new StageSpan(stage, elapsedMillis(), 0, costs.size(), 0, CoreTime.NONE);
         // The costs of a "spread" stage count only the pairs that pass the condition. Finding each of them also takes
         // the time of the pairs that fail, so progress counts it as a whole row.
         boolean spread = stage.startsWith("spread");
@@ -79,8 +88,10 @@ public final class Timeline implements AutoCloseable {
     }
 
     void end() {
+        long endMillis = elapsedMillis();
+        CoreTime time = clock.take(cores * (endMillis - current.startMillis()));
         StageSpan span = new StageSpan(
-                current.name(), current.startMillis(), elapsedMillis(), current.tasks(), failures.getAndSet(0));
+                current.name(), current.startMillis(), endMillis, current.tasks(), failures.getAndSet(0), time);
         spans.add(span);
         LOG.info(
                 "Stage '{}' ran {} tasks in {} ms, with {} failed attempts",

@@ -1,12 +1,12 @@
 package io.evenjoin.harness.faults.check;
 
-import java.util.LongSummaryStatistics;
-import java.util.stream.LongStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
 import java.util.Comparator;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Works the load ratio out from Spark's event log, and again from each worker's counts. It never takes the job's word alone. */
@@ -90,10 +90,14 @@ final class LoadChecks {
     /** A batch gives no counts, so its jobs are taken to be large enough. */
     private static Optional<String> excess(JobUnderFaults tested) {
         boolean promised = !tested.job().mode().detailed()
-                || Math.max(total(tested), logged(tested).sum()) >= MIN_AVERAGE_ROWS * tested.setup().workers().size();
+                || Math.max(total(tested), logged(tested).sum())
+                        >= MIN_AVERAGE_ROWS * tested.setup().workers().size();
         return promised && ratio(tested) > MAX_RATIO
                 ? Optional.of("has a load ratio of %.2f: %s; in Spark's event log, %s"
-                        .formatted(ratio(tested), workers(tested).toList(), tested.job().loggedLoads()))
+                        .formatted(
+                                ratio(tested),
+                                workers(tested).toList(),
+                                tested.job().loggedLoads()))
                 : Optional.empty();
     }
 

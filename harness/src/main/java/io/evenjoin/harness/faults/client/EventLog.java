@@ -35,7 +35,11 @@ record EventLog(Path folder) {
             Path last = files.filter(file -> !file.getFileName().toString().startsWith("."))
                     .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
                     .orElse(null);
-            return last == null ? Map.of() : loads(JSON.readerFor(JsonNode.class).<JsonNode>readValues(Files.readString(last)).readAll());
+            return last == null
+                    ? Map.of()
+                    : loads(JSON.readerFor(JsonNode.class)
+                            .<JsonNode>readValues(Files.readString(last))
+                            .readAll());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -59,7 +63,11 @@ record EventLog(Path folder) {
                 run = ofEvent;
                 rddByStage.put(
                         event.at("/Stage Info/Stage ID").asInt(),
-                        event.at("/Stage Info/RDD Info").valueStream().mapToInt(rdd -> rdd.path("RDD ID").asInt()).max().orElseThrow());
+                        event.at("/Stage Info/RDD Info")
+                                .valueStream()
+                                .mapToInt(rdd -> rdd.path("RDD ID").asInt())
+                                .max()
+                                .orElseThrow());
             }
             Integer rdd = rddByStage.get(event.path("Stage ID").asInt(-1));
             if (rdd != null && event.at("/Task End Reason/Reason").asText().equals("Success")) {
@@ -77,7 +85,8 @@ record EventLog(Path folder) {
     private static long rows(JsonNode metrics) {
         long scanned = metrics.at("/Input Metrics/Records Read").asLong();
         long received = metrics.at("/Shuffle Read Metrics/Total Records Read").asLong();
-        long shuffled = metrics.at("/Shuffle Write Metrics/Shuffle Records Written").asLong();
+        long shuffled =
+                metrics.at("/Shuffle Write Metrics/Shuffle Records Written").asLong();
         long written = metrics.at("/Output Metrics/Records Written").asLong();
         return received + shuffled + written == 0 ? 0 : Math.max(scanned + received, shuffled) + written;
     }

@@ -1,12 +1,12 @@
 package io.evenjoin.harness.faults.client;
 
-import java.util.Map;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Request;
 import io.evenjoin.harness.faults.schedule.InjectionPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -26,10 +26,7 @@ public final class RunningJob {
         if (logged) {
             submit.command().addAll(events.options());
         }
-        command = new RunningCommand(
-                submit,
-                RunningCommand.PROGRESS,
-                logFolder.resolve(name));
+        command = new RunningCommand(submit, RunningCommand.PROGRESS, logFolder.resolve(name));
         jobs = command.outcome()
                 .thenApply(outcome -> IntStream.range(0, requests.size())
                         .mapToObj(i -> new Job(
@@ -40,7 +37,7 @@ public final class RunningJob {
                                 outcome.span(),
                                 outcome.stages(),
                                 outcome.reply().ofLine(i + 1),
- logged && outcome.reply().committed() ? events.loads() : Map.of()))
+                                logged && outcome.reply().committed() ? events.loads() : Map.of()))
                         .toList());
     }
 

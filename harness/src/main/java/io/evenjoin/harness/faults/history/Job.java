@@ -1,7 +1,7 @@
 package io.evenjoin.harness.faults.history;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -9,7 +9,15 @@ import java.util.Optional;
  *
  * @param loggedLoads by host, from Spark's event log; empty for a batch, whose jobs share one
  */
-public record Job(String name, int episode, String client, Request request, Span span, List<Stage> stages, Reply reply, Map<String, Long> loggedLoads)
+public record Job(
+        String name,
+        int episode,
+        String client,
+        Request request,
+        Span span,
+        List<Stage> stages,
+        Reply reply,
+        Map<String, Long> loggedLoads)
         implements Event {
     public Job {
         loggedLoads = loggedLoads == null ? Map.of() : loggedLoads;

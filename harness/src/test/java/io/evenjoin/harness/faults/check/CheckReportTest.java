@@ -18,7 +18,6 @@ import static io.evenjoin.harness.faults.history.Read.Purpose.AUDIT;
 import static io.evenjoin.harness.faults.history.Read.Purpose.POLL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.History;
@@ -29,6 +28,7 @@ import io.evenjoin.harness.faults.history.SubmitMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -271,7 +271,8 @@ class CheckReportTest {
 
     @Test
     void catchesAnOverloadThatOnlySparksEventLogShows() {
-        builder.job(0, 10, INNER, committed(1.0, 200_000, 200_000, 200_000, 200_000, 200_000)).audit(11, INNER, "a");
+        builder.job(0, 10, INNER, committed(1.0, 200_000, 200_000, 200_000, 200_000, 200_000))
+                .audit(11, INNER, "a");
         assertBroken();
         builder.loggedLoads.putAll(Map.of("w1", 500_000L, "w2", 250_000L, "w3", 250_000L));
         assertBroken(Promise.EVEN_LOAD);

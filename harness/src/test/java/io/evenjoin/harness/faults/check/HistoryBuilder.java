@@ -1,7 +1,5 @@
 package io.evenjoin.harness.faults.check;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.evenjoin.harness.faults.history.Event;
 import io.evenjoin.harness.faults.history.Fault;
 import io.evenjoin.harness.faults.history.FaultKind;
@@ -19,7 +17,9 @@ import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.history.SubmitMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Builds a history for a test, with times in seconds. It opens with a fault-free job of 10 s on five workers. */
@@ -44,7 +44,8 @@ final class HistoryBuilder {
                 new Request(SubmitMode.FOLDER, "calm", false, List.of(), INNER),
                 span(-20, -10),
                 List.of(),
-                COMMITTED, Map.of()));
+                COMMITTED,
+                Map.of()));
         add(new Read(Purpose.AUDIT, "calm", span(-9, -9), Observation.ROWS, List.of("a"), INNER, ""));
     }
 
@@ -76,7 +77,15 @@ final class HistoryBuilder {
     /** The same command again, which finds the result of the job that gave this reply and does no work. */
     HistoryBuilder repeat(int from, int until, Fingerprint expected, Reply reply) {
         Request request = new Request(SubmitMode.FOLDER, "out", false, List.of(expected.hashSum()), expected);
-        return add(new Job("job" + events.size(), 1, "client", request, span(from, until), List.of(), repeated(reply), loggedLoads));
+        return add(new Job(
+                "job" + events.size(),
+                1,
+                "client",
+                request,
+                span(from, until),
+                List.of(),
+                repeated(reply),
+                loggedLoads));
     }
 
     HistoryBuilder overwrite(int from, int until, Fingerprint expected, Reply reply) {
@@ -110,7 +119,15 @@ final class HistoryBuilder {
                 .limit(reply.committed() ? 3 : 2)
                 .forEach(name -> stages.add(new Job.Stage(name, 1000L * commitsAt)));
         Request request = new Request(SubmitMode.FOLDER, "out", true, List.of(expected.hashSum()), expected);
-        return add(new Job("job" + events.size(), 1, "client", request, span(from, commitsAt + 10), stages, reply, loggedLoads))
+        return add(new Job(
+                        "job" + events.size(),
+                        1,
+                        "client",
+                        request,
+                        span(from, commitsAt + 10),
+                        stages,
+                        reply,
+                        loggedLoads))
                 .fault(from, commitsAt, FaultKind.LATE_RENAMES, "relay");
     }
 

@@ -1,0 +1,48 @@
+package io.evenjoin.spark.stage;
+
+import io.evenjoin.core.report.CoreTime;
+import java.io.Serializable;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.util.LongAccumulator;
+
+/** Adds up the nanoseconds of the attempts that succeed. Accumulators reach the driver with the tasks' results, unlike events. */
+public record TaskClock(LongAccumulator running, LongAccumulator fetching, LongAccumulator writing)
+        implements Serializable {
+    static TaskClock of(SparkContext spark) {
+        return new TaskClock(spark.longAccumulator(), spark.longAccumulator(), spark.longAccumulator());
+    }
+
+    /** Times the rest of this task. */
+    void start(TaskContext context) {
+        long startNanos = System.nanoTime();
+        context.addTaskCompletionListener(ended -> {
+            running.add(System.nanoTime() - startNanos);
+            fetching.add(TimeUnit.MILLISECONDS.toNanos(
+                    ended.taskMetrics().shuffleReadMetrics().fetchWaitTime()));
+            writing.add(ended.taskMetrics().shuffleWriteMetrics().writeTime());
+        });
+    }
+
+    /** Counts the time since then as writing. */
+    public void wroteSince(long startNanos) {
+        writing.add(System.nanoTime() - startNanos);
+    }
+
+    /** Returns the times of a stage for which the cores had so long in all, and starts again from zero. */
+    CoreTime take(long availableMillis) {
+        CoreTime time = new CoreTime(
+                Math.max(0, millis(running) - millis(fetching) - millis(writing)),
+                millis(fetching),
+                millis(writing),
+                Math.max(0, availableMillis - millis(running)));
+        List.of(running, fetching, writing).forEach(LongAccumulator::reset);
+        return time;
+    }
+
+    private static long millis(LongAccumulator nanos) {
+        return TimeUnit.NANOSECONDS.toMillis(nanos.sum());
+    }
+}

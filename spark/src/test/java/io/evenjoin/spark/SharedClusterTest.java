@@ -1,0 +1,180 @@
+package io.evenjoin.spark;
+
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.udf;
+import static org.apache.spark.sql.types.DataTypes.BooleanType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.report.CoreTime;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.WriteRequest;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Joins on real executors that they share with other jobs, where Spark gives a free core to any task at once. */
+@Tag("slow")
+@Timeout(240)
+class SharedClusterTest {
+    private static final int WORKERS = 4;
+    private static final int ROWS = 4000;
+
+    private static LocalCluster cluster;
+    private static SparkSession spark;
+
+    @TempDir
+    static Path tables;
+
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new LocalCluster(
+                WORKERS,
+                Map.of("spark.scheduler.mode", "FAIR", "spark.locality.wait", 0, "spark.shuffle.io.maxRetries", 0));
+        spark = cluster.spark();
+        spark.range(0, ROWS, 1, WORKERS).write().parquet(tables.resolve("ids").toString());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void reset() throws InterruptedException {
+        cluster.awaitExecutors(WORKERS);
+        spark.conf().unset(Setting.PLACEMENT_WAIT_SECONDS.key());
+        spark.conf().unset(Setting.TASK_MEMORY_BYTES.key());
+    }
+
+    @Test
+    void fourWritesAtOnceEachKeepTheBound() throws Exception {
+        ExecutorService threads = Executors.newCachedThreadPool();
+        List<Callable<JoinReport>> joins = IntStream.range(0, WORKERS)
+                .<Callable<JoinReport>>mapToObj(job -> () -> {
+                    spark.sparkContext().setLocalProperty("spark.scheduler.pool", "job" + job);
+                    return join("job" + job, slowly());
+                })
+                .toList();
+        try {
+            for (Future<JoinReport> report : threads.invokeAll(joins)) {
+                assertThat(report.get().loadRatio()).isLessThanOrEqualTo(2.0);
+                assertThat(report.get().byteLoadRatio()).isLessThanOrEqualTo(2.0);
+            }
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    @Test
+    void aJoinNeverWaitsForOneCoreThatAnotherJobHolds() throws Exception {
+        spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 3600);
+
+        JoinReport report = whileHolding(1, () -> join("out", slowly()));
+
+        assertThat(report.loadRatio()).isLessThanOrEqualTo(2.0);
+        CoreTime time = CoreTime.of(report.stages());
+        assertThat(time.computing()).isGreaterThanOrEqualTo(ROWS);
+        assertThat(time.writing()).isPositive();
+        assertThat(time.idle()).isGreaterThanOrEqualTo(time.total() / WORKERS);
+    }
+
+    @Test
+    void theCapIsLiftedIfAnotherJobHoldsAllButOneCore() throws Exception {
+        assertThat(whileHolding(WORKERS - 1, () -> join("out", any -> true)).loadRatio())
+                .isEqualTo(WORKERS);
+    }
+
+    /** Little memory makes for many buckets, so that no task has fetched all of its own when the executor dies. */
+    @Test
+    void theOthersKeepTheirFinishedUnitsWhenAnExecutorDies() throws Exception {
+        spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), 1024);
+        File calls = folder.resolve("calls").toFile();
+        File died = folder.resolve("died").toFile();
+        assertThat(calls.mkdir()).isTrue();
+
+        JoinReport report = join("out", sum -> {
+            Thread.sleep(2);
+            new File(calls, TaskContext.get().taskAttemptId() + "-" + sum).createNewFile();
+            if (calls.list().length > ROWS / 4 && died.createNewFile()) {
+                Runtime.getRuntime().halt(1);
+            }
+            return true;
+        });
+
+        assertThat(died).exists();
+        assertThat(report.stages()).map(StageSpan::name).containsSubsequence("join 1", "join 1");
+        assertThat(calls.list().length).as("pairs joined").isLessThan(ROWS + ROWS / 8);
+    }
+
+    private static UDF1<Long, Boolean> slowly() {
+        return any -> {
+            Thread.sleep(2);
+            return true;
+        };
+    }
+
+    private <T> T whileHolding(int cores, Callable<T> work) throws Exception {
+        File holders = folder.resolve("holders").toFile();
+        assertThat(holders.mkdir()).isTrue();
+        var holding = JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(IntStream.range(0, cores).boxed().toList(), cores)
+                .foreachAsync(core -> {
+                    File held = new File(holders, "" + core);
+                    for (held.createNewFile(); held.exists(); ) {
+                        Thread.sleep(50);
+                    }
+                });
+        while (holders.list().length < cores) {
+            Thread.sleep(50);
+        }
+        try {
+            return work.call();
+        } finally {
+            List.of(holders.listFiles()).forEach(File::delete);
+            holding.get();
+        }
+    }
+
+    private JoinReport join(String name, UDF1<Long, Boolean> condition) {
+        String path = tables.resolve("ids").toString();
+        Dataset<Row> ids = spark.read().parquet(path);
+        Dataset<Row> joined = ids.toDF("a")
+                .join(
+                        ids.toDF("b"),
+                        col("a").equalTo(col("b"))
+                                .and(udf(condition, BooleanType).apply(col("a").plus(col("b")))));
+        String out = folder.resolve(name).toString();
+        JoinReport report = CommittedJoin.run(
+                        joined, new WriteRequest(out, false, path, path, Map.of()), JoinProgress.NONE)
+                .manifest()
+                .report();
+        assertThat(report.counts().result()).isEqualTo(ROWS);
+        return report;
+    }
+}
