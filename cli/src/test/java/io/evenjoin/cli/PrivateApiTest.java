@@ -39,9 +39,14 @@ class PrivateApiTest {
                         "getExecutorIds",
                         "getExecutorsAliveOnHost",
                         "getMapSizesByExecutorId",
+                        "getNumAvailableOutputs",
                         "healthTrackerOpt",
                         "isExecutorActive",
-                        "isExecutorExcluded");
+                        "isExecutorExcluded",
+                        "rootPool",
+                        "runningTasksSet",
+                        "taskInfos",
+                        "taskSet");
     }
 
     @Test

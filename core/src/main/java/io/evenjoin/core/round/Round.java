@@ -183,8 +183,7 @@ final class Round {
     /** Runs a stage, and runs it again for the units that its tasks did not come to. Each task finishes at least one. */
     private void join(Stages stages, String stage, List<Task> units) {
         for (List<Task> left = units; !left.isEmpty(); ) {
-            List<Task> tasks =
-                    TaskPacker.pack(left, limits, planner.spec().tuning().cores());
+            List<Task> tasks = TaskPacker.pack(left, limits, planner.spec().tuning());
             List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
             Set<WorkUnit> joined = Collections.newSetFromMap(new IdentityHashMap<>());
             for (int task = 0; task < tasks.size(); task++) {

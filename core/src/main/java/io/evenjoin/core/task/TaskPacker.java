@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.spec.Tuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -31,6 +32,9 @@ import java.util.stream.IntStream;
 public final class TaskPacker {
     private static final int TASKS_PER_CORE = 2;
 
+    /** Tasks whose rows go to Spark's operators write no file, and what those operators will cost is unknown. They are small and equal. */
+    private static final int PARTITIONS_PER_CORE = 8;
+
     /** A large stage has a task for this much input. Its file is then large enough, and a longer task would be dear to lose. */
     private static final double TASK_INPUT_BYTES = 256 << 20;
 
@@ -46,6 +50,8 @@ public final class TaskPacker {
             unit -> unit.cost().bytes(),
             Task::blocks);
 
+    private final int cores;
+    private final boolean feedsSpark;
     private final double[] totals;
     private final List<Bin> bins = new ArrayList<>();
 
@@ -56,7 +62,9 @@ public final class TaskPacker {
         }
     }
 
-    private TaskPacker(List<Task> units) {
+    private TaskPacker(List<Task> units, Tuning tuning) {
+        cores = tuning.cores();
+        feedsSpark = tuning.fixedOrder();
         totals = MEASURES.stream()
                 .mapToDouble(measure ->
                         Math.max(1, units.stream().mapToDouble(measure).sum()))
@@ -68,11 +76,12 @@ public final class TaskPacker {
      *
      * @param units each as a task of its own
      */
-    public static List<Task> pack(List<Task> units, TaskLimits limits, int cores) {
-        return new TaskPacker(units).pack(units, count(units, limits, cores), cores);
+    public static List<Task> pack(List<Task> units, TaskLimits limits, Tuning tuning) {
+        TaskPacker packer = new TaskPacker(units, tuning);
+        return packer.pack(units, packer.count(units, limits));
     }
 
-    private static int count(List<Task> units, TaskLimits limits, int cores) {
+    private int count(List<Task> units, TaskLimits limits) {
         TaskCost all = TaskCost.sum(units.stream().map(Task::cost).toList());
         double inputBytes = units.stream().mapToDouble(Task::inputBytes).sum();
         double worthwhile = Math.max(
@@ -80,12 +89,15 @@ public final class TaskPacker {
                 Math.max(
                         all.bytes() / limits.taskLoad().bytes(),
                         units.stream().mapToDouble(Task::blocks).sum() / TASK_BLOCKS));
-        double wanted = cores * Math.max(TASKS_PER_CORE, Math.floor(inputBytes / TASK_INPUT_BYTES / cores));
+        double wanted = cores
+                * Math.max(
+                        feedsSpark ? PARTITIONS_PER_CORE : TASKS_PER_CORE,
+                        Math.floor(inputBytes / TASK_INPUT_BYTES / cores));
         return (int) Math.min(units.size(), Math.min(wanted, Math.ceil(worthwhile)));
     }
 
     /** Units that should run where their rows lie go first, into tasks of that worker's: one for each of its cores, if that will do. */
-    private List<Task> pack(List<Task> units, int count, int cores) {
+    private List<Task> pack(List<Task> units, int count) {
         Map<List<String>, List<Task>> byLocation =
                 units.stream().collect(groupingBy(unit -> unit.cost().locations(), LinkedHashMap::new, toList()));
         List<Task> anywhere = byLocation.getOrDefault(List.of(), List.of());
@@ -98,18 +110,18 @@ public final class TaskPacker {
                     .max()
                     .orElseThrow();
             int wanted = Math.max((int) Math.ceil(part * count), Math.min(count, cores) / byLocation.size());
-            fill(addBins(Math.min(wanted, local.size()), count, cores), local);
+            fill(addBins(Math.min(wanted, local.size()), count), local);
         }
-        addBins(count - bins.size(), count, cores);
+        addBins(count - bins.size(), count);
         fill(bins, anywhere);
-        return inLaunchOrder(cores).stream().map(bin -> Task.ofAll(bin.units())).toList();
+        return inLaunchOrder().stream().map(bin -> Task.ofAll(bin.units())).toList();
     }
 
     /**
      * Largest first. After the first task of each core, those of about one size are mixed: a bucket that is a little larger than the
      * rest may hide much output, and one fast worker should not get all of those in a row.
      */
-    private List<Bin> inLaunchOrder(int cores) {
+    private List<Bin> inLaunchOrder() {
         bins.removeIf(bin -> bin.units().isEmpty());
         bins.sort(Comparator.comparingDouble(bin -> -bin.load()));
         bins.subList(Math.min(cores, bins.size()), bins.size())
@@ -118,10 +130,10 @@ public final class TaskPacker {
         return bins;
     }
 
-    private List<Bin> addBins(int more, int count, int cores) {
+    private List<Bin> addBins(int more, int count) {
         int first = bins.size();
         for (int index = first; index < first + more; index++) {
-            boolean last = index >= Math.max(cores, count - cores);
+            boolean last = !feedsSpark && index >= Math.max(cores, count - cores);
             bins.add(new Bin(index, last ? LAST_TASK_SIZE : 1, new double[totals.length], new ArrayList<>()));
         }
         return List.copyOf(bins.subList(first, bins.size()));
