@@ -2,6 +2,7 @@ package io.evenjoin.harness;
 
 import io.evenjoin.harness.bench.BenchCommand;
 import io.evenjoin.harness.bench.GiantKeysCommand;
+import io.evenjoin.harness.bench.PipelinesCommand;
 import io.evenjoin.harness.bench.SweepCommand;
 import io.evenjoin.harness.faults.FaultsCommand;
 import picocli.CommandLine;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             SweepCommand.class,
             GiantKeysCommand.class,
+            PipelinesCommand.class,
             FaultsCommand.class,
             HelpCommand.class
         })

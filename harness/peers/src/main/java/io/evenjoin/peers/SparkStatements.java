@@ -1,16 +1,24 @@
 package io.evenjoin.peers;
 
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 
-/** Runs each argument as a Spark SQL statement, and times it. Settings arrive as {@code -Dspark.*} system properties. */
+/**
+ * Runs each argument, or else each line of its input, as a Spark SQL statement, and times it.
+ * Settings arrive as {@code -Dspark.*} system properties.
+ */
 public final class SparkStatements {
     private SparkStatements() {}
 
-    public static void main(String[] statements) {
+    public static void main(String[] arguments) {
         SparkSession spark = SparkSession.builder().appName("peer").getOrCreate();
         spark.sparkContext().setLogLevel("WARN");
+        Stream<String> statements =
+                arguments.length > 0 ? Stream.of(arguments) : new BufferedReader(new InputStreamReader(System.in)).lines();
         try {
-            for (String statement : statements) {
+            for (String statement : (Iterable<String>) statements::iterator) {
                 long startNanos = System.nanoTime();
                 spark.sql(statement).collectAsList().forEach(System.out::println);
                 System.out.println("statement seconds: " + (System.nanoTime() - startNanos) / 1e9);

@@ -39,6 +39,12 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
         };
     }
 
+    /** A local stock Spark with our jar, which reads its statements from its input. */
+    static List<String> session(RunOptions options, Scratch scratch, Peers peers)
+            throws IOException, InterruptedException {
+        return spark(options, scratch, peers, Engine.EVENJOIN_SQL, Site.LOCAL_SPARK);
+    }
+
     List<String> readInSpark(Path result) throws IOException, InterruptedException {
         return spark(Engine.SPARK, Site.LOCAL_SPARK, "SELECT bit_xor(xxhash64(*)) FROM parquet.`" + result + "`");
     }
@@ -74,6 +80,14 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
 
     private List<String> spark(Engine engine, List<String> where, String... statements)
             throws IOException, InterruptedException {
+        List<String> command = spark(options, scratch, peers, engine, where);
+        command.addAll(List.of(statements));
+        return command;
+    }
+
+    private static List<String> spark(
+            RunOptions options, Scratch scratch, Peers peers, Engine engine, List<String> where)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(Shell.JAVA, "@" + Shell.HOME + "/config/spark-jvm.options"));
         command.add(options.heap.map(heap -> "-Xmx" + heap).orElse("-XX:MaxRAMPercentage=50"));
         if (!engine.isDefaultSpark()) {
@@ -87,7 +101,6 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
         settings.forEach((key, value) -> command.add("-D" + key + "=" + value));
         command.addAll(List.of("-cp", peers.classPath(engine)));
         command.addAll(engine == Engine.EVENJOIN_SQL ? submitted() : List.of(STATEMENTS));
-        command.addAll(List.of(statements));
         return command;
     }
 

@@ -1,0 +1,165 @@
+package io.evenjoin.harness.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "pipelines",
+        description =
+                "Times the main job as pipelines write it, in turn with the bare write, in one warm stock Spark with the jar.",
+        footer = "%nExample:%n  harness/run pipelines --scale 5 one-sided lookup")
+public final class PipelinesCommand implements Callable<Integer> {
+    private static final List<String> TABLES = List.of("clicks", "impressions", "campaigns");
+    private static final String CAMPAIGNS =
+            "SELECT i::INTEGER AS campaign, 'advertiser ' || i % 900 AS advertiser FROM range(45000) t(i)";
+
+    @Parameters(paramLabel = "FORM", description = "Names from pipelines.sql; by default, all.")
+    private List<String> names = List.of();
+
+    @Option(
+            names = "--check-one-in",
+            description =
+                    "Each form's first result is counted, and compared with DuckDB's for one click in this many. 1 compares all rows.")
+    private int checkOneIn = 101;
+
+    @Mixin
+    private RunOptions options;
+
+    private record Timing(double seconds, double cpuSeconds, long bytes) {}
+
+    private final Map<String, List<Timing>> timings = new LinkedHashMap<>();
+    private Scratch scratch;
+    private Shell shell;
+    private DuckDb duckDb;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, SQLException {
+        try (Scratch folder = Scratch.in(options.dir)) {
+            scratch = folder;
+            shell = new Shell(scratch.root().resolve("log"));
+            duckDb = new DuckDb(scratch.spill());
+            compare(forms());
+        }
+        System.out.printf("nightly %s, seed %d: seconds, their ratio, CPU seconds, MB%n", options.scale, options.seed);
+        timings.forEach(this::print);
+        return 0;
+    }
+
+    private List<Form> forms() throws IOException {
+        List<Form> all = Form.all(out());
+        List<String> known = all.stream().map(Form::name).toList();
+        if (!known.containsAll(names)) {
+            throw new IllegalArgumentException("The forms are " + known);
+        }
+        return all.stream()
+                .filter(form -> names.isEmpty() || names.contains(form.name()) || form.equals(all.get(0)))
+                .toList();
+    }
+
+    /** The first round warms the session up, and is checked but not timed. */
+    private void compare(List<Form> forms) throws IOException, InterruptedException, SQLException {
+        generate();
+        List<String> command = Commands.session(options, scratch, new Peers(shell));
+        try (WarmSession spark = new WarmSession(command, scratch.root().resolve("spark.log"))) {
+            for (String table : TABLES) {
+                spark.run("CREATE TEMP VIEW %s USING parquet OPTIONS (path '%s')".formatted(table, folderOf(table)));
+            }
+            for (Form form : forms) {
+                write(form, spark);
+                check(form);
+            }
+            for (int repeat = 0; repeat < options.repeats; repeat++) {
+                for (Form form : forms) {
+                    timings.computeIfAbsent(form.name(), any -> new ArrayList<>())
+                            .add(write(form, spark));
+                }
+            }
+        }
+    }
+
+    private void generate() throws IOException, InterruptedException, SQLException {
+        shell.require(List.of(
+                Shell.HOME + "/evenjoin",
+                "generate",
+                "nightly",
+                "--scale=" + options.scale,
+                "--seed=" + options.seed,
+                "--out=" + scratch.root().resolve("data")));
+        duckDb.rows("COPY (%s) TO '%s/1.parquet'".formatted(CAMPAIGNS, Files.createDirectories(folderOf("campaigns"))));
+    }
+
+    private Timing write(Form form, WarmSession spark) throws IOException, InterruptedException {
+        Scratch.delete(out());
+        for (String statement : form.before()) {
+            spark.run(statement);
+        }
+        shell.require(List.of("sync", "-f", scratch.root().toString()));
+        double cpuSecondsBefore = spark.cpuSeconds();
+        double seconds = spark.run(form.statement());
+        System.out.printf(Locale.ROOT, "%s: %.1f s%n", form.name(), seconds);
+        try (Stream<Path> files = Files.walk(out())) {
+            return new Timing(
+                    seconds,
+                    spark.cpuSeconds() - cpuSecondsBefore,
+                    files.mapToLong(file -> file.toFile().length()).sum());
+        }
+    }
+
+    private void check(Form form) throws SQLException {
+        String views = TABLES.stream()
+                .map(table -> "CREATE VIEW %s AS FROM %s;".formatted(table, DuckDb.scan(folderOf(table))))
+                .collect(Collectors.joining());
+        String row = duckDb.rows(views + "DESCRIBE " + form.query()).stream()
+                .map(column -> column.get(0) + "::" + column.get(1))
+                .collect(Collectors.joining(", "));
+        String sums = views
+                + "WITH result AS NOT MATERIALIZED (%s) SELECT (SELECT count(*) FROM result), sum(hash(hash(" + row
+                + "))) FROM result" + (checkOneIn == 1 ? "" : " WHERE click_id %% " + checkOneIn + " = 0");
+        List<List<String>> expected = duckDb.rows(sums.formatted(form.query()));
+        List<List<String>> found = duckDb.rows(sums.formatted("FROM " + DuckDb.scan(out() + "/**")));
+        if (!found.equals(expected)) {
+            throw new IllegalStateException(
+                    "%s has the rows and fingerprint %s, and DuckDB's %s".formatted(form.name(), found, expected));
+        }
+    }
+
+    private void print(String name, List<Timing> runs) {
+        List<Double> seconds = runs.stream().map(Timing::seconds).toList();
+        double median = Results.median(runs, Timing::seconds);
+        System.out.printf(
+                Locale.ROOT,
+                "%-16s %5.1f (%.1f-%.1f) %5.2f %5.0f %6.0f%n",
+                name,
+                median,
+                Collections.min(seconds),
+                Collections.max(seconds),
+                median / Results.median(timings.values().iterator().next(), Timing::seconds),
+                Results.median(runs, Timing::cpuSeconds),
+                Results.median(runs, Timing::bytes) / 1e6);
+    }
+
+    private Path folderOf(String table) {
+        return scratch.root()
+                .resolve("data")
+                .resolve(Map.of("clicks", "left", "impressions", "right").getOrDefault(table, table));
+    }
+
+    private Path out() {
+        return scratch.root().resolve("out");
+    }
+}

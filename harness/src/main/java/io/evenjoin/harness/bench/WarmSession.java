@@ -1,0 +1,50 @@
+package io.evenjoin.harness.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** A Spark application that stays up, and runs one statement at a time. */
+final class WarmSession implements AutoCloseable {
+    private static final String TIME = "statement seconds: ";
+
+    private final Process process;
+    private final Path log;
+    private final Writer statements;
+    private final BufferedReader answers;
+
+    /** @param command starts {@code SparkStatements} without arguments */
+    WarmSession(List<String> command, Path log) throws IOException {
+        this.log = log;
+        process = new ProcessBuilder(command).redirectError(log.toFile()).start();
+        statements = process.outputWriter(UTF_8);
+        answers = process.inputReader(UTF_8);
+    }
+
+    /** Runs a statement of one line, and returns its seconds. */
+    double run(String statement) throws IOException {
+        statements.append(statement).append('\n').flush();
+        for (String line = answers.readLine(); line != null; line = answers.readLine()) {
+            if (line.startsWith(TIME)) {
+                return Double.parseDouble(line.substring(TIME.length()));
+            }
+        }
+        throw new IOException(statement + " failed:\n" + Files.readString(log));
+    }
+
+    double cpuSeconds() {
+        return (double) process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000;
+    }
+
+    @Override
+    public void close() throws IOException {
+        statements.close();
+        process.onExit().join();
+    }
+}

@@ -1,0 +1,36 @@
+-- The join of the workload nightly as pipelines write it. A form begins at "-- form:", and the first is the measure of all others.
+-- Its query must mean the same to Spark and to DuckDB, and must keep click_id. These lines may follow its name:
+--   before: a statement that runs before each write, and is not timed
+--   write:  what precedes the query, if that is not INSERT OVERWRITE DIRECTORY. All Parquet files under ${OUT} are the result.
+-- ${COLUMNS} and ${JOIN} are those of the bare write, and campaigns is a small table.
+
+-- form: bare
+SELECT ${COLUMNS} FROM ${JOIN}
+
+-- form: constants
+SELECT ${COLUMNS}, DATE '2027-01-05' AS dt, 'nightly' AS source FROM ${JOIN}
+
+-- form: one-sided
+SELECT ${COLUMNS}, cost * 1.1 AS gross, coalesce(upper(publisher), 'NONE') AS site FROM ${JOIN}
+
+-- form: filter-over
+SELECT ${COLUMNS} FROM ${JOIN} WHERE country IS DISTINCT FROM 'C7' AND coalesce(bid, 1) > 0.01
+
+-- form: filter-under
+SELECT ${COLUMNS}
+FROM (SELECT * FROM clicks WHERE cost > 0.04) c
+FULL JOIN (SELECT impression_id, device_id, CAST(shown_campaign AS BIGINT) AS shown_campaign, shown_at, bid, publisher
+  FROM impressions WHERE bid > 0.01) i
+ON c.device_id = i.device_id
+
+-- form: lookup
+SELECT ${COLUMNS}, advertiser FROM ${JOIN} LEFT JOIN campaigns ON click_campaign = campaign
+
+-- form: both-sides
+SELECT ${COLUMNS}, cost - bid AS margin FROM ${JOIN}
+
+-- form: both-flag
+SELECT ${COLUMNS}, clicked_at > shown_at AS later FROM ${JOIN}
+
+-- form: both-filter
+SELECT ${COLUMNS} FROM ${JOIN} WHERE click_campaign IS DISTINCT FROM shown_campaign
