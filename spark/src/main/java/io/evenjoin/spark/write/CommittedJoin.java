@@ -186,7 +186,7 @@ public final class CommittedJoin {
             progress.update("commit", DONE_BEFORE_COMMIT);
             List<DataFile> written =
                     outcome.taskResults().stream().flatMap(List::stream).toList();
-            List<DataFile> files = sinks.complete(written);
+            List<DataFile> files = request.partitioning().place(sinks.complete(written));
             return latch.guard(
                     () -> commit.publish(files, outcome.report(), step -> reportStep(step, latch, progress)));
         }

@@ -2,7 +2,7 @@ package io.evenjoin.spark.scan
 
 import io.evenjoin.storage.version.FileVersions
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.FileStatus
+import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.FileSourceOptions
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Expression, PredicateHelper, SubqueryExpression}
@@ -28,7 +28,7 @@ final class ScannedFiles private (
     hadoop: Configuration) {
 
   /** The files' names and versions, in the same words in any application. */
-  def describe: Seq[String] = files.map(versions.describe).sorted
+  def describe(ignored: Path => Boolean): Seq[String] = files.filterNot(file => ignored(file.getPath)).map(versions.describe).sorted
 
   def requireUnchanged(): Unit = {
     val now = FileVersions.of(files.map(_.getPath).asJava, hadoop)
@@ -65,6 +65,13 @@ object ScannedFiles extends PredicateHelper {
    * current ones.
    */
   def of(spark: SparkSession, plan: LogicalPlan): java.util.List[ScannedFiles] = within(spark, plan).asJava
+
+  /** The listing of each table of files in a plan and its subqueries. */
+  def indexes(plan: LogicalPlan): Seq[FileIndex] =
+    withoutStages(plan).collectWithSubqueries { case table: LogicalRelation => table.relation }.collect { case files: HadoopFsRelation => files.location }
+
+  /** The plan as it was before adaptive execution ran parts of it. */
+  def withoutStages(plan: LogicalPlan): LogicalPlan = plan.transformDownWithSubqueries { case stage: LogicalQueryStage => withoutStages(stage.logicalPlan) }
 
   private def withVersions(table: LogicalRelation, condition: Option[Expression]): LogicalRelation = table.relation match {
     case source: HadoopFsRelation if source.fileFormat.getClass == classOf[ParquetFileFormat] && mayChange(source.location) =>

@@ -4,7 +4,7 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.spark.operator.{PlannedJoin, ProjectedJoin}
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, SizeLimit, WriteRequest}
-import io.evenjoin.storage.commit.{Committed, JobDescription}
+import io.evenjoin.storage.commit.Committed
 import java.util.UUID
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
@@ -14,12 +14,11 @@ import scala.jdk.CollectionConverters._
 final case class DirectWrite(source: WrittenJoin, target: WriteTarget) {
 
   /** Throws if the output is not one that we may write. */
-  def check(spark: SparkSession): Unit = job(spark, statement = None).checkOutput()
+  def check(spark: SparkSession): Unit = job(spark).checkOutput()
 
   def run(spark: SparkSession, join: ProjectedJoin): Committed = {
     val schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
-    val statement = if (target.overwrites) None else StatementDigest.of(spark, target.query, target.description)
-    try job(spark, statement).run(() => PlannedJoin.of(schema, join), JoinProgress.NONE)
+    try target.finishInterrupted().getOrElse(job(spark).run(() => PlannedJoin.of(schema, join), JoinProgress.NONE))
     catch {
       case failure: EvenJoinException if failure.code == ErrorCode.COMMIT_UNKNOWN => throw target.unknownOutcome(failure)
       // The query's own error reaches the user as it would without us.
@@ -33,9 +32,9 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget) {
    * The request has a random id: a query's text does not decide its result, so no write takes
    * another's result for its own.
    */
-  private def job(spark: SparkSession, statement: Option[String]) = {
+  private def job(spark: SparkSession) = {
     val output = target.output(spark)
-    val options = Map(WriteRequest.SQL -> source.text, "write" -> UUID.randomUUID.toString) ++ statement.map(JobDescription.STATEMENT -> _)
+    val options = Map(WriteRequest.SQL -> source.text, "write" -> UUID.randomUUID.toString)
     val request = new WriteRequest(output.toString, target.overwrites, "", "", options.asJava, SizeLimit.FREE_SPACE, target.partitioning)
     new CommittedJoin(spark, new InputFiles(source.query, source.join), output, request)
   }

@@ -33,8 +33,9 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
   private def join = ProjectedJoin.of(child)
 
   private def write(): Unit = {
-    val manifest = direct.run(session, join).manifest
-    join.operator.postMetrics(manifest.report)
+    val committed = direct.run(session, join)
+    val manifest = committed.manifest
+    if (!committed.alreadyThere) join.operator.postMetrics(manifest.report)
     postMetrics(manifest.files.asScala.toSeq)
     direct.target.afterCommit(session, manifest)
   }
@@ -43,7 +44,7 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
     metrics("numFiles").set(files.size.toLong)
     metrics("numOutputBytes").set(files.map(_.bytes).sum)
     metrics("numOutputRows").set(files.map(_.rows).sum)
-    metrics("numParts").set(files.filter(_.isInFolder).map(file => file.name.stripSuffix(file.baseName)).distinct.size.toLong)
+    metrics("numParts").set(files.filter(_.isInFolder).map(_.folder).distinct.size.toLong)
     JoinMetrics.post(sparkContext, metrics.values)
   }
 

@@ -1,75 +1,138 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.EvenJoinException
+import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.write.Partitioning
-import io.evenjoin.storage.commit.{AppendOutput, FolderOutput, Manifest, Output}
+import io.evenjoin.storage.commit.{Committed, FolderOutput, InPlaceOutput, Manifest, Output}
+import io.evenjoin.storage.parquet.DataFile
 import java.io.FileNotFoundException
-import java.util.Locale
+import java.util.function.Consumer
+import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.SQLConfHelper
-import org.apache.spark.sql.catalyst.expressions.{Empty2Null, NamedExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, Sort}
-import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, WriteFiles}
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
-import org.apache.spark.sql.internal.SQLConf.PartitionOverwriteMode
+import org.apache.spark.sql.catalyst.expressions.NamedExpression
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.classic.ClassicConversions._
+import org.apache.spark.sql.execution.command.CommandUtils
+import org.apache.spark.sql.execution.datasources.{FileIndex, InsertIntoHadoopFsRelationCommand}
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 
-/** A folder of Parquet files. */
-final class FolderTarget private (write: InsertIntoHadoopFsRelationCommand) extends WriteTarget with SQLConfHelper {
+/**
+ * A folder of Parquet files, which may be a table of Spark's or Hive's. Spark's own command deletes
+ * the old files first; here they go only once the new ones are committed.
+ *
+ * {{{
+ *   the write                                       the commit
+ *   to a new folder, or overwrite of all of it      FolderCommit: the folder appears, or is swapped
+ *   append                                          InPlaceCommit: files move in
+ *   overwrite of static or dynamic partitions       InPlaceCommit: each partition is swapped
+ * }}}
+ */
+final class FolderTarget private (spark: SparkSession, command: ParquetCommand) extends WriteTarget {
   import FolderTarget._
 
+  private val write = command.write
+  private lazy val hadoop = spark.sessionState.newHadoopConf()
+  private lazy val root: Path = write.outputPath.getFileSystem(hadoop).makeQualified(write.outputPath)
+  private lazy val catalog = write.catalogTable.flatMap(CatalogPartitions.of(spark, _, root))
+
   /** Looked up only if the write lies over one of our joins, since it lists the folder. */
-  private lazy val effect: Effect = effectOf(write)
-
-  override val query: LogicalPlan = withoutPreparation(write.query)
-
-  override def columns: Seq[NamedExpression] =
-    query.output.zip(write.outputColumnNames).map { case (column, name) => column.withName(name) }
-
-  override def partitioning: Partitioning = {
-    val fields = write.partitionColumns.map { column =>
-      new Partitioning.Field(write.outputColumns.indexWhere(_.exprId == column.exprId), column.name)
+  private lazy val effect: Effect = {
+    val entries =
+      try Some(root.getFileSystem(hadoop).listStatus(root))
+      catch { case _: FileNotFoundException => None }
+    def isPartitioned = entries.get.exists(entry => entry.isDirectory && entry.getPath.getName.contains("="))
+    write.mode match {
+      case _ if write.ifPartitionNotExists => throw WritePolicy.refusal("it is conditional on a partition's absence")
+      case SaveMode.Overwrite if command.staticFolder.nonEmpty && !command.overwritesDynamically => ReplaceStatic
+      case mode if entries.isEmpty && catalog.isEmpty => Create(overwrites = mode == SaveMode.Overwrite && !command.overwritesDynamically)
+      case SaveMode.Append => Append
+      case SaveMode.Overwrite if command.overwritesDynamically => ReplaceDynamic
+      case SaveMode.Overwrite => if (catalog.nonEmpty || isPartitioned) ReplacePartitioned else ReplaceFlat
+      case _ => throw WritePolicy.refusal("its folder exists, and its mode is neither overwrite nor append")
     }
-    new Partitioning(fields.asJava, conf.sessionLocalTimeZone)
   }
 
+  /** The listings through which the query reads the folder itself. */
+  private lazy val ownInputs: Seq[FileIndex] = ScannedFiles.indexes(query).filter(_.rootPaths.exists(path => isIn(path, root) || isIn(root, path)))
+
+  override def query: LogicalPlan = command.query
+
+  override def columns: Seq[NamedExpression] = command.columns
+
+  override def partitioning: Partitioning = command.partitioning
+
   override def output(spark: SparkSession): Output = {
-    val hadoop = spark.sessionState.newHadoopConf()
-    val folder = FolderOutput.of(hadoop, write.outputPath.toString)
-    if (effect == Append) AppendOutput.of(hadoop, write.outputPath.toString) else folder.replacingPartitions
+    val folder = FolderOutput.of(hadoop, root.toString)
+    partitionElsewhere.foreach(partition => throw WritePolicy.refusal(s"its partition $partition has a location of its own"))
+    if (effect.isInPlace) inPlace else folder.asInSpark
   }
 
   override def overwrites: Boolean = effect.overwrites
 
   override def description: String = {
-    val folders = if (write.partitionColumns.isEmpty) "" else write.partitionColumns.map(_.name).mkString(", by [", ", ", "]")
-    s"${write.outputPath}$folders, ${effect.description}"
+    val constant = if (command.constants.isEmpty) "" else s", in ${partitioning.constantFolder}"
+    val varying = if (partitioning.fields.isEmpty) "" else partitioning.fields.asScala.map(_.name).mkString(", by [", ", ", "]")
+    s"${write.outputPath}$constant$varying, ${effect.description}"
   }
 
+  override def finishInterrupted(): Option[Committed] =
+    if (effect.isInPlace && effect.overwrites && ownInputs.nonEmpty) inPlace.finishInterrupted().toScala else None
+
   override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = {
-    val path = write.outputPath
+    if (!effect.isInPlace) updateCatalog(manifest.files)
     write.fileIndex.foreach(_.refresh())
-    val session = spark.asInstanceOf[org.apache.spark.sql.classic.SparkSession]
-    spark.sharedState.cacheManager.recacheByPath(session, path, path.getFileSystem(spark.sessionState.newHadoopConf()))
+    spark.sharedState.cacheManager.recacheByPath(spark, root, root.getFileSystem(hadoop))
+    write.catalogTable.foreach(CommandUtils.updateTableStats(spark, _))
   }
 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =
-    if (effect == Append) AppendOutput.unknown(write.outputPath, failure) else failure
+    if (effect == Append) InPlaceOutput.unknown(root, failure) else failure
 
   /**
-   * Removes what Spark adds to a partitioned write for its own writer: a sort by the partition
-   * columns, and nulls in place of their empty strings.
+   * A job that died between two renames has left a folder or partition missing. A query that reads
+   * it would take it for empty, and then overwrite it for good. So it is put back, and listed again.
    */
-  private def withoutPreparation(plan: LogicalPlan): LogicalPlan = plan match {
-    case files: WriteFiles => withoutPreparation(files.child)
-    case sort: Sort if !sort.global && sort.order.forall(key => write.partitionColumns.exists(_.semanticEquals(key.child))) =>
-      withoutPreparation(sort.child)
-    case project: Project => project.transformExpressions { case Empty2Null(text) => text }
-    case other => other
+  def recoverOwnInput(): Unit = if (write.mode == SaveMode.Overwrite && ownInputs.nonEmpty && FolderOutput.supports(hadoop, root)) {
+    if (FolderOutput.of(hadoop, root.toString).recover() | inPlace.recover()) ownInputs.foreach(_.refresh())
+  }
+
+  private def inPlace: InPlaceOutput = {
+    val register = catalog.map[Consumer[java.util.List[DataFile]]](_ => files => spark.withActive(updateCatalog(files)))
+    val statement = new InPlaceOutput.Statement(replaced(_).asJava, folders => spark.withActive(digest(folders.asScala.toSeq)).toJava, register.toJava)
+    InPlaceOutput.of(hadoop, root.toString, statement)
+  }
+
+  private def replaced(files: java.util.List[DataFile]): Seq[String] = effect match {
+    case ReplaceStatic => Seq(command.staticFolder)
+    case ReplaceDynamic => foldersOf(files)
+    case _ => Nil
+  }
+
+  /** An overwrite that does not read its own folder can simply be done again. */
+  private def digest(replaced: Seq[String]): Option[String] =
+    if (effect.overwrites && ownInputs.isEmpty) None
+    else StatementDigest.of(spark, query, Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder"))))
+
+  /** As in Spark, a partition that the statement names in full exists afterwards, even without rows. */
+  private def updateCatalog(files: java.util.List[DataFile]): Unit = catalog.foreach { partitions =>
+    val written = if (write.staticPartitions.size == write.partitionColumns.size) Seq(command.staticFolder) else foldersOf(files)
+    partitions.add(written)
+    if (effect == ReplaceStatic || effect == ReplacePartitioned) partitions.drop(write.staticPartitions, kept = written)
+  }
+
+  /** Kept with the command, which Spark plans several times, since a table may have very many partitions. */
+  private def partitionElsewhere: Option[String] = write.getTagValue(PartitionElsewhere).getOrElse {
+    val found = catalog.flatMap(_.elsewhere(if (effect == Append || effect == ReplaceDynamic) command.constants.toMap else write.staticPartitions))
+    write.setTagValue(PartitionElsewhere, found)
+    found
   }
 }
 
 object FolderTarget extends SQLConfHelper {
+  private val PartitionElsewhere = TreeNodeTag[Option[String]]("evenjoin.partitionElsewhere")
 
   /** Settings that affect Spark's files, each with the value that our writer implements. */
   private val OurFormat = Map(
@@ -84,7 +147,7 @@ object FolderTarget extends SQLConfHelper {
    *
    * @param description for the plan, with what a reader may see meanwhile
    */
-  private sealed abstract class Effect(val description: String) {
+  private sealed abstract class Effect(val description: String, val isInPlace: Boolean = false) {
     def overwrites: Boolean = this != Append
   }
 
@@ -102,21 +165,27 @@ object FolderTarget extends SQLConfHelper {
   private case object ReplacePartitioned
       extends Effect("replaces a partitioned folder, not atomic: a reader meanwhile may get only some partitions, without an error")
 
+  private case object ReplaceStatic
+      extends Effect(
+        "replaces the named partition, whole or missing: a reader meanwhile gets its old rows, its new rows, none, or an error; " +
+          "of partitions within it, it may get only some",
+        isInPlace = true)
+
+  private case object ReplaceDynamic
+      extends Effect(
+        "replaces the partitions that it has rows for, one by one, each whole or missing: a reader may get some old and some new, " +
+          "and after a crash until the statement is run again",
+        isInPlace = true)
+
   private case object Append
-      extends Effect("appends, not atomic: a reader may get only some of the new files, and after a crash until the statement is run again")
+      extends Effect(
+        "appends, not atomic: a reader may get only some of the new files, and after a crash until the statement is run again",
+        isInPlace = true)
 
   /** The write's target, or why our files would differ from Spark's. */
-  def of(write: InsertIntoHadoopFsRelationCommand): Either[String, FolderTarget] =
-    unsupportedFormat(write).orElse(unsupportedColumns(write)).toLeft(new FolderTarget(write))
-
-  private def unsupportedFormat(write: InsertIntoHadoopFsRelationCommand): Option[String] = {
-    val options = write.options.filterNot { case (key, value) =>
-      key.equalsIgnoreCase("path") || key.startsWith("__") || s"$key=$value".equalsIgnoreCase("compression=zstd")
-    }
-    if (write.fileFormat.getClass != classOf[ParquetFileFormat]) Some("it is not plain Parquet")
-    else if (write.bucketSpec.nonEmpty) Some("it is bucketed")
-    else if (write.catalogTable.nonEmpty || write.staticPartitions.nonEmpty) Some("it goes into an existing table")
-    else unsupportedSettings.orElse(options.keys.headOption.map(key => s"it has its own $key"))
+  def of(write: InsertIntoHadoopFsRelationCommand): Either[String, FolderTarget] = {
+    val command = new ParquetCommand(write)
+    command.unsupported.toLeft(new FolderTarget(SparkSession.active, command))
   }
 
   /** Why the session asks Spark's Parquet writer for other files than ours. */
@@ -128,28 +197,8 @@ object FolderTarget extends SQLConfHelper {
   private def mayBeEncrypted: Boolean =
     SparkSession.active.sessionState.newHadoopConf().get("parquet.crypto.factory.class") != null
 
-  /** A schema that we cannot write falls back, so that any error for it is Spark's own. */
-  private def unsupportedColumns(write: InsertIntoHadoopFsRelationCommand): Option[String] = {
-    val columns = write.outputColumns
-    if (columns.isEmpty || columns.distinctBy(_.name.toLowerCase(Locale.ROOT)).size < columns.size)
-      Some("its columns' names are not distinct")
-    else if (!columns.forall(column => write.fileFormat.supportDataType(column.dataType)))
-      Some("Parquet lacks one of its types")
-    else Option.when(columns.exists(_.metadata.contains("parquet.field.id")))("its columns have field ids")
-  }
+  private def foldersOf(files: java.util.List[DataFile]): Seq[String] = files.asScala.map(_.folder).toSeq.distinct.sorted
 
-  private def effectOf(write: InsertIntoHadoopFsRelationCommand): Effect = {
-    val keepsOtherPartitions = write.partitionColumns.nonEmpty && conf.partitionOverwriteMode == PartitionOverwriteMode.DYNAMIC
-    val entries =
-      try Some(write.outputPath.getFileSystem(SparkSession.active.sessionState.newHadoopConf()).listStatus(write.outputPath))
-      catch { case _: FileNotFoundException => None }
-    def isPartitioned = entries.get.exists(entry => entry.isDirectory && entry.getPath.getName.contains("="))
-    write.mode match {
-      case mode if entries.isEmpty => Create(overwrites = mode == SaveMode.Overwrite && !keepsOtherPartitions)
-      case SaveMode.Append => Append
-      case SaveMode.Overwrite if keepsOtherPartitions => throw WritePolicy.refusal("it overwrites only the partitions that it has rows for")
-      case SaveMode.Overwrite => if (isPartitioned) ReplacePartitioned else ReplaceFlat
-      case _ => throw WritePolicy.refusal("its folder exists, and its mode is neither overwrite nor append")
-    }
-  }
+  /** Authorities are not compared, because one name node may have many names. */
+  private def isIn(path: Path, folder: Path): Boolean = s"${path.toUri.getPath}/".startsWith(s"${folder.toUri.getPath}/")
 }

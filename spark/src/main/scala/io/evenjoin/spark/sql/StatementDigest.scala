@@ -4,10 +4,10 @@ import io.evenjoin.spark.scan.ScannedFiles
 import java.nio.charset.StandardCharsets.UTF_8
 import java.security.MessageDigest
 import java.util.HexFormat
+import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Alias, AttributeReference, Expression, ExprId, Literal, UserDefinedExpression}
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, ScriptTransformation}
-import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.types.{DataType, Metadata, ObjectType}
 import scala.jdk.CollectionConverters._
@@ -22,11 +22,14 @@ import scala.jdk.CollectionConverters._
  */
 private object StatementDigest {
 
-  /** @param effect what the statement does with the query's rows */
-  def of(spark: SparkSession, query: LogicalPlan, effect: String): Option[String] = {
-    val whole = query.transformDownWithSubqueries { case stage: LogicalQueryStage => stage.logicalPlan }
+  /**
+   * @param effect what the statement does with the query's rows
+   * @param ignored the files that the statement itself replaces
+   */
+  def of(spark: SparkSession, query: LogicalPlan, effect: Seq[Any], ignored: Path => Boolean): Option[String] = {
+    val whole = ScannedFiles.withoutStages(query)
     val digest = MessageDigest.getInstance("SHA-256")
-    val files = ScannedFiles.of(spark, whole).asScala.map(_.describe).toSeq
+    val files = ScannedFiles.of(spark, whole).asScala.map(_.describe(ignored)).toSeq
     Option.when(add(digest, Seq(effect, whole.schema, whole.canonicalized, files)))(HexFormat.of.formatHex(digest.digest))
   }
 
@@ -49,7 +52,7 @@ private object StatementDigest {
       case table: LogicalRelation =>
         table.relation match {
           case files: HadoopFsRelation if ScannedFiles.mayChange(files.location) && isSparks(files.fileFormat) =>
-            all(Seq(table.output, files.schema, files.fileFormat.toString, files.options.toSeq.sorted, files.location.rootPaths.map(_.toString)))
+            all(Seq(table.output, files.schema, files.fileFormat.toString, files.options.toSeq.sorted))
           case _ => false
         }
       case _: LeafNode => false

@@ -2,7 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.write.Partitioning
-import io.evenjoin.storage.commit.{Manifest, Output}
+import io.evenjoin.storage.commit.{Committed, Manifest, Output}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -37,6 +37,9 @@ trait WriteTarget {
 
   /** Where the rows go, and what a reader may see meanwhile. It is shown in the plan. */
   def description: String
+
+  /** Finishes the commit of an interrupted run of this very statement, if that must take the place of the join. */
+  def finishInterrupted(): Option[Committed] = None
 
   /** Does what Spark's command does last, such as refreshing caches. */
   def afterCommit(spark: SparkSession, manifest: Manifest): Unit

@@ -19,15 +19,6 @@ import java.util.Set;
  * @param store rooted at OUT
  */
 record AppendedFiles(Store store, List<DataFile> files) {
-    /** The files of another job. Only those with its id in their names count, whatever its manifest lists. */
-    static AppendedFiles of(JobFolder job, Manifest manifest) {
-        return new AppendedFiles(
-                job.store(),
-                manifest.files().stream()
-                        .filter(file -> file.baseName().contains(job.jobId()))
-                        .toList());
-    }
-
     /** Moves the files that have not moved yet. */
     void moveFrom(String result) throws IOException {
         Set<String> moved = new HashSet<>();
@@ -64,9 +55,12 @@ record AppendedFiles(Store store, List<DataFile> files) {
         store.force("");
     }
 
-    void delete() throws IOException {
+    /** Deletes only files with the job's id in their names, whatever its manifest lists. */
+    void delete(String jobId) throws IOException {
         for (DataFile file : files) {
-            store.delete(file.name());
+            if (file.baseName().contains(jobId)) {
+                store.delete(file.name());
+            }
         }
         force();
     }

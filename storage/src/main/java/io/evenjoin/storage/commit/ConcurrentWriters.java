@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.hadoop.security.AccessControlException;
 
 /**
@@ -63,23 +64,24 @@ record ConcurrentWriters(JobFolder own) {
     }
 
     /**
-     * Waits for the other runs of this job that are moving their files now, and fences any that takes longer than a
-     * lease. One of them may be dead, though its lease has not expired yet.
+     * Waits for the jobs that are making such moves now, and returns those that take longer than a lease. One of them
+     * may be dead, though its lease has not expired yet.
      */
-    void awaitEarlierRuns(JobDescription job) throws IOException {
-        List<JobFolder> moving = filter(
-                all(),
-                other -> other.isAppending()
-                        && other.manifest()
-                                .map(Manifest::job)
-                                .filter(job::isRerunOf)
-                                .isPresent());
+    List<JobFolder> awaitMoves(Predicate<Moves> such) throws IOException {
+        JobPredicate isMoving = other -> other.runningMoves().filter(such).isPresent();
+        List<JobFolder> moving = filter(all(), isMoving);
         Polling polling = new Polling(DeadJobCleaner.LEASE_TIMEOUT);
         while (!moving.isEmpty() && polling.pause()) {
             new DeadJobCleaner(own.store()).cleanUp();
-            moving = filter(moving, JobFolder::isAppending);
+            moving = filter(moving, isMoving);
         }
-        remove(moving);
+        return moving;
+    }
+
+    /** The jobs, alive or dead, that have begun to replace partitions and have not finished. */
+    List<JobFolder> replacingPartitions() throws IOException {
+        return filter(
+                all(), other -> other.moves().filter(Moves::replacesPartitions).isPresent());
     }
 
     List<JobFolder> interrupted() throws IOException {

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The content of an existing output folder, without markers such as {@code _SUCCESS} and the staging directories of
- * appends. A result's file names contain its job's id, so two equal instances are the same result.
+ * The content of an existing output folder, without markers such as {@code _SUCCESS} and the staging directories
+ * inside it. A result's file names contain its job's id, so two equal instances are the same result.
  */
 record ExistingOutput(Set<Store.Entry> entries) {
     private static final Pattern MARKER =
@@ -58,7 +58,7 @@ record ExistingOutput(Set<Store.Entry> entries) {
 
     private static boolean isMarker(Store.Entry entry) {
         String name = DataFile.baseName(entry.name());
-        return JobFolder.belongsToAnAppend(name)
+        return JobFolder.belongsToAnInPlaceCommit(name)
                 || (!entry.folder() && MARKER.matcher(name).matches());
     }
 

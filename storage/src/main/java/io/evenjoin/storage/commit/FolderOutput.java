@@ -18,13 +18,13 @@ public final class FolderOutput implements Output {
     private final Configuration hadoop;
     private final Location location;
     private final Store store;
-    private final boolean replacesPartitions;
+    private final boolean asInSpark;
 
-    private FolderOutput(Configuration hadoop, Location location, Store store, boolean replacesPartitions) {
+    private FolderOutput(Configuration hadoop, Location location, Store store, boolean asInSpark) {
         this.hadoop = hadoop;
         this.location = location;
         this.store = store;
-        this.replacesPartitions = replacesPartitions;
+        this.asInSpark = asInSpark;
     }
 
     /** Validates the path, and throws if no result can be committed to it. Writes nothing. */
@@ -42,14 +42,22 @@ public final class FolderOutput implements Output {
         }
     }
 
-    /** The same folder, where overwriting may replace a whole partitioned table, as it does in Spark. */
-    public FolderOutput replacingPartitions() {
+    /** Whether the path is on a file system with an atomic rename. */
+    public static boolean supports(Configuration hadoop, Path out) throws IOException {
+        return !out.isRoot() && Location.of(out, hadoop).hasAtomicRename();
+    }
+
+    /** The same folder under Spark's rules: an overwrite replaces whatever it holds, even an input of the join. */
+    public FolderOutput asInSpark() {
         return new FolderOutput(hadoop, location, store, true);
     }
 
     /** Throws if the output contains an input or lies inside one. */
     @Override
     public void requireNoOverlap(Collection<Path> inputs) {
+        if (asInSpark) {
+            return;
+        }
         try {
             for (Path path : inputs) {
                 Location input = Location.of(path, hadoop);
@@ -73,6 +81,17 @@ public final class FolderOutput implements Output {
             Optional<ExistingOutput> existing = existingOutput();
             Optional<Committed> earlier = check(job, existing, ifExists);
             return earlier.isPresent() ? earlier.get() : new FolderCommit(this, job, existing);
+        } catch (IOException e) {
+            throw StorageFailure.opening(location, e);
+        }
+    }
+
+    @Override
+    public boolean recover() {
+        try {
+            boolean missing = !store.exists(name());
+            new DeadJobCleaner(store).recover(name());
+            return missing && store.exists(name());
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }
@@ -125,7 +144,7 @@ public final class FolderOutput implements Output {
 
     /** The same folder through a wrapped store, so that tests can inject faults. */
     FolderOutput withStore(UnaryOperator<Store> faults) {
-        return new FolderOutput(hadoop, location, faults.apply(store), replacesPartitions);
+        return new FolderOutput(hadoop, location, faults.apply(store), asInSpark);
     }
 
     Optional<ExistingOutput> existingOutput() throws IOException {
@@ -172,13 +191,12 @@ public final class FolderOutput implements Output {
         if (existing.isPresent() && ifExists == IfExists.KEEP) {
             return Optional.of(earlierResult(job, existing.get(), "already holds"));
         }
-        existing.ifPresent(this::requireReplaceable);
+        existing.filter(any -> !asInSpark).ifPresent(this::requireReplaceable);
         return Optional.empty();
     }
 
     private void requireReplaceable(ExistingOutput existing) {
-        Optional<String> foreignFile =
-                existing.partition().filter(found -> !replacesPartitions).or(existing::foreignFile);
+        Optional<String> foreignFile = existing.partition().or(existing::foreignFile);
         if (foreignFile.isPresent()) {
             throw outputExists(
                     "holds " + foreignFile.get() + ", and --overwrite replaces only a folder of Parquet files",

@@ -10,16 +10,6 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
     /** Ends the name of an option that repeats another, with {@code now()} and the like replaced by their values. */
     public static final String AS_RUN = "-as-run";
 
-    /** The option that holds a digest of a statement and of the versions of all that it reads. */
-    public static final String STATEMENT = "statement";
-
-    /** Whether this job is sure to give the rows that an earlier one gave. */
-    boolean isRerunOf(JobDescription earlier) {
-        return options.containsKey(STATEMENT)
-                ? options.get(STATEMENT).equals(earlier.options.get(STATEMENT))
-                : differenceFrom(earlier).isEmpty() && !conditionDiffersFrom(earlier);
-    }
-
     /**
      * Describes how an earlier job differs from this one, or is empty if it is the same job. The result of the same job
      * may still be stale: see {@link #conditionDiffersFrom}.

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * A job's staging directory and lease. They lie beside the output folder, so that a rename can move the result there,
@@ -19,12 +21,12 @@ import java.util.regex.Pattern;
  *   .OUT.evenjoin-JOB.lease      held while the job is alive
  *   .OUT.evenjoin-JOB.staging/   attempts/   the files that task attempts write
  *              |                 result/     the winning attempts' files and the manifest; becomes OUT
- *              |                 aside/      receives the old OUT of an overwrite, as previous/
+ *              |                 aside/      receives what an overwrite replaces: OUT as previous/, or partitions
  *              |                 gap/        marker: the job found no OUT, and is in a swap window
- *              |                 appending/  marker: an append has begun to move files out of result/
+ *              |                 moves.json  an {@link InPlaceCommit} has begun to move files out of result/
  *              v
  *            .fenced/            no rename of the job can succeed any more. If result/ is still here, previous/
- *              |                 goes back to OUT. The folder of an interrupted append stays in this state
+ *              |                 goes back to OUT. The folder of an interrupted commit stays in this state
  *              v
  *            .trash/             holds nothing that is needed, however far its deletion got
  * </pre>
@@ -35,11 +37,11 @@ import java.util.regex.Pattern;
 record JobFolder(Store store, String out, String jobId) {
     private static final Pattern NAME =
             Pattern.compile("\\.(.+)\\.evenjoin-([0-9a-f]{16})\\.(lease|staging|fenced|trash)", Pattern.DOTALL);
-    private static final String RESULT = "/result";
-    private static final String ASIDE = "/aside";
+    static final String RESULT = "/result";
+    static final String ASIDE = "/aside";
     private static final String PREVIOUS = ASIDE + "/previous";
     private static final String SWAP_WINDOW = "/gap";
-    private static final String APPENDING = "/appending";
+    private static final String MOVES = "/moves.json";
 
     static JobFolder forNewJob(Store store, String out) {
         return new JobFolder(
@@ -55,9 +57,9 @@ record JobFolder(Store store, String out, String jobId) {
         return NAME.matcher(name).matches();
     }
 
-    static boolean belongsToAnAppend(String name) {
+    static boolean belongsToAnInPlaceCommit(String name) {
         Matcher parts = NAME.matcher(name);
-        return parts.matches() && parts.group(1).equals(AppendOutput.NAME);
+        return parts.matches() && parts.group(1).equals(InPlaceOutput.NAME);
     }
 
     String lease() {
@@ -113,27 +115,56 @@ record JobFolder(Store store, String out, String jobId) {
         return store.exists(previous()) || store.exists(fenced() + PREVIOUS);
     }
 
-    /** Creates the marker durably: after a power loss, it shows that OUT may hold only some of the files. */
-    void beginAppending() throws IOException {
-        store.makeFolder(staging() + APPENDING);
-        store.force(staging());
-        store.force("");
+    String movesFile() {
+        return staging() + MOVES;
     }
 
-    /** Whether the job has begun to move files into OUT, and is not fenced. */
-    boolean isAppending() throws IOException {
-        return store.exists(staging() + APPENDING);
+    /** The moves that the job has begun, whether or not it is fenced. */
+    Optional<Moves> moves() throws IOException {
+        Optional<Moves> running = runningMoves();
+        return running.isPresent() ? running : Moves.read(store, fenced() + MOVES);
     }
 
-    /** Whether the job is fenced, and had moved some of its files into OUT but not all. */
-    boolean isInterrupted() throws IOException {
-        if (!store.exists(fenced() + APPENDING)) {
-            return false;
+    Optional<Moves> runningMoves() throws IOException {
+        return Moves.read(store, movesFile());
+    }
+
+    /** Marks the moves as complete, durably: a rerun of the statement is a new write from now on. */
+    void endMoves() throws IOException {
+        store.delete(movesFile());
+        if (!store.exists(staging())) {
+            throw new IOException("another job took this one for dead");
         }
-        boolean incomplete = PartitionFolders.list(store, fenced() + RESULT).orElse(List.of()).stream()
-                .anyMatch(entry -> FileKind.PLAIN.matches(DataFile.baseName(entry.name())));
-        Optional<Manifest> manifest = incomplete ? manifest() : Optional.empty();
-        return manifest.isPresent() && AppendedFiles.of(this, manifest.get()).anyIsInPlace();
+        store.force(staging());
+    }
+
+    /** Whether the job is fenced, has moved files into OUT that are still there, and has not completed its commit. */
+    boolean isInterrupted() throws IOException {
+        Optional<Moves> moves = Moves.read(store, fenced() + MOVES);
+        Optional<Manifest> manifest = moves.isPresent() ? manifest() : Optional.empty();
+        return manifest.isPresent()
+                && (moves.get().catalog() || !stagedFiles().isEmpty())
+                && new AppendedFiles(store, manifest.get().files()).anyIsInPlace();
+    }
+
+    /** Whether nothing has changed the partitions of this interrupted overwrite, neither the old nor the new. */
+    boolean isAsItWasLeft(Moves moves, Manifest manifest) throws IOException {
+        Set<String> staged = stagedFiles();
+        for (DataFile file : manifest.files()) {
+            if (!staged.contains(file.name()) && !store.exists(file.name())) {
+                return false;
+            }
+        }
+        return new ReplacedPartitions(store, fenced(), moves.replaced())
+                .oldContent()
+                .equals(moves.replacedContent());
+    }
+
+    private Set<String> stagedFiles() throws IOException {
+        return PartitionFolders.list(store, fenced() + RESULT).orElse(List.of()).stream()
+                .map(Store.Entry::name)
+                .filter(name -> FileKind.PLAIN.matches(DataFile.baseName(name)))
+                .collect(Collectors.toSet());
     }
 
     /** The manifest of the staged result, as long as that is in this folder. */
@@ -158,7 +189,7 @@ record JobFolder(Store store, String out, String jobId) {
 
     /**
      * Fences the folder, rolls back what its job left half done, and deletes it. The folder stays if it is the
-     * record of an interrupted append, or holds an old result that can neither be moved back nor has been replaced by a
+     * record of an interrupted commit, or holds an old result that can neither be moved back nor has been replaced by a
      * newer one.
      */
     void remove() throws IOException {
@@ -172,8 +203,9 @@ record JobFolder(Store store, String out, String jobId) {
 
     /** Undoes what a fenced job left half done. Returns false if its folder must stay. */
     private boolean rollBack() throws IOException {
-        if (isInterrupted()) {
-            return false;
+        Optional<Moves> moves = Moves.read(store, fenced() + MOVES);
+        if (moves.isPresent()) {
+            return new ReplacedPartitions(store, fenced(), moves.get().replaced()).putBack() && !isInterrupted();
         }
         if (store.exists(fenced() + PREVIOUS)) {
             if (resultHasStayed() && !restorePrevious()) {

@@ -17,6 +17,14 @@ public interface Output {
     /** Returns the job's existing result, or a commit for the job to write to. */
     BeginResult begin(JobDescription job, IfExists ifExists);
 
+    /**
+     * Puts back what a dead job has set aside, for a statement that is about to list this output as an input. Returns
+     * whether an earlier listing may lack files.
+     */
+    default boolean recover() {
+        return false;
+    }
+
     /** Whether the file system or catalog responds. May block for as long as its client retries. */
     boolean isReachable();
 

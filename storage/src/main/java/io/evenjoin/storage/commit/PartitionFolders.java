@@ -11,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The folders inside a partitioned result, named as Hive names them: {@code day=2/country=fr}. */
 final class PartitionFolders {
@@ -51,8 +52,11 @@ final class PartitionFolders {
 
     /** Whether all folders on a file's path are partition folders, so that the path stays inside its result. */
     static boolean contain(DataFile file) {
-        return ancestors(file.name()).stream()
-                .allMatch(folder -> NAME.matcher(DataFile.baseName(folder)).matches());
+        return !file.isInFolder() || isPartition(file.folder());
+    }
+
+    static boolean isPartition(String path) {
+        return Stream.of(path.split("/", -1)).allMatch(NAME.asMatchPredicate());
     }
 
     /** The folders that hold these files, parents before children. */

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /**
- * A running job's {@link JobFolder} and lease. {@link FolderCommit} and {@link AppendCommit} stage their files here.
+ * A running job's {@link JobFolder} and lease. {@link FolderCommit} and {@link InPlaceCommit} stage their files here.
  */
 final class StagedResult implements AutoCloseable {
     static final String SUCCESS_MARKER = "_SUCCESS";
@@ -57,6 +57,21 @@ final class StagedResult implements AutoCloseable {
         }
     }
 
+    /** Makes a fenced job's staging directory this job's own. Of several jobs that try, one succeeds. */
+    static StagedResult takeOver(FolderOutput output, JobDescription job, JobFolder dead) throws IOException {
+        StagedResult staged = new StagedResult(output, job);
+        try {
+            if (!staged.store.rename(dead.fenced(), staged.folder.staging())) {
+                throw new IOException("another job is finishing the same interrupted write");
+            }
+            staged.store.force("");
+            return staged;
+        } catch (IOException e) {
+            staged.close();
+            throw e;
+        }
+    }
+
     JobDescription job() {
         return job;
     }
@@ -78,6 +93,13 @@ final class StagedResult implements AutoCloseable {
         writeAndCheck(manifest);
         steps.accept(CommitStep.CHECKED);
         return manifest;
+    }
+
+    /** Records the moves durably, before the first of them. */
+    void beginMoves(Moves moves) throws IOException {
+        write(folder.movesFile(), moves.toJson());
+        store.force(folder.staging());
+        store.force("");
     }
 
     /** Marks the outcome as unknown: until {@link #outcomeKnown}, {@link #close} deletes nothing. */

@@ -117,6 +117,10 @@ public final class StorageFailure {
                 failure);
     }
 
+    static String rootCause(Throwable failure) {
+        return firstLine(ExceptionUtils.getRootCause(failure));
+    }
+
     private static String firstLine(Throwable failure) {
         String message =
                 String.valueOf(failure.getMessage()).lines().findFirst().orElse("");

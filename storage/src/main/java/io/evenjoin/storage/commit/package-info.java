@@ -5,7 +5,7 @@
  * <pre>
  *   Output         PendingCommit    commits by
  *   FolderOutput   FolderCommit     one rename of a folder
- *   AppendOutput   AppendCommit     moving files into an existing folder
+ *   InPlaceOutput  InPlaceCommit    moving files or partitions into a folder that stays
  *   TableOutput    TableCommit      a swap in an Iceberg catalog (module iceberg)
  * </pre>
  *

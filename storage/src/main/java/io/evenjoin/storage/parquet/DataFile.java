@@ -35,6 +35,11 @@ public record DataFile(String name, long rows, long bytes, List<String> partitio
         return name.contains("/");
     }
 
+    /** The partition folder that it is in; empty if none. */
+    public String folder() {
+        return name.substring(0, Math.max(0, name.lastIndexOf('/')));
+    }
+
     public DataFile in(String folder) {
         return new DataFile(folder + "/" + name, rows, bytes, partition, statistics);
     }

@@ -39,12 +39,15 @@ public record Location(Path path) {
         return scheme().equals(other.scheme()) && local(other.path).startsWith(local(path));
     }
 
+    public boolean hasAtomicRename() {
+        return scheme().equals(LOCAL) ? !MOUNTED_BUCKET.matcher(kind()).matches() : kind().equals("hdfs");
+    }
+
     public void requireAtomicRename() {
-        String kind = scheme().equals(LOCAL) ? mountType(local(path)) : scheme();
-        if (scheme().equals(LOCAL) ? MOUNTED_BUCKET.matcher(kind).matches() : !kind.equals("hdfs")) {
+        if (!hasAtomicRename()) {
             throw new EvenJoinException(
                     ErrorCode.NO_ATOMIC_RENAME,
-                    "Cannot commit to " + this + ": " + kind + " is not known to rename a folder atomically.",
+                    "Cannot commit to " + this + ": " + kind() + " is not known to rename a folder atomically.",
                     "Write to a local disk or to hdfs://, or to an Iceberg table with --out-table.");
         }
     }
@@ -56,6 +59,10 @@ public record Location(Path path) {
     @Override
     public String toString() {
         return scheme().equals(LOCAL) ? local(path).toString() : path.toString();
+    }
+
+    private String kind() {
+        return scheme().equals(LOCAL) ? mountType(local(path)) : scheme();
     }
 
     private String scheme() {

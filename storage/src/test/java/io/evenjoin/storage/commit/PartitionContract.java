@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.FaultInjector.Fault;
+import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,7 +19,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -30,6 +35,8 @@ abstract class PartitionContract extends CommitFaultContract {
     private static final List<String> NEW = List.of("day=2/at=9%3A00 new", "day=3/at=8 new", "day=3/at=9 new");
     private static final List<String> ALL =
             Stream.concat(OLD.stream(), NEW.stream()).sorted().toList();
+
+    private static final List<String> UPDATED = List.of("day=1/at=9%3A00 updated", "day=2/at=9%3A00 updated");
 
     /**
      * The faults to inject. The default has one, because each takes seconds on HDFS, where the flat commit gets them
@@ -58,7 +65,7 @@ abstract class PartitionContract extends CommitFaultContract {
         for (int call = 0; ; call++) {
             CommitFixture fixture = fixtureWithOld();
             FaultInjector injector = FaultInjector.failing(call, fault);
-            FolderOutput faulty = fixture.output().replacingPartitions().withStore(injector::around);
+            FolderOutput faulty = fixture.output().asInSpark().withStore(injector::around);
             Throwable failure = catchThrowable(() -> commit(faulty, OVERWRITE, NEW));
             injector.dropLeases();
             injector.arrive();
@@ -111,12 +118,11 @@ abstract class PartitionContract extends CommitFaultContract {
     void otherAppendsLeaveTheRowsOfAnInterruptedOne() throws IOException {
         CommitFixture fixture = fixtureWithOld();
         dieHalfwayThroughAnAppend(fixture).dropLeases();
-        Output output = AppendOutput.of(fixture.hadoop(), fixture.out().toString());
 
-        commit(output, KEEP, NEW.subList(0, 1));
+        appendCalmly(fixture, NEW.subList(0, 1));
         assertThat(visible(fixture, "out")).isEqualTo(ALL);
 
-        commit(output, KEEP, List.of("day=4/at=1 next"));
+        appendCalmly(fixture, List.of("day=4/at=1 next"));
         assertThat(visible(fixture, "out")).containsAll(ALL).hasSize(ALL.size() + 1);
     }
 
@@ -124,7 +130,7 @@ abstract class PartitionContract extends CommitFaultContract {
     void aRerunReplacesAnInterruptedAppendAfterOthersToo() throws IOException {
         CommitFixture fixture = fixtureWithOld();
         dieHalfwayThroughAnAppend(fixture).dropLeases();
-        commit(AppendOutput.of(fixture.hadoop(), fixture.out().toString()), KEEP, List.of("day=4/at=1 next"));
+        appendCalmly(fixture, List.of("day=4/at=1 next"));
 
         assertThat(append(fixture, FaultInjector.none())).isNull();
 
@@ -164,23 +170,121 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     @Test
+    void eachReplacedPartitionIsOldOrNewAndARerunMakesAllNew() throws IOException {
+        List<String> contents = NEW.subList(0, 2);
+        List<String> replaced = List.of(OLD.get(0), NEW.get(0), NEW.get(1));
+        Statement statement = replacingWritten(Optional.empty(), Optional.empty());
+        for (Fault fault : faults()) {
+            Set<List<String>> seen = new HashSet<>();
+            for (int call = 0; ; call++) {
+                CommitFixture fixture = fixtureWithOld();
+                FaultInjector injector = FaultInjector.failing(call, fault);
+                Throwable failure = replace(fixture, injector, statement, contents);
+                new DeadJobCleaner(inside(fixture).store()).cleanUp();
+
+                List<String> recovered = visible(fixture, "out");
+                seen.add(recovered);
+                assertThat(recovered)
+                        .as("%s", injector.calls())
+                        .isIn(
+                                failure == null
+                                        ? List.of(replaced)
+                                        : isUnknown(failure)
+                                                ? List.of(OLD, replaced.subList(0, 2), replaced)
+                                                : List.of(OLD));
+                if (!recovered.equals(replaced)) {
+                    assertThat(replace(fixture, FaultInjector.none(), statement, contents))
+                            .isNull();
+                }
+                injector.arrive();
+                assertThat(visible(fixture, "out")).as("%s", injector.calls()).isEqualTo(replaced);
+                if (!injector.triggered()) {
+                    assertThat(hidden(fixture)).isEmpty();
+                    break;
+                }
+            }
+            assertThat(seen).hasSize(fault == Fault.CRASH || fault == Fault.CONTACT_LOST ? 3 : 2);
+        }
+    }
+
+    /** Its input has changed, so joining again would update some rows twice. The rerun may crash too. */
+    @Test
+    void aRerunFinishesAnInterruptedOverwriteOfItsOwnInput() throws IOException {
+        Statement statement = replacingWritten(Optional.of("update"), Optional.empty());
+        for (int call = 0; ; call++) {
+            CommitFixture fixture = fixtureWithInterrupted(statement);
+            FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
+            Throwable unused = catchThrowable(() -> rerun(inPlace(fixture, injector, statement)));
+            injector.dropLeases();
+            if (!visible(fixture, "out").equals(UPDATED)) {
+                assertThat(rerun(inPlace(fixture, FaultInjector.none(), statement)))
+                        .as("%s", injector.calls())
+                        .isPresent();
+            }
+
+            assertThat(visible(fixture, "out")).as("%s", injector.calls()).isEqualTo(UPDATED);
+            if (!injector.triggered()) {
+                assertThat(hidden(fixture)).isEmpty();
+                break;
+            }
+        }
+    }
+
+    @Test
+    void anInterruptedOverwriteIsNotFinishedByAnotherStatementOrOverNewerRows() throws IOException {
+        Statement statement = replacingWritten(Optional.of("update"), Optional.empty());
+        CommitFixture fixture = fixtureWithInterrupted(statement);
+
+        Statement other = replacingWritten(Optional.of("other"), Optional.empty());
+        assertThat(rerun(inPlace(fixture, FaultInjector.none(), other))).isEmpty();
+        appendCalmly(fixture, List.of("day=2/at=9%3A00 young"));
+        assertThat(rerun(inPlace(fixture, FaultInjector.none(), statement))).isEmpty();
+
+        assertThat(visible(fixture, "out")).containsExactly(UPDATED.get(0), OLD.get(1), "day=2/at=9%3A00 young");
+    }
+
+    private static Optional<Committed> rerun(InPlaceOutput output) {
+        output.recover();
+        return output.finishInterrupted();
+    }
+
+    /** Its new partitions are not in the table yet, so the user will run it again. */
+    @Test
+    void anAppendIsInterruptedUntilTheCatalogKnowsOfIt() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        AtomicInteger calls = new AtomicInteger();
+        Statement statement = new Statement(files -> List.of(), folders -> Optional.of("append"), Optional.of(files -> {
+            if (calls.incrementAndGet() == 1) {
+                throw new IllegalStateException("The metastore is down");
+            }
+        }));
+
+        assertThatThrownBy(() -> commit(inPlace(fixture, FaultInjector.none(), statement), KEEP, NEW))
+                .hasMessageContainingAll("[COMMIT_UNKNOWN]", "The metastore is down");
+        commit(inPlace(fixture, FaultInjector.none(), statement), KEEP, NEW);
+
+        assertThat(visible(fixture, "out")).isEqualTo(ALL);
+        assertThat(hidden(fixture)).isEmpty();
+    }
+
+    @Test
     void anOverwriteAlsoRemovesADeadAppend() throws IOException {
         CommitFixture fixture = fixtureWithOld();
         dieHalfwayThroughAnAppend(fixture).dropLeases();
-        commit(fixture.output().replacingPartitions(), OVERWRITE, NEW);
+        commit(fixture.output().asInSpark(), OVERWRITE, NEW);
 
         assertThat(visible(fixture, "out")).isEqualTo(NEW);
         assertThat(hidden(fixture)).isEmpty();
     }
 
     @Test
-    void aPartitionedTableIsReplacedOnlyOnRequestAndWithoutForeignFiles() throws IOException {
+    void aPartitionedTableIsReplacedOnlyUnderSparksRules() throws IOException {
         CommitFixture fixture = fixtureWithOld();
         assertThatThrownBy(() -> fixture.run("flat", OVERWRITE)).hasMessageContaining("holds day=1");
 
         fixture.put("out/day=1/notes.txt", "old");
-        assertThatThrownBy(() -> commit(fixture.output().replacingPartitions(), OVERWRITE, NEW))
-                .hasMessageContaining("holds day=1/notes.txt");
+        commit(fixture.output().asInSpark(), OVERWRITE, NEW);
+        assertThat(visible(fixture, "out")).isEqualTo(NEW);
     }
 
     @Test
@@ -198,7 +302,7 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     private static FolderOutput inside(CommitFixture fixture) {
-        return FolderOutput.of(fixture.hadoop(), fixture.out() + "/" + AppendOutput.NAME);
+        return FolderOutput.of(fixture.hadoop(), fixture.out() + "/" + InPlaceOutput.NAME);
     }
 
     /** Runs an append and ends its process. Returns its failure, or null. */
@@ -209,8 +313,49 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     private static Throwable appendAndKeepLease(CommitFixture fixture, FaultInjector injector) {
-        Output output = new AppendOutput(fixture.output(), inside(fixture).withStore(injector::around));
+        Output output = inPlace(fixture, injector, appending(NEW));
         return catchThrowable(() -> commit(output, KEEP, NEW));
+    }
+
+    private static void appendCalmly(CommitFixture fixture, List<String> contents) {
+        commit(inPlace(fixture, FaultInjector.none(), appending(contents)), KEEP, contents);
+    }
+
+    private static Statement appending(List<String> contents) {
+        return new Statement(files -> List.of(), folders -> Optional.of(contents.toString()), Optional.empty());
+    }
+
+    private static Statement replacingWritten(Optional<String> digest, Optional<Consumer<List<DataFile>>> catalog) {
+        return new Statement(
+                files -> files.stream().map(DataFile::folder).distinct().toList(), folders -> digest, catalog);
+    }
+
+    private static InPlaceOutput inPlace(CommitFixture fixture, FaultInjector injector, Statement statement) {
+        return new InPlaceOutput(fixture.output(), inside(fixture).withStore(injector::around), statement);
+    }
+
+    /** Runs an overwrite of partitions and ends its process. Returns its failure, or null. */
+    private static Throwable replace(
+            CommitFixture fixture, FaultInjector injector, Statement statement, List<String> contents)
+            throws IOException {
+        Throwable failure = catchThrowable(() -> commit(inPlace(fixture, injector, statement), OVERWRITE, contents));
+        injector.dropLeases();
+        return failure;
+    }
+
+    /** Crashes an overwrite when it has replaced day=1, and has set day=2 aside. */
+    private CommitFixture fixtureWithInterrupted(Statement statement) throws IOException {
+        FaultInjector calm = FaultInjector.none();
+        assertThat(replace(fixtureWithOld(), calm, statement, UPDATED)).isNull();
+        int lastMove = IntStream.range(0, calm.calls().size())
+                .filter(call -> calm.calls().get(call).matches("rename.*, day=2/[^/]*"))
+                .findFirst()
+                .orElseThrow();
+        CommitFixture fixture = fixtureWithOld();
+        assertThat(replace(fixture, FaultInjector.failing(lastMove, Fault.CRASH), statement, UPDATED))
+                .isNotNull();
+        assertThat(visible(fixture, "out")).containsExactly(UPDATED.get(0));
+        return fixture;
     }
 
     private List<String> callsOfAnAppend() throws IOException {

@@ -1,0 +1,126 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.spark.write.Partitioning
+import java.util.Locale
+import org.apache.spark.sql.{SaveMode, SparkSession}
+import org.apache.spark.sql.catalyst.SQLConfHelper
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Cast, Empty2Null, Expression, Literal}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Sort}
+import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
+import org.apache.spark.sql.execution.command.DDLUtils
+import org.apache.spark.sql.execution.datasources.{DataSourceUtils, InsertIntoHadoopFsRelationCommand, WriteFiles}
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StringType, StructType, TimestampType}
+import scala.jdk.CollectionConverters._
+
+/**
+ * Reads Spark's command for writing files, which serves paths, Spark's own tables and Hive's
+ * Parquet tables alike.
+ *
+ * {{{
+ *   INSERT OVERWRITE t PARTITION (year = 2027, day, site) SELECT ..., 5 AS day, site
+ *
+ *   t/year=2027/day=5/site=a/part-1.parquet
+ *     `-static-'              what a static overwrite replaces
+ *     `---constant---'        the same for all rows, so the writer need not know of it
+ * }}}
+ */
+private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand) extends SQLConfHelper {
+  import ParquetCommand._
+
+  val query: LogicalPlan = withoutPreparation(write.query)
+
+  private val all: Seq[Attribute] = query.output.zip(write.outputColumnNames).map { case (column, name) => column.withName(name) }
+
+  private val partitionOrdinals = write.partitionColumns.map(column => write.outputColumns.indexWhere(_.exprId == column.exprId))
+
+  /** The outermost partition columns that are constant, each with its value as text. */
+  val constants: Seq[(String, String)] = write.partitionColumns.zip(partitionOrdinals)
+    .map { case (column, ordinal) => constantText(all(ordinal), query).map(column.name -> _) }
+    .takeWhile(_.nonEmpty).flatten
+
+  /** The columns that the writer gets. */
+  val columns: Seq[Attribute] = varying.map(all)
+
+  def partitioning: Partitioning = {
+    val fields = write.partitionColumns.zip(partitionOrdinals).drop(constants.size).map { case (column, ordinal) =>
+      new Partitioning.Field(varying.indexOf(ordinal), column.name)
+    }
+    new Partitioning(folderOf(constants), fields.asJava, conf.sessionLocalTimeZone)
+  }
+
+  /** The folder that the statement's PARTITION clause names; empty if it names none. */
+  def staticFolder: String = folderOf(constants.take(write.staticPartitions.size))
+
+  /** Whether it replaces just the partitions that it has rows for. */
+  def overwritesDynamically: Boolean = {
+    val mode = CaseInsensitiveMap(write.options).getOrElse(DataSourceUtils.PARTITION_OVERWRITE_MODE, conf.partitionOverwriteMode.toString)
+    write.mode == SaveMode.Overwrite && mode.equalsIgnoreCase("dynamic") && write.staticPartitions.size < write.partitionColumns.size
+  }
+
+  /** Why our files or folders would differ from Spark's. */
+  def unsupported: Option[String] = unsupportedFormat.orElse(unsupportedColumns)
+
+  private def varying: Seq[Int] = all.indices.diff(partitionOrdinals.take(constants.size))
+
+  private def unsupportedFormat: Option[String] = {
+    val options = write.options.filterNot { case (key, value) =>
+      HarmlessOptions.exists(_.equalsIgnoreCase(key)) || key.startsWith("__") || s"$key=$value".matches("(?i)(parquet\\.)?compression=zstd")
+    }
+    if (write.fileFormat.getClass != classOf[ParquetFileFormat]) Some("it is not plain Parquet")
+    else if (write.bucketSpec.nonEmpty) Some("it is bucketed")
+    else FolderTarget.unsupportedSettings.orElse(options.keys.headOption.map(key => s"it has its own $key"))
+  }
+
+  /** A schema that we cannot write falls back, so that any error for it is Spark's own. */
+  private def unsupportedColumns: Option[String] =
+    if (all.size == partitionOrdinals.size || all.distinctBy(_.name.toLowerCase(Locale.ROOT)).size < all.size)
+      Some("its columns' names are not distinct")
+    else if (!all.forall(column => write.fileFormat.supportDataType(column.dataType))) Some("Parquet lacks one of its types")
+    else if (all.exists(_.metadata.contains("parquet.field.id"))) Some("its columns have field ids")
+    else if (constants.take(write.staticPartitions.size).toMap != write.staticPartitions) Some("its PARTITION clause spells a value otherwise than its folder")
+    else Option.when(needsHivesTimestamps)(s"Hive may read only INT96 timestamps, and $TimestampSetting does not ask for TIMESTAMP_MICROS")
+
+  private def needsHivesTimestamps: Boolean =
+    write.catalogTable.exists(table => DDLUtils.isHiveTable(table) && hasTimestamp(table.dataSchema)) &&
+      !conf.getAllConfs.contains(TimestampSetting)
+
+  /**
+   * Removes what Spark adds to a partitioned write for its own writer: a sort by the partition
+   * columns, and nulls in place of their empty strings.
+   */
+  private def withoutPreparation(plan: LogicalPlan): LogicalPlan = plan match {
+    case files: WriteFiles => withoutPreparation(files.child)
+    case sort: Sort if !sort.global && sort.order.forall(key => key.child.foldable || write.partitionColumns.exists(_.semanticEquals(key.child))) =>
+      withoutPreparation(sort.child)
+    case project: Project => project.transformExpressions { case Empty2Null(text) => text }
+    case other => other
+  }
+
+  /** A constant that may throw is not folded, and so is left to the rows. */
+  private def constantText(value: Expression, plan: LogicalPlan): Option[String] = (value, plan) match {
+    case (constant: Literal, _) =>
+      Option(Cast(constant, StringType, Some(conf.sessionLocalTimeZone)).eval()).map(_.toString).filter(_.nonEmpty)
+    case (Alias(child, _), _) => constantText(child, plan)
+    case (column: Attribute, Project(list, child)) => list.find(_.exprId == column.exprId).flatMap(constantText(_, child))
+    case (column: Attribute, Filter(_, child)) => constantText(column, child)
+    case _ => None
+  }
+}
+
+private object ParquetCommand {
+  private val TimestampSetting = "spark.sql.parquet.outputTimestampType"
+
+  /** Options that do not shape the files. Spark gives the last two to every table of Hive's. */
+  private val HarmlessOptions = Seq("path", DataSourceUtils.PARTITION_OVERWRITE_MODE, "mergeSchema", "serialization.format")
+
+  private def hasTimestamp(kind: DataType): Boolean = kind match {
+    case struct: StructType => struct.exists(field => hasTimestamp(field.dataType))
+    case array: ArrayType => hasTimestamp(array.elementType)
+    case map: MapType => hasTimestamp(map.keyType) || hasTimestamp(map.valueType)
+    case other => other == TimestampType
+  }
+
+  private def folderOf(values: Seq[(String, String)]): String = values.map((ExternalCatalogUtils.getPartitionPathString _).tupled).mkString("/")
+}

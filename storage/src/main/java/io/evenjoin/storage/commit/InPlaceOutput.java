@@ -1,0 +1,111 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.parquet.DataFile;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+
+/** A folder that stays, while an {@link InPlaceCommit} adds files to it or replaces some of its partitions. */
+public final class InPlaceOutput implements Output {
+    /** The job's {@link JobFolder} lies inside the folder, and is named as if for an output of this name. */
+    static final String NAME = "_append";
+
+    /**
+     * What a statement does to the folder.
+     *
+     * @param replaced gives the partition folders that the result's files replace; none for an append
+     * @param digest identifies the statement and the versions of all that it reads outside the given partition folders.
+     *     Empty if a rerun cannot, or need not, be recognised.
+     * @param catalog tells the table's catalog of the files, once they are in place. It may be called twice.
+     */
+    public record Statement(
+            Function<List<DataFile>, List<String>> replaced,
+            Function<List<String>, Optional<String>> digest,
+            Optional<Consumer<List<DataFile>>> catalog) {}
+
+    private final FolderOutput folder;
+    private final FolderOutput stagingOutput;
+    private final Statement statement;
+
+    InPlaceOutput(FolderOutput folder, FolderOutput stagingOutput, Statement statement) {
+        this.folder = folder;
+        this.stagingOutput = stagingOutput;
+        this.statement = statement;
+    }
+
+    public static InPlaceOutput of(Configuration hadoop, String out, Statement statement) {
+        return new InPlaceOutput(FolderOutput.of(hadoop, out), FolderOutput.of(hadoop, out + "/" + NAME), statement);
+    }
+
+    /** The error for a commit that may have stopped halfway. Running a complete append again would add its rows twice. */
+    public static EvenJoinException unknown(Object out, Throwable failure) {
+        return new EvenJoinException(
+                ErrorCode.COMMIT_UNKNOWN,
+                "The write to " + out + " may or may not be complete (" + StorageFailure.rootCause(failure) + ").",
+                "Run it again unless all its rows are there. A rerun on the same input mends an incomplete write.",
+                failure);
+    }
+
+    /** The folder may be an input: no old file goes before the join has ended. */
+    @Override
+    public void requireNoOverlap(Collection<Path> inputs) {}
+
+    @Override
+    public Optional<Committed> preview(JobDescription job, IfExists ifExists) {
+        return Optional.empty();
+    }
+
+    @Override
+    public BeginResult begin(JobDescription job, IfExists ifExists) {
+        try {
+            new DeadJobCleaner(stagingOutput.store()).cleanUp();
+            return new InPlaceCommit(this, statement, StagedResult.begin(stagingOutput, job));
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
+    }
+
+    @Override
+    public boolean recover() {
+        try {
+            ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(stagingOutput.store(), NAME));
+            boolean found = !writers.replacingPartitions().isEmpty();
+            new DeadJobCleaner(stagingOutput.store()).cleanUp();
+            writers.awaitMoves(Moves::replacesPartitions);
+            return found;
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
+    }
+
+    /** See {@link InPlaceCommit#finishInterrupted}. */
+    public Optional<Committed> finishInterrupted() {
+        try {
+            return InPlaceCommit.finishInterrupted(this, statement, stagingOutput);
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
+    }
+
+    @Override
+    public boolean isReachable() {
+        return stagingOutput.isReachable();
+    }
+
+    @Override
+    public long freeBytes(long wantedBytes) {
+        return stagingOutput.freeBytes(wantedBytes);
+    }
+
+    @Override
+    public String toString() {
+        return folder.toString();
+    }
+}

@@ -1,0 +1,61 @@
+package io.evenjoin.storage.commit;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Store;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What an {@link InPlaceCommit} is about to do. It is written to the {@link JobFolder} before the first move, for the
+ * job that may have to clean up after this one.
+ *
+ * @param statement the statement's digest; empty text if it has none
+ * @param replaced the partition folders to replace; none for an append
+ * @param replacedContent a digest of what these hold, if the statement has a digest
+ * @param catalog whether the commit is complete only once a catalog has been told
+ */
+record Moves(String statement, List<String> replaced, String replacedContent, boolean catalog) {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Empty if the file is missing or incomplete. In both cases no file has moved, or all have. */
+    static Optional<Moves> read(Store store, String file) throws IOException {
+        Optional<byte[]> json = store.read(file);
+        try {
+            Moves moves = json.isPresent() ? JSON.readValue(json.get(), Moves.class) : null;
+            return Optional.ofNullable(moves).filter(Moves::isValid);
+        } catch (JacksonException | CharConversionException incomplete) {
+            return Optional.empty();
+        }
+    }
+
+    byte[] toJson() throws IOException {
+        return JSON.writeValueAsBytes(this);
+    }
+
+    boolean replacesPartitions() {
+        return !replaced.isEmpty();
+    }
+
+    boolean isOfSameStatementAs(Moves other) {
+        return !statement.isEmpty() && statement.equals(other.statement);
+    }
+
+    /** Whether one of the replaced folders holds a file, or lies in one of the other's, or the other way round. */
+    boolean overlaps(Moves other, List<DataFile> othersFiles) {
+        return replaced.stream()
+                .anyMatch(folder ->
+                        othersFiles.stream().anyMatch(file -> file.name().startsWith(folder + "/"))
+                                || other.replaced.stream().anyMatch(outer -> (folder + "/").startsWith(outer + "/")));
+    }
+
+    /** The folders must lie inside the output, whoever wrote the file. */
+    private boolean isValid() {
+        return statement != null
+                && replaced != null
+                && replaced.stream().allMatch(folder -> folder != null && PartitionFolders.isPartition(folder));
+    }
+}

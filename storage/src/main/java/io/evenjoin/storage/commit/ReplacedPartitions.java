@@ -1,0 +1,129 @@
+package io.evenjoin.storage.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenjoin.storage.store.Store;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/**
+ * The partitions that one overwrite replaces. Each takes two renames, and so is always old, new, or for a moment
+ * missing. Where it stands can be read from the job's folder:
+ *
+ * <pre>
+ *                   OUT/day=1    JOB/aside/0    JOB/result/day=1
+ *   at first        old                         new
+ *   set aside                    old            new                 after a crash, {@link #putBack}
+ *   replaced        new          old
+ * </pre>
+ *
+ * @param store rooted at OUT
+ * @param job the job's folder, under the name of its present state
+ */
+record ReplacedPartitions(Store store, String job, List<String> folders) {
+    /** Other jobs may keep making a partition between our two renames. */
+    private static final int SWAP_ATTEMPTS = 10;
+
+    /** Makes the folders that the renames need, durably. A partition without new files is replaced by an empty folder. */
+    void prepare() throws IOException {
+        for (String folder : folders) {
+            makeIfAbsent(job + JobFolder.RESULT + "/", PartitionFolders.ancestors(folder + "/"));
+        }
+        makeIfAbsent(job, List.of(JobFolder.ASIDE));
+    }
+
+    /** Replaces the partitions that have not been replaced yet. */
+    void swap() throws IOException {
+        makeIfAbsent("", List.copyOf(parents()));
+        for (int i = 0; i < folders.size(); i++) {
+            for (int attempt = 0; store.exists(staged(i)) && !trySwap(i); attempt++) {
+                if (attempt == SWAP_ATTEMPTS) {
+                    throw new IOException("Could not replace " + folders.get(i));
+                }
+            }
+        }
+    }
+
+    /** Puts back the old partition that a fenced job has set aside and not replaced. Returns false if its name is taken. */
+    boolean putBack() throws IOException {
+        boolean done = true;
+        for (int i = 0; i < folders.size(); i++) {
+            if (store.exists(staged(i)) && store.exists(aside(i))) {
+                store.deleteIfEmpty(folders.get(i));
+                done &= store.rename(aside(i), folders.get(i)) || !store.exists(aside(i));
+            }
+        }
+        force();
+        return done;
+    }
+
+    /** Whether any partition is set aside or replaced. */
+    boolean haveChanged() throws IOException {
+        for (int i = 0; i < folders.size(); i++) {
+            if (!store.exists(staged(i)) || store.exists(aside(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A digest of the old files' names and sizes, wherever they are by now. */
+    String oldContent() throws IOException {
+        List<Store.Entry> files = new ArrayList<>();
+        for (int i = 0; i < folders.size(); i++) {
+            String folder = folders.get(i);
+            PartitionFolders.list(store, store.exists(staged(i)) ? folder : aside(i))
+                    .orElse(List.of())
+                    .forEach(file -> files.add(file.in(folder)));
+        }
+        files.sort(Comparator.comparing(Store.Entry::name));
+        return UUID.nameUUIDFromBytes(files.toString().getBytes(UTF_8)).toString();
+    }
+
+    /** Makes the renames survive a power loss, which must come before the old files are deleted. */
+    void force() throws IOException {
+        for (String parent : parents()) {
+            if (store.exists(parent)) {
+                store.force(parent);
+            }
+        }
+        store.force("");
+    }
+
+    private boolean trySwap(int i) throws IOException {
+        String folder = folders.get(i);
+        if (store.exists(folder) && !store.rename(folder, aside(i))) {
+            store.rename(folder, aside(i) + "-" + UUID.randomUUID());
+        }
+        return store.rename(staged(i), folder);
+    }
+
+    private void makeIfAbsent(String prefix, List<String> paths) throws IOException {
+        for (String path : paths) {
+            String folder = prefix + path;
+            if (!store.exists(folder)) {
+                store.makeFolder(folder);
+                store.force(folder.substring(0, Math.max(0, folder.lastIndexOf('/'))));
+            }
+        }
+    }
+
+    private Set<String> parents() {
+        Set<String> parents = new TreeSet<>();
+        folders.forEach(folder -> parents.addAll(PartitionFolders.ancestors(folder)));
+        return parents;
+    }
+
+    private String staged(int i) {
+        return job + JobFolder.RESULT + "/" + folders.get(i);
+    }
+
+    private String aside(int i) {
+        return job + JobFolder.ASIDE + "/" + i;
+    }
+}
