@@ -38,6 +38,7 @@ class PrivateApiTest {
                         "excludedNodeList",
                         "getExecutorIds",
                         "getExecutorsAliveOnHost",
+                        "getMapLocation",
                         "getMapSizesByExecutorId",
                         "getNumAvailableOutputs",
                         "healthTrackerOpt",

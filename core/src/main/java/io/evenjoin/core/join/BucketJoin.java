@@ -57,8 +57,7 @@ final class BucketJoin {
                 : List.of(SpillableBuffer.receive(spec, fetch, frames, resources));
         parts.forEach(emitter::received);
         KeyOrder order = KeyOrder.of(fetch.round()).within(parts.size());
-        return OutputBatches.ofEach(
-                        parts, part -> divide(without(part, bucket.deferred(), bucket.joinedBelow()), order, 1))
+        return OutputBatches.ofEach(parts, part -> divide(part, order, 1))
                 .thenRun(this::requireAllRowsJoined)
                 .thenRun(() -> emitter.leaveUndone(deferred, remainder));
     }
@@ -94,7 +93,7 @@ final class BucketJoin {
         List<KeyCount> hot = new HotKeyDetector(spec, budget).in(join, buffers);
         deferred.addAll(hot);
         Both<SpillableBuffer> cold =
-                without(buffers, hot.stream().map(KeyCount::hash).toList(), KeyOrder.END);
+                without(buffers, hot.stream().map(KeyCount::hash).toList());
         BufferJoin ofCold = hot.isEmpty() ? join : new BufferJoin(spec, filter, cold, resources);
         Volume room = budget.output().minus(emitter.emitted());
         ofCold.outputAbove(room, budget.keyOutput())
@@ -110,15 +109,13 @@ final class BucketJoin {
         return OutputBatches.NONE;
     }
 
-    /** Defers these keys and all from this rank on, and returns the remaining rows. */
-    private Both<SpillableBuffer> without(Both<SpillableBuffer> buffers, List<Long> hashes, long fromRank) {
-        if (hashes.isEmpty() && fromRank == KeyOrder.END) {
+    /** Defers these keys, and returns the remaining rows. */
+    private Both<SpillableBuffer> without(Both<SpillableBuffer> buffers, List<Long> hashes) {
+        if (hashes.isEmpty()) {
             return buffers;
         }
         KeyIndex keys = new KeyIndex(hashes.stream().mapToLong(Long::longValue).toArray());
-        KeyOrder order = KeyOrder.of(bucket.fetch().round());
-        Both<SpillableBuffer> kept = partitioner.without(
-                buffers, hash -> keys.indexOf(hash) != KeyIndex.ABSENT || order.rank(hash) >= fromRank);
+        Both<SpillableBuffer> kept = partitioner.without(buffers, hash -> keys.indexOf(hash) != KeyIndex.ABSENT);
         for (Side side : Side.values()) {
             emitter.rows(side).deferred +=
                     buffers.on(side).rows() - kept.on(side).rows();

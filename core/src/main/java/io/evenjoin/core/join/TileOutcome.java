@@ -6,11 +6,9 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.ShuffleBlock;
-import io.evenjoin.core.task.WorkUnit;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -53,18 +51,9 @@ public record TileOutcome(
         }
     }
 
-    /**
-     * Returns the plan that emits the same rows again, or nothing if the tile was left undone. What the tile deferred
-     * depended on its memory and on a sample, so this plan has those decisions fixed, and no budget.
-     */
-    public Optional<WorkUnit> replayOf(WorkUnit tile) {
-        if (tile instanceof WorkUnit.Bucket) {
-            List<Long> hashes = deferred.stream().map(KeyCount::hash).toList();
-            return Optional.of(
-                    new WorkUnit.Bucket(tile.fetch(), WorkUnit.Budget.UNLIMITED, hashes, remainder.fromRank()));
-        }
-        WorkUnit unlimited = tile instanceof WorkUnit.Chunks chunks ? chunks.withBudget(Volume.UNLIMITED) : tile;
-        return remainder.exists() ? Optional.empty() : Optional.of(unlimited);
+    /** Returns the counts alone. */
+    public TileOutcome withoutMatches() {
+        return new TileOutcome(pairs, rows, Map.of(), deferred, spilledBytes, packed, bytesEmitted, remainder);
     }
 
     public boolean defersRows() {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskLimits;
 import java.util.List;
 import java.util.Map;
@@ -52,15 +53,23 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
      */
     private Reason reason(KeyCount key) {
         double rows = (double) key.leftRows() + (double) key.rightRows();
-        if (limits.isHot(rows, planner.pairs(key))) {
+        if (limits.isHot(rows, pairs(key.leftRows(), key.rightRows()))) {
             return limits.isHot(rows, 0) ? Reason.ROWS : Reason.PAIRS;
         }
         double pairs = Math.max(
-                planner.spec().pairs(key.leftRows(), key.rightRows() + unseen.right()),
-                planner.spec().pairs(key.leftRows() + unseen.left(), key.rightRows()));
+                pairs(key.leftRows(), key.rightRows() + unseen.right()),
+                pairs(key.leftRows() + unseen.left(), key.rightRows()));
         return limits.isHot(rows + (double) unseen.left() + (double) unseen.right(), pairs)
                 ? Reason.UNCERTAIN
                 : Reason.NONE;
+    }
+
+    /** Under a band only a bucket finds out how many pairs a key has. A lazy join cannot wait for that, and assumes the worst. */
+    private double pairs(long leftRows, long rightRows) {
+        JoinSpec spec = planner.spec();
+        return spec.isLazy() && spec.visitsPairs()
+                ? (double) leftRows * (double) rightRows
+                : spec.pairs(leftRows, rightRows);
     }
 
     private int limit(Reason reason) {

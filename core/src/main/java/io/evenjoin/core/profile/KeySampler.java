@@ -22,6 +22,7 @@ public final class KeySampler {
     private final Side side;
     private final Key key;
     private final KeyHash hash;
+    private final int task;
     private long[] samples = new long[1024];
     private long[] hashes = new long[0];
     private int sampleCount;
@@ -30,6 +31,12 @@ public final class KeySampler {
     private long strideStart;
 
     public KeySampler(Side side, Key key, KeyHash hash, int stride) {
+        this(side, key, hash, stride, 0);
+    }
+
+    /** @param task makes the tasks look at different positions, in case a key has the same ones in every file */
+    public KeySampler(Side side, Key key, KeyHash hash, int stride, int task) {
+        this.task = task;
         this.side = side;
         this.key = key;
         this.hash = hash;
@@ -65,6 +72,11 @@ public final class KeySampler {
                 new ArrayList<>(keys.subList(0, Math.min(keys.size(), MAX_KEYS))));
     }
 
+    /** Returns all the sampled hashes. */
+    public KeySample sample() {
+        return new KeySample(task, side, rows, stride, Arrays.copyOf(samples, sampleCount));
+    }
+
     private List<KeyCount> repeatedKeys() {
         int mask = Integer.highestOneBit(sampleCount + 1) * 4 - 1;
         long[] cells = new long[mask + 1];
@@ -87,7 +99,7 @@ public final class KeySampler {
     }
 
     private long nextRow() {
-        return strideStart + Key.reduce(Key.mix(strideStart + hash.seed()), (int) stride);
+        return strideStart + Key.reduce(Key.mix(strideStart + hash.seed() + ((long) task << 40)), (int) stride);
     }
 
     private void keep(long sample) {

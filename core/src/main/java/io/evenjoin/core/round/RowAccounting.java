@@ -96,7 +96,6 @@ public final class RowAccounting {
         for (Side side : Side.values()) {
             decided(side, rows.on(side).unpaired() + rows.on(side).omitted());
             deferred(side, rows.on(side).deferred());
-            unpairedRows += rows.on(side).unpaired();
         }
         if (tile instanceof WorkUnit.Chunks chunks && !outcome.remainder().exists()) {
             uncoveredPairs = uncoveredPairs.subtract(
@@ -106,11 +105,20 @@ public final class RowAccounting {
         } else if (tile instanceof WorkUnit.Packed) {
             expectedPackedRows -= outcome.packed().stored();
         }
+        if (!spec.isLazy()) {
+            emitted(worker, tile, outcome);
+        }
+    }
+
+    /** Counts a unit's output and load. For a lazy join the consumer calls this, since the units run only after the rounds. */
+    public void emitted(String worker, WorkUnit tile, TileOutcome outcome) {
+        unpairedRows +=
+                outcome.rows().left().unpaired() + outcome.rows().right().unpaired();
         packed = packed.plus(outcome.packed());
         pairs.merge(
                 tile instanceof WorkUnit.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
         spilledBytes += outcome.spilledBytes();
-        sentBytes += rounds.get(rounds.size() - 1).bytesSent(tile.fetch(), worker);
+        sentBytes += rounds.get(tile.fetch().round() - 1).bytesSent(tile.fetch(), worker);
         loads.addTile(worker, tile, outcome);
     }
 

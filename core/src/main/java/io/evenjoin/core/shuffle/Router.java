@@ -114,11 +114,11 @@ final class Router {
         return partition;
     }
 
-    /** Records the key on a hot route. Only a packed result needs later rows compared with it. */
+    /** Records the key on a hot route. Only a packed result and a lazy join need later rows compared with it. */
     private void recordKeyValue(int hot, Batch batch, int row) {
         if (hotKeyValues[hot] == null) {
             String label = labeler.of(batch, row);
-            hotKeyValues[hot] = spec.packing().storesChunks()
+            hotKeyValues[hot] = spec.packing().storesChunks() || (spec.isLazy() && !spec.conditional())
                     ? HotKeyValue.of(label, spec.keys().on(side), batch, row)
                     : HotKeyValue.ofLabel(label);
         } else if (hotKeyValues[hot].isOneKey()) {

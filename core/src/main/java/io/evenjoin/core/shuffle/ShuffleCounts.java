@@ -141,6 +141,11 @@ public final class ShuffleCounts {
         return hotKeyValues.containsKey(hash) && hotKeyValues.get(hash).isOneKey();
     }
 
+    /** Whether that holds for every hot route. */
+    public boolean hasOneKeyOnEachRoute() {
+        return hotKeyValues.values().stream().allMatch(HotKeyValue::isOneKey);
+    }
+
     public BucketCounts buckets() {
         return buckets;
     }

@@ -34,6 +34,16 @@ public record JoinSpec(
         return new JoinSpec(other, columnTypes, keys, band, filtered, tuning, packing, hash);
     }
 
+    /** Whether a consumer pulls the rows once the plan is final; see {@code LazyStages}. */
+    public boolean isLazy() {
+        return tuning.fixedOrder();
+    }
+
+    /** Whether a unit may leave work to a later stage. A lazy or aggregating one may run long after the last of them was planned. */
+    public boolean defers() {
+        return !isLazy() && !packing.aggregated();
+    }
+
     /** Whether rows with equal keys may still fail to match. */
     public boolean conditional() {
         return filtered || band.exists();

@@ -5,10 +5,8 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Fetch;
-import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import java.io.Serializable;
-import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -19,20 +17,8 @@ import org.roaringbitmap.RoaringBitmap;
 public sealed interface WorkUnit extends Serializable {
     Fetch fetch();
 
-    /**
-     * A bucket of the hash shuffle. It has all the rows of its keys, so it pads them itself.
-     *
-     * <p>A bucket that runs again for its rows must defer exactly what it deferred while the plan was settled. The last
-     * two fields say what that was; in a first run they defer nothing.
-     *
-     * @param deferred the hashes of keys to defer whatever their size
-     * @param joinedBelow the {@link KeyOrder rank} from which all keys are deferred
-     */
-    record Bucket(Fetch fetch, Budget budget, List<Long> deferred, long joinedBelow) implements WorkUnit {
-        public Bucket(Fetch fetch, Budget budget) {
-            this(fetch, budget, List.of(), KeyOrder.END);
-        }
-    }
+    /** A bucket of the hash shuffle. It has all the rows of its keys, so it pads them itself. */
+    record Bucket(Fetch fetch, Budget budget) implements WorkUnit {}
 
     /**
      * The limits on a bucket's work. What would exceed them is deferred to the next round.

@@ -76,9 +76,7 @@ public final class BucketTasks {
     }
 
     private Budget budget() {
-        if (spec.packing().aggregated() || all.isEmpty()) {
-            // An aggregating task may run again long after this round, and what it deferred would depend on its memory.
-            // It needs no budget, because a missed hot key costs it only that key's rows.
+        if (!spec.defers() || all.isEmpty()) {
             return Budget.UNLIMITED;
         }
         List<Both<Long>> rows =

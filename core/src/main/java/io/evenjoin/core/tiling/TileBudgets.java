@@ -46,8 +46,7 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
         if (!spec.conditional() && !isPacked(spec, tile.fetch().expected())) {
             return toShares(tile, expected, cost.locations());
         }
-        // An aggregating task may run again long after this round, so it must not defer anything.
-        boolean decides = spec.conditional() && !spec.packing().aggregated();
+        boolean decides = spec.conditional() && spec.defers();
         Chunks planned = decides ? tile.withBudget(budget(cost, tile.fetch(), expected)) : tile;
         return List.of(
                 spec.filtered()

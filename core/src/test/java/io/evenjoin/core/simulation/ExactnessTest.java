@@ -44,13 +44,19 @@ class ExactnessTest {
     @EnumSource
     void everyPathGivesTheTrueResult(JoinType type) {
         Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
-        Seeds.check(CASES_PER_TYPE, random -> check(type, random)).forEach(paths::addAll);
+        Seeds.check(CASES_PER_TYPE, random -> check(type, false, random)).forEach(paths::addAll);
 
         if (Seeds.runsAllCases()) {
             assertThat(EnumSet.complementOf(EnumSet.copyOf(paths)))
                     .as("paths never taken")
                     .isEqualTo(pathsItLacks(type));
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLazyJoinGivesTheTrueResult(JoinType type) {
+        Seeds.check(CASES_PER_TYPE / 2, random -> check(type, true, random));
     }
 
     /** A key that shares its route with another must not be stored as one product with it. */
@@ -75,12 +81,11 @@ class ExactnessTest {
         assertThat(hashes[0]).isEqualTo(hashes[1]);
     }
 
-    private Set<CodePath> check(JoinType type, Random random) {
+    private Set<CodePath> check(JoinType type, boolean lazy, Random random) {
         double[] speeds = random.doubles(pick(random, 1, 2, 3, 8, 40), 0.1, 1).toArray();
-        Job job = job(type, speeds.length * pick(random, 1, 1, 4), random);
+        Job job = job(type, speeds.length * pick(random, 1, 1, 4), lazy, random);
         LongStream.Builder rows = LongStream.builder();
-        MemoryCluster cluster =
-                new MemoryCluster(job, speeds, random, spills, output -> expand(output, rows)).withReplays();
+        MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, output -> expand(output, rows));
 
         cluster.run(pick(random, job.profile(), job.profile(), Profile.EMPTY, lieAbout(job.profile(), random)));
 
@@ -94,7 +99,7 @@ class ExactnessTest {
 
     private Set<Class<?>> checkPacked(JoinType type, Random random) {
         double[] speeds = random.doubles(pick(random, 1, 3, 8), 0.1, 1).toArray();
-        Job job = job(type, speeds.length, random).packed(pick(random, 0, 30, 1000));
+        Job job = job(type, speeds.length, false, random).packed(pick(random, 0, 30, 1000));
         LongStream.Builder rows = LongStream.builder();
         Map<Long, Both<List<Integer>>> products = new HashMap<>();
         Set<Class<?>> outputs = new HashSet<>();
@@ -122,14 +127,16 @@ class ExactnessTest {
         return outputs;
     }
 
-    private static Job job(JoinType type, int cores, Random random) {
+    private static Job job(JoinType type, int cores, boolean lazy, Random random) {
         Tuning tuning = new Tuning(
                 cores,
                 pick(random, 3_000, 20_000, 1 << 20),
                 pick(random, 1, 2, 7, 64, 4096),
                 pick(random, 1, 4, 16, 64),
                 pick(random, 2, 2, 3, 64),
-                pick(random, 1, 2, 16));
+                pick(random, 1, 2, 16),
+                Tuning.usualMaxBuckets(cores),
+                lazy);
         int collisions = pick(random, 1, 1, 2, 8);
         Both<Skew> skews = Skew.pair(random);
         Both<Table> tables = Both.of(side -> Table.of(

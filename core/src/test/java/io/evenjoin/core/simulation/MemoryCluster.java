@@ -14,6 +14,7 @@ import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.round.LazyStages;
 import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.round.Stages;
@@ -57,7 +58,6 @@ final class MemoryCluster implements Stages {
     private final List<Map<Integer, List<Frame>>> shuffles = new ArrayList<>();
 
     private final Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
-    private boolean replays;
 
     /** @param speeds one for each worker */
     MemoryCluster(Job job, double[] speeds, Random random, Path spills, Consumer<OutputBatch> result) {
@@ -70,13 +70,10 @@ final class MemoryCluster implements Stages {
         scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, /* urgent= */ true, accounting.loads());
     }
 
-    MemoryCluster withReplays() {
-        replays = true;
-        return this;
-    }
-
     void run(Profile profile) {
-        Rounds.run(new Planner(spec, Both.of(side -> 60.0)), profile, this, accounting);
+        LazyStages lazy = new LazyStages(spec, this, spec.filtered() && random.nextInt(4) == 0);
+        Rounds.run(new Planner(spec, Both.of(side -> 60.0)), profile, spec.isLazy() ? lazy : this, accounting);
+        lazy.tasks().forEach(task -> task.forEach(unit -> accounting.emitted("consumer", unit, join(unit, result))));
         for (HotKey key : accounting.hotKeys()) {
             boolean cut = key.leftChunks() * key.rightChunks() > 1;
             cover(CodePath.HOT_IN_BOTH, key.leftChunks() > 1 && key.rightChunks() > 1);
@@ -151,23 +148,14 @@ final class MemoryCluster implements Stages {
         cover(CodePath.PADDING_ACROSS_TILES, stage.startsWith("pad"));
         Finished[] finished = new Finished[tasks.size()];
         scheduler.run(tasks.stream().map(Task::cost).toList(), (task, worker) -> {
-            List<TileOutcome> outcomes =
-                    tasks.get(task).units().stream().map(this::joinAndReplay).toList();
+            List<TileOutcome> outcomes = tasks.get(task).units().stream()
+                    .map(unit -> join(unit, spec.isLazy() ? output -> {} : result))
+                    .toList();
             finished[task] = new Finished(worker, outcomes);
             long emitted = outcomes.stream().mapToLong(TileOutcome::rowsEmitted).sum();
             return (double) tasks.get(task).cost().rows() + PAIR_TIME * (double) emitted;
         });
         return List.of(finished);
-    }
-
-    /** Half the tiles emit their rows only when they are replayed, with other memory, as when Spark's operators read them. */
-    private TileOutcome joinAndReplay(WorkUnit tile) {
-        if (!replays || random.nextBoolean()) {
-            return join(tile, result);
-        }
-        TileOutcome outcome = join(tile, output -> {});
-        outcome.replayOf(tile).ifPresent(replay -> join(replay, result));
-        return outcome;
     }
 
     private TileOutcome join(WorkUnit tile, Consumer<OutputBatch> sink) {
@@ -199,7 +187,7 @@ final class MemoryCluster implements Stages {
      */
     private ShuffleCounts route(
             Routes routes, List<TaskCost> costs, BiFunction<Integer, TaskResources, List<Mapper.Input>> inputs) {
-        ShuffleCounts counts = new ShuffleCounts(routes, costs.size());
+        ShuffleCounts counts = new ShuffleCounts(routes, costs.size(), !spec.isLazy());
         Map<Integer, List<Frame>> shuffle = new HashMap<>();
         scheduler.run(costs, (task, worker) -> {
             List<Frame> frames = new ArrayList<>();

@@ -26,7 +26,7 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 
 /** The scans of both inputs as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
-record InputScan(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
+record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> knownSizes) {
     static InputScan of(
             SparkContext spark, Both<JoinInput> inputs, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
         Both<RDD<Rows>> sides = Both.of(side -> scan(side, inputs.on(side), layouts.on(side), tuning, coverage));
@@ -43,6 +43,7 @@ record InputScan(RDD<Rows> partitions, List<Optional<Volume>> knownSizes) {
         }
         return new InputScan(
                 new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()),
+                sides.left().getNumPartitions(),
                 knownSizes);
     }
 

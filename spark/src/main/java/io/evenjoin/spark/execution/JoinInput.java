@@ -22,6 +22,9 @@ public interface JoinInput {
      */
     RDD<Batch> scan(List<Attribute> columns, Tuning tuning, Coverage coverage);
 
+    /** Whether Spark's operators compute the rows, so that a second scan could be costly or have effects. */
+    boolean isComputed();
+
     /** How many rows each partition has, and about how many bytes, if that is known without reading them. */
     Optional<List<Volume>> sizesByPartition(Tuning tuning);
 

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
+import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.plan.Forecaster;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.ExactKeyCounts;
@@ -15,7 +16,9 @@ import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.round.LazyStages;
 import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.size.ResultSizeEstimator;
@@ -34,7 +37,6 @@ import io.evenjoin.spark.execution.TaskWork.Rows;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
 import io.evenjoin.spark.rows.Operands;
-import io.evenjoin.spark.rows.OutputRows;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.TaskKill;
@@ -48,6 +50,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import org.apache.spark.SparkContext;
@@ -60,7 +63,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One execution of the operator, on the driver. It samples the keys, may predict the result's size, and runs the rounds with one
- * of three outputs: sinks ({@link #join}), rows for other operators ({@link #rows}), or a partial aggregate ({@link #aggregated}).
+ * of three outputs: sinks ({@link #join}), batches for other operators ({@link #lazily}), or a partial aggregate ({@link #aggregated}).
  */
 public final class JoinRun implements AutoCloseable {
     /** Rows take about this many times more space in memory than in Parquet. */
@@ -74,13 +77,14 @@ public final class JoinRun implements AutoCloseable {
 
     private final SparkContext spark;
     private final Operands operands;
-    private final Both<JoinInput> inputs;
     private final LiveWorkers workers;
     private final JoinSpec spec;
     private final RowAccounting accounting;
     private final Timeline timeline;
     private final StageRunner runner;
     private final Runnable check;
+    private Both<JoinInput> inputs;
+    private Optional<ProfileShuffle> profileShuffle = Optional.empty();
     private List<Long> rowsByScanTask = List.of();
     private DoubleConsumer pairsListener = pairs -> {};
 
@@ -115,8 +119,19 @@ public final class JoinRun implements AutoCloseable {
         runner = new StageRunner(spark, conf, workers, accounting.loads(), timeline);
     }
 
-    /** Runs a stage that samples the keys of both sides. */
+    /** Samples the keys of both sides. A side that Spark computes is not computed again after this. */
     public Profile profile() {
+        if (!spec.isLazy() && !inputs.left().isComputed() && !inputs.right().isComputed()) {
+            return profileOfFiles();
+        }
+        ProfileShuffle shuffle = new ProfileShuffle(spark, runner, spec, operands.layouts(), inputs);
+        profileShuffle = Optional.of(shuffle);
+        inputs = shuffle.inputs();
+        rowsByScanTask = shuffle.rowsByTask();
+        return shuffle.profile();
+    }
+
+    private Profile profileOfFiles() {
         int stride = spec.tuning().sampleStride();
         KeyHash hash = spec.hash();
         Both<SideLayout> keys = operands.layouts().map(SideLayout::keysOnly);
@@ -170,26 +185,40 @@ public final class JoinRun implements AutoCloseable {
     }
 
     /**
-     * The result as a lazy RDD, after which this run is closed. Which rounds there are, and what must be padded, is known
-     * only once the tiles have run; so they run once now, writing nothing, and the RDD runs them again.
+     * Routes the sides and plans the tasks, and ends this run. Each partition of the RDD has one element: the output of a
+     * task, which is joined as it is read.
+     *
+     * @param triesCondition see {@link LazyStages}
+     * @param planned gets a report that has no output yet
+     * @param complete gets the whole report if all the output is ever read, on the thread of Spark's scheduler
      */
-    public RDD<InternalRow> rows(List<Attribute> output, Consumer<JoinReport> reader) {
-        SparkStages<Boolean> stages = runAndClose(new SinkOutput<>((attempt, memoryBytes) -> new Discard()), reader);
-        TaskWork work = stages.tables().work();
-        return new MappedRdd<>(
-                stages.replay(),
-                (tiles, context) -> new OutputRows(
-                        work.join(tiles, outcome -> {}, context),
-                        work.operands().layouts(),
-                        output));
+    public RDD<OutputBatches> lazily(
+            boolean triesCondition, Consumer<JoinReport> planned, Consumer<JoinReport> complete) {
+        try (timeline) {
+            Profile profile = profile();
+            SparkStages<Boolean> stages = stages(new SinkOutput<>((attempt, memoryBytes) -> new Discard()));
+            LazyStages lazy = new LazyStages(spec, stages, triesCondition);
+            Rounds.run(planner(profile), profile, lazy, accounting);
+            check.run();
+            WorkerHistory history = workers.history();
+            planned.accept(report(stages, history, 0));
+            return new LazyOutput(accounting, fetchedBytes -> complete.accept(report(stages, history, fetchedBytes)))
+                    .of(stages.tables(), lazy.tasks());
+        }
     }
 
-    /** Runs a join of {@link Packing#AGGREGATED}, and closes this run. One group may be in many of the rows returned. */
+    /** Runs a join of {@link Packing#AGGREGATED}, and ends this run. One group may be in many of the rows returned. */
     public RDD<InternalRow> aggregated(
             PartialAggregate aggregate, List<Attribute> output, Consumer<JoinReport> reader) {
-        PartialAggregateOutput groups = new PartialAggregateOutput(aggregate);
-        runAndClose(groups, reader);
-        return groups.rows(spark, output, spec.tuning().cores());
+        try (timeline) {
+            Profile profile = profile();
+            PartialAggregateOutput groups = new PartialAggregateOutput(aggregate);
+            SparkStages<Boolean> stages = stages(groups);
+            Rounds.run(planner(profile), profile, stages, accounting);
+            check.run();
+            reader.accept(report(stages));
+            return groups.rows(spark, output, spec.tuning().cores());
+        }
     }
 
     public JoinSpec spec() {
@@ -201,21 +230,11 @@ public final class JoinRun implements AutoCloseable {
         return accounting.hotKeys();
     }
 
+    /** A run that has returned an RDD must not be closed: Spark's cleaner removes its shuffles once the RDD is unused. */
     @Override
     public void close() {
         timeline.close();
-    }
-
-    /** Leaves the shuffles in place, because an RDD may still need them. */
-    private SparkStages<Boolean> runAndClose(TaskOutput<Boolean> taskOutput, Consumer<JoinReport> reader) {
-        try (this) {
-            SparkStages<Boolean> stages = stages(taskOutput);
-            Profile profile = profile();
-            Rounds.run(planner(profile), profile, stages, accounting);
-            check.run();
-            reader.accept(report(stages));
-            return stages;
-        }
+        profileShuffle.ifPresent(ProfileShuffle::remove);
     }
 
     private List<ExactKeyCounts> countKeys(Profile profile) {
@@ -262,18 +281,22 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private JoinReport report(SparkStages<?> stages) {
-        JoinReport report = new JoinReport(
+        JoinReport report = report(stages, workers.history(), 0);
+        report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
+        return report;
+    }
+
+    private JoinReport report(SparkStages<?> stages, WorkerHistory history, long lazilyFetchedBytes) {
+        return new JoinReport(
                 accounting.counts(),
-                accounting.loads().report(workers.history()),
+                accounting.loads().report(history),
                 accounting.hotKeys(),
                 timeline.spans(),
                 accounting.rounds(),
                 accounting.spilledBytes(),
-                stages.shuffledBytes(),
+                stages.shuffledBytes() + lazilyFetchedBytes,
                 accounting.sentRatio(stages.tables().refetchedBytes()),
                 spec.hash().seed());
-        report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
-        return report;
     }
 
     private final class SparkSampleStages implements SampleStages {

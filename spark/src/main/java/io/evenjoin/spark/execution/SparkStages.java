@@ -1,6 +1,5 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.round.Stages;
@@ -17,8 +16,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.apache.spark.rdd.RDD;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +27,6 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final RoutedTables tables;
     private final Setup<R> setup;
     private final List<R> taskResults = new ArrayList<>();
-    private final List<List<WorkUnit>> replay = new ArrayList<>();
     private long shuffledBytes;
 
     record Setup<R>(TaskOutput<R> taskOutput, DoubleConsumer expectedPairs, Supplier<List<HotKey>> hotKeys) {}
@@ -68,8 +64,6 @@ final class SparkStages<R extends Serializable> implements Stages {
         for (int task = 0; task < tasks.size(); task++) {
             taskResults.add(winners.get(task).result());
             shuffledBytes += winners.get(task).fetchedBytes();
-            replay.add(replayOf(
-                    tasks.get(task).units(), winners.get(task).finished().outcomes()));
         }
         return winners.stream().map(Attempt::finished).toList();
     }
@@ -84,11 +78,6 @@ final class SparkStages<R extends Serializable> implements Stages {
 
     long shuffledBytes() {
         return shuffledBytes;
-    }
-
-    /** The tiles of every round and stage as one RDD. Joining them again gives the same rows. */
-    RDD<WorkUnit> replay() {
-        return tables.tasks(replay);
     }
 
     /** Logs counts only, because the values of keys may be sensitive. */
@@ -107,12 +96,5 @@ final class SparkStages<R extends Serializable> implements Stages {
                         .flatMap(task -> task.units().stream())
                         .filter(tile -> tile instanceof WorkUnit.Chunks || tile instanceof WorkUnit.Packed)
                         .count());
-    }
-
-    private static List<WorkUnit> replayOf(List<WorkUnit> tiles, List<TileOutcome> outcomes) {
-        return IntStream.range(0, outcomes.size())
-                .boxed()
-                .flatMap(tile -> outcomes.get(tile).replayOf(tiles.get(tile)).stream())
-                .toList();
     }
 }

@@ -24,10 +24,18 @@ public final class JavaSerialized<T> implements Serializable {
         bytes = buffer.toByteArray();
     }
 
+    public byte[] bytes() {
+        return bytes;
+    }
+
     @SuppressWarnings("unchecked")
     public T deserialize() {
+        return (T) deserialize(bytes);
+    }
+
+    public static Object deserialize(byte[] bytes) {
         try (ObjectInputStream input = new ObjectInputStream(new ByteArrayInputStream(bytes))) {
-            return (T) input.readObject();
+            return input.readObject();
         } catch (IOException | ClassNotFoundException e) {
             throw new IllegalStateException("The driver and the executors have different jars", e);
         }

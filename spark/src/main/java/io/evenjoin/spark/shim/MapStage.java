@@ -1,5 +1,6 @@
 package io.evenjoin.spark.shim;
 
+import java.util.List;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
@@ -9,6 +10,7 @@ import org.apache.spark.serializer.Serializer;
 import org.apache.spark.shuffle.ShuffleWriteProcessor;
 import scala.Option;
 import scala.Product2;
+import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.ClassTag;
 
 /**
@@ -38,12 +40,20 @@ public final class MapStage {
 
     /** Returns how many mappers have their output in place. */
     public static int finished(ShuffleDependency<?, ?, ?> shuffle) {
-        return ((MapOutputTrackerMaster) shuffle.rdd().context().env().mapOutputTracker())
-                .getNumAvailableOutputs(shuffle.shuffleId());
+        return tracker(shuffle).getNumAvailableOutputs(shuffle.shuffleId());
+    }
+
+    /** Returns the host that has a mapper's output, unless it is lost. */
+    public static List<String> hosts(ShuffleDependency<?, ?, ?> shuffle, int mapper) {
+        return CollectionConverters.asJava(tracker(shuffle).getMapLocation(shuffle, mapper, mapper + 1));
     }
 
     /** Starts a job for the mappers whose output is missing. */
     public static SimpleFutureAction<?> submit(ShuffleDependency<?, ?, ?> shuffle) {
         return shuffle.rdd().context().submitMapStage(shuffle);
+    }
+
+    private static MapOutputTrackerMaster tracker(ShuffleDependency<?, ?, ?> shuffle) {
+        return (MapOutputTrackerMaster) shuffle.rdd().context().env().mapOutputTracker();
     }
 }

@@ -6,7 +6,7 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.execution.{JoinInput, JoinRun}
-import io.evenjoin.spark.rows.{Expressions, Operands}
+import io.evenjoin.spark.rows.Operands
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Or}
@@ -36,6 +36,9 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
   /** The join's operands, which count their errors in this check's accumulators. */
   val operands: Operands = clause.operands(join.joinType, errors)
 
+  /** Whether errors may be counted as late as when pairs are tried, and not only when rows are routed. */
+  def countsPairErrors: Boolean = !join.joinType.emitsPairs && !operands.residual.isEmpty && clause.canFail
+
   override def run(): Unit = join.session.withActive {
     val failed = Side.values.filterNot(errors.on(_).isZero)
     if (join.joinType.emitsPairs) failed.foreach(side => joinAsWritten(side, rowsThatThrow(side)))
@@ -55,7 +58,7 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
 
   private def rows(of: Operands, sides: Both[SparkPlan], output: Seq[Attribute]): RDD[InternalRow] = {
     val inputs = sides.map[JoinInput](new PlanInput(_, droppedIfNull = Nil))
-    new JoinRun(join.session.sparkContext, join.conf, of, inputs, Packing.NONE, /* feedsSpark = */ true, JoinProgress.NONE, () => ())
-      .rows(Expressions.list(output), _ => ())
+    val run = new JoinRun(join.session.sparkContext, join.conf, of, inputs, Packing.NONE, /* feedsSpark = */ true, JoinProgress.NONE, () => ())
+    EvenJoinExec.rows(run.lazily(/* triesCondition = */ false, _ => (), _ => ()), of, output)
   }
 }

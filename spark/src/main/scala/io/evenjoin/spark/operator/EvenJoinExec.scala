@@ -5,10 +5,10 @@ import scala.util.control.NonFatal
 
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.{JoinProgress, JoinReport}
-import io.evenjoin.core.result.ResultColumn
+import io.evenjoin.core.result.{OutputBatches, ResultColumn}
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.execution.{JoinInput, JoinRun}
-import io.evenjoin.spark.rows.{Expressions, Operands}
+import io.evenjoin.spark.rows.{Expressions, Operands, OutputRows}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
@@ -61,22 +61,35 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
    */
   def whenReady[T](run: => T): T = executeQuery(run)
 
-  /**
-   * Posts a run's metrics to Spark's SQL tab. Never fails, since the result may already be
-   * committed.
-   */
-  def postMetrics(report: JoinReport): Unit =
-    try {
-      hotKeys = JoinMetrics.ofKeys(sparkContext, conf, report)
-      JoinMetrics.post(sparkContext, metrics, report)
-      inputs.left.postMetrics(report.counts.left)
-      inputs.right.postMetrics(report.counts.right)
-    } catch {
+  /** Posts a run's metrics to Spark's SQL tab. */
+  def postMetrics(report: JoinReport): Unit = {
+    postPlan(report)
+    postOutput(JoinMetrics.execution(sparkContext), report)
+  }
+
+  private def postPlan(report: JoinReport): Unit = neverFailing {
+    hotKeys = JoinMetrics.ofKeys(sparkContext, conf, report)
+    JoinMetrics.postPlan(sparkContext, counts, hotKeys, report)
+    inputs.left.postMetrics(report.counts.left)
+    inputs.right.postMetrics(report.counts.right)
+  }
+
+  private def postOutput(execution: String, report: JoinReport): Unit =
+    neverFailing(JoinMetrics.postOutput(sparkContext, execution, counts, report))
+
+  /** The result may already be committed. */
+  private def neverFailing(post: => Unit): Unit =
+    try post
+    catch {
       case NonFatal(failure) => logWarning("The SQL tab will lack this join's figures", failure)
     }
 
-  override protected def doExecute(): RDD[InternalRow] =
-    newRunForSpark(Packing.NONE).rows(Expressions.list(output), postMetrics)
+  override protected def doExecute(): RDD[InternalRow] = EvenJoinExec.rows(lazily(), operands, output)
+
+  private def lazily(): RDD[OutputBatches] = {
+    val execution = JoinMetrics.execution(sparkContext)
+    newRunForSpark(Packing.NONE).lazily(errorCheck.countsPairErrors, postPlan, postOutput(execution, _))
+  }
 
   /**
    * Wraps a child. Its IsNotNull filters on keys can be skipped, unless a key can throw on the rows
@@ -92,4 +105,11 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =
     copy(left = newLeft, right = newRight)
+}
+
+object EvenJoinExec {
+  private[operator] def rows(tasks: RDD[OutputBatches], operands: Operands, output: Seq[Attribute]): RDD[InternalRow] = {
+    val (layouts, columns) = (operands.layouts, Expressions.list(output))
+    tasks.flatMap(new OutputRows(_, layouts, columns).asScala)
+  }
 }

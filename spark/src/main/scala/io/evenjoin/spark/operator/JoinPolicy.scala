@@ -43,7 +43,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else if (!clauseOf(join).exists(_.hasKeys)) Some("it has no equality between its sides")
     else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
     else if (mustKeepMatchesTogether(join)) Some("a row's matches must stay in one task")
-    else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin would read it twice")
+    else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin may have to compute it again")
     else if (hasBarrier(join)) Some("a side runs as a barrier stage, whose tasks evenjoin could not place one by one")
     else if (TagRandomSplits.isTagged(join)) Some("randomSplit needs the same partitions from each run")
     else None

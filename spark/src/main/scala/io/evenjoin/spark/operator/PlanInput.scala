@@ -34,6 +34,8 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
     parquet.map(_.sizesByTask(tuning)).toJava
 
+  override def isComputed: Boolean = files.isEmpty
+
   override def storedBytes: Long = files.map(FileScans.listedBytes).getOrElse(0L)
 
   /**

@@ -28,8 +28,8 @@ import scala.jdk.javaapi.CollectionConverters;
  *
  * <pre>
  *             with evenjoin                              without
- *   profile   any stage before our first shuffle         the first stages
- *   route     our shuffle                                once one of them has ended
+ *   profile   any stage before our first routing         the first stages
+ *   route     our routing                                once one of them has ended
  *   join      our stages after that                      the stage of the sort-merge join
  *   consume   Spark's operators read the join's rows     the same stage
  *   halfway   half of the last of those has ended        half of it has ended
@@ -102,6 +102,9 @@ public final class StageListener extends SparkListener {
     private List<String> namesOf(StageInfo stage) {
         List<RDDInfo> rdds = CollectionConverters.asJava(stage.rddInfos());
         boolean endsInOurs = isOurs(Collections.max(rdds, Comparator.comparingInt(RDDInfo::id)));
+        if (rdds.stream().anyMatch(rdd -> isOurs(rdd) && rdd.name().equals("profile"))) {
+            return List.of("profile");
+        }
         if (endsInOurs && stage.shuffleDepId().isDefined()) {
             return List.of("route");
         }

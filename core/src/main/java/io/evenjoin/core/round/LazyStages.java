@@ -1,0 +1,137 @@
+package io.evenjoin.core.round;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.report.PackedRowCounts;
+import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.ShuffleBlock;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.Task;
+import io.evenjoin.core.task.WorkUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The stages of a join whose rows are pulled by a consumer later on. It routes at once, but only collects the units that would join,
+ * so that each runs once, when its rows are asked for.
+ *
+ * <p>The rounds go on from what a unit reports, and that is nearly always known without running it. Such a join defers nothing, so
+ * the only open question is which rows of a split key find a match:
+ *
+ * <pre>
+ *   a bucket, or a tile that owns its padding    nobody needs to know
+ *   a tile of a split key, no condition          all its rows match, if the mappers saw only one key on its route
+ *   a tile of a split key, under a condition     it runs now without output, in the stage "match"
+ * </pre>
+ *
+ * The last kind runs a second time for its pairs. In a semi or anti join it has none, and its rows come from the padding.
+ */
+public final class LazyStages implements Stages {
+    private final JoinSpec spec;
+    private final Stages cluster;
+    private final boolean triesCondition;
+    private final List<List<WorkUnit>> collected = new ArrayList<>();
+    private ShuffleCounts counts;
+
+    /**
+     * @param cluster runs the routings and the stage "match", and discards that stage's output
+     * @param triesCondition whether all pairs must meet the condition before any row is released, because its errors are only counted
+     */
+    public LazyStages(JoinSpec spec, Stages cluster, boolean triesCondition) {
+        this.spec = spec;
+        this.cluster = cluster;
+        this.triesCondition = triesCondition;
+    }
+
+    /** Returns the units of each task of all rounds and stages. Together they emit the result. */
+    public List<List<WorkUnit>> tasks() {
+        return collected;
+    }
+
+    @Override
+    public ShuffleCounts routeInput(Routes routes) {
+        counts = cluster.routeInput(routes);
+        return counts;
+    }
+
+    @Override
+    public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
+        counts = cluster.routeAgain(routes, sources);
+        return counts;
+    }
+
+    @Override
+    public void expect(double pairs) {
+        cluster.expect(pairs);
+    }
+
+    @Override
+    public List<Finished> join(String stage, List<Task> tasks) {
+        boolean allMatch = !spec.conditional() && counts.hasOneKeyOnEachRoute();
+        IdentityHashMap<WorkUnit, TileOutcome> matched = match(tasks.stream()
+                .flatMap(task -> task.units().stream())
+                .filter(unit ->
+                        triesCondition ? !(unit instanceof WorkUnit.Padding) : reportsMatches(unit) && !allMatch)
+                .toList());
+        List<Finished> finished = new ArrayList<>();
+        for (Task task : tasks) {
+            List<WorkUnit> emitting = task.units().stream()
+                    .filter(unit -> spec.type().emitsPairs() || unit.owns(Side.LEFT))
+                    .toList();
+            if (!emitting.isEmpty()) {
+                collected.add(emitting);
+            }
+            finished.add(new Finished(
+                    "",
+                    task.units().stream()
+                            .map(unit -> matched.computeIfAbsent(unit, this::foreseen))
+                            .toList()));
+        }
+        return finished;
+    }
+
+    private boolean reportsMatches(WorkUnit unit) {
+        return Stream.of(Side.values()).anyMatch(side -> reportsMatches(unit, side));
+    }
+
+    private boolean reportsMatches(WorkUnit unit, Side side) {
+        return spec.type().tracksMatches(side) && !unit.owns(side);
+    }
+
+    private IdentityHashMap<WorkUnit, TileOutcome> match(List<WorkUnit> units) {
+        IdentityHashMap<WorkUnit, TileOutcome> outcomes = new IdentityHashMap<>();
+        if (!units.isEmpty()) {
+            List<Finished> finished = cluster.join(
+                    "match " + counts.routes().round(),
+                    units.stream().map(unit -> Task.of(unit, 0, List.of())).toList());
+            for (int unit = 0; unit < units.size(); unit++) {
+                outcomes.put(units.get(unit), finished.get(unit).outcomes().get(0));
+            }
+        }
+        return outcomes;
+    }
+
+    /** Returns what the rounds need of the outcome of a unit that has not run: it takes care of the rows that it owns, and the others match. */
+    private TileOutcome foreseen(WorkUnit unit) {
+        Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
+        for (Side side : Side.values()) {
+            if (reportsMatches(unit, side)) {
+                counts.blocks(unit.fetch())
+                        .on(side)
+                        .forEach(block -> matched.put(block.id(), RoaringBitmap.bitmapOfRange(0, block.rows())));
+            }
+        }
+        Both<TileOutcome.Rows> rows = Both.of(side -> {
+            long received = unit.fetch().expected().on(side).rows();
+            return new TileOutcome.Rows(received, 0, unit.owns(side) ? received : 0, 0);
+        });
+        return new TileOutcome(0, rows, matched, List.of(), 0, PackedRowCounts.NONE, 0, TileOutcome.Remainder.NONE);
+    }
+}

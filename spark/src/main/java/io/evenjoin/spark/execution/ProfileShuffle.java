@@ -1,0 +1,245 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.BatchSerializer;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.profile.KeySample;
+import io.evenjoin.core.profile.KeySampler;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.Fetch.Span;
+import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.shuffle.RowStats;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.spark.execution.JoinInput.Coverage;
+import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.rows.JavaSerialized;
+import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.rows.ValueEncoding;
+import io.evenjoin.spark.shim.MapStage;
+import io.evenjoin.spark.shim.ShuffleFiles;
+import io.evenjoin.spark.shuffle.ShuffleBlockReader;
+import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.stage.ListRdd;
+import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.StageRunner;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.shuffle.ShuffleHandle;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import scala.Product2;
+
+/**
+ * Profiles the inputs in a map stage, for the two cases in which a quick look at the files' keys will not do.
+ *
+ * <ul>
+ *   <li>A side that Spark computes may be costly, or have effects. The map stage keeps a copy of it, which all later stages read.
+ *   <li>A lazy join has no second chance for a key that its profile misses, so the samples of all tasks are counted together.
+ * </ul>
+ *
+ * <pre>
+ *   profile: a map task for each partition of a side --+--> partition 0: the copy ------------------------> route 1, on the same worker
+ *                                                      +--> partitions 1..n: its {@link KeySample} --> merge --> the profile
+ * </pre>
+ *
+ * The copy is in a shuffle and not in Spark's cache. When a stage before it runs again with other rows, Spark discards all the map
+ * output that depends on that stage, but would mix the old cached partitions with the new.
+ */
+final class ProfileShuffle {
+    private static final int COPY = 0;
+
+    /** Bounds what one task merges: half a million hashes, on average. */
+    private static final int SAMPLES_PER_MERGE = 16;
+
+    private final SparkContext spark;
+    private final Both<JoinInput> inputs;
+    private final Both<SideLayout> layouts;
+    private final InputScan scan;
+    private final int mappers;
+    private final int merges;
+    private final ShuffleDependency<Integer, Frame, Frame> shuffle;
+    private final List<Merged> merged;
+
+    /** @param rowsByTask empty in all parts but the first */
+    private record Merged(Profile profile, List<Long> rowsByTask) implements Serializable {}
+
+    /** Runs both stages. */
+    ProfileShuffle(
+            SparkContext spark, StageRunner runner, JoinSpec spec, Both<SideLayout> all, Both<JoinInput> inputs) {
+        this.spark = spark;
+        this.inputs = inputs;
+        Both<Boolean> copied = inputs.map(JoinInput::isComputed);
+        layouts = Both.of(side -> copied.on(side) ? all.on(side) : all.on(side).keysOnly());
+        // A reader that skips pages could skip all the rows of a key.
+        scan = InputScan.of(spark, inputs, layouts, spec.tuning(), spec.isLazy() ? Coverage.ALL : Coverage.SAMPLE);
+        mappers = scan.partitions().getNumPartitions();
+        merges = mappers / SAMPLES_PER_MERGE + 1;
+        List<Long> knownRows = IntStream.range(0, mappers)
+                .mapToObj(task -> scan.knownRows(task).orElse(0L))
+                .toList();
+        Sampling sampling = new Sampling(spec, layouts, copied, knownRows, merges);
+        shuffle = runner.shuffle(
+                "profile",
+                new MappedRdd<>(scan.partitions(), sampling).setName("profile"),
+                scan.costs(List.of()),
+                placed -> Shuffles.of(placed, 1 + merges));
+        merged = runner.collect(
+                "profile", merging().setName("profile"), Collections.nCopies(merges, new TaskCost(1, 0, List.of())));
+    }
+
+    Profile profile() {
+        return Profile.merge(merged.stream().map(Merged::profile).toList());
+    }
+
+    List<Long> rowsByTask() {
+        return merged.get(0).rowsByTask();
+    }
+
+    /** Returns the inputs, with its copy in place of each that Spark computes. */
+    Both<JoinInput> inputs() {
+        return Both.of(side -> inputs.on(side).isComputed() ? new Copy(side) : inputs.on(side));
+    }
+
+    void remove() {
+        ShuffleFiles.remove(spark, List.of(shuffle.shuffleId()));
+    }
+
+    private RDD<Merged> merging() {
+        ShuffleHandle handle = shuffle.shuffleHandle();
+        List<List<Span>> spans = IntStream.rangeClosed(1, merges)
+                .mapToObj(partition -> List.of(new Span(partition, 0, mappers)))
+                .toList();
+        return new MappedRdd<>(new ListRdd<>(spark, List.of(shuffle), spans), (span, context) -> {
+            Span part = span.next();
+            List<KeySample> samples = new ArrayList<>();
+            read(handle, part, context)
+                    .forEachRemaining(frame -> samples.add((KeySample) JavaSerialized.deserialize(frame.payload())));
+            samples.sort(Comparator.comparingInt(KeySample::task));
+            List<Long> rows = part.partition() == 1
+                    ? samples.stream().map(KeySample::rows).toList()
+                    : List.of();
+            return List.of(new Merged(KeySample.count(samples), rows)).iterator();
+        });
+    }
+
+    /** The frames of one block come in the order in which they were written. */
+    private static Iterator<Frame> read(ShuffleHandle shuffle, Span span, TaskContext context) {
+        Fetch unchecked =
+                new Fetch(1, List.of(span), span.toMapper() - span.fromMapper(), Both.of(side -> RowStats.NONE));
+        return new Shuffles(List.of(shuffle)).read(List.of(unchecked), context).next();
+    }
+
+    /** The map task. */
+    private record Sampling(
+            JoinSpec spec, Both<SideLayout> layouts, Both<Boolean> copied, List<Long> knownRows, int merges)
+            implements MappedRdd.Body<Rows, Product2<Integer, Frame>> {
+        @Override
+        public Iterator<Product2<Integer, Frame>> run(Iterator<Rows> input, TaskContext context) {
+            Rows rows = input.next();
+            Side side = rows.side();
+            int task = context.partitionId();
+            KeySampler sampler = new KeySampler(
+                    side, layouts.on(side).key(), spec.hash(), spec.tuning().sampleStride(), task);
+            BatchSerializer serializer = new BatchSerializer();
+            Supplier<Iterator<Frame>> copy = () -> Iterators.flatMap(rows.batches(), batch -> {
+                sampler.add(batch);
+                if (!copied.on(side) || batch.rows() == 0) {
+                    return Collections.emptyIterator();
+                }
+                Batch scanned = new Batch(
+                        batch.rows(),
+                        batch.columns().subList(0, layouts.on(side).scanned().size()));
+                return List.of(frame(side, COPY, task, batch.rows(), serializer.serialize(scanned, 0, batch.rows())))
+                        .iterator();
+            });
+            Supplier<Iterator<Frame>> samples = () -> {
+                KeySample sample = sampler.sample();
+                List<KeySample> parts =
+                        (knownRows.get(task) > 0 ? sample.scaledTo(knownRows.get(task)) : sample).split(merges);
+                return IntStream.range(0, merges)
+                        .mapToObj(part -> frame(side, 1 + part, task, 1, new JavaSerialized<>(parts.get(part)).bytes()))
+                        .iterator();
+            };
+            Iterator<Frame> frames = Iterators.flatMap(List.of(copy, samples).iterator(), Supplier::get);
+            return Iterators.map(
+                    ShuffleBlockReader.withEndMarkers(frames, task), frame -> Shuffles.record(frame, context));
+        }
+
+        /** A block is read whole and in order, and the routing compares its reruns, so these frames need no position or checksum. */
+        private static Frame frame(Side side, int partition, int task, int rows, byte[] payload) {
+            return new Frame(
+                    new Frame.Header(side, partition, task, 0, new RowStats(rows, payload.length, 0)), payload);
+        }
+    }
+
+    private final class Copy implements JoinInput {
+        private final Side side;
+
+        Copy(Side side) {
+            this.side = side;
+        }
+
+        @Override
+        public RDD<Batch> scan(List<Attribute> columns, Tuning tuning, Coverage coverage) {
+            List<Attribute> stored = layouts.on(side).scanned();
+            ShuffleHandle handle = shuffle.shuffleHandle();
+            List<Integer> tasks = IntStream.range(side.of(0, scan.leftTasks()), side.of(scan.leftTasks(), mappers))
+                    .boxed()
+                    .toList();
+            RDD<Span> spans = new ListRdd<>(
+                    spark,
+                    List.of(shuffle),
+                    tasks.stream()
+                            .map(task -> List.of(new Span(COPY, task, task + 1)))
+                            .toList(),
+                    partition -> MapStage.hosts(shuffle, tasks.get(partition)));
+            return new MappedRdd<>(spans, (span, context) -> {
+                BatchBuilder builder = new BatchBuilder(ValueEncoding.columnTypes(stored), tuning.batchRows());
+                int[] wanted = columns.stream()
+                        .mapToInt(column -> SideLayout.indexOf(column, stored))
+                        .toArray();
+                return Iterators.map(read(handle, span.next(), context), frame -> {
+                    builder.clear();
+                    builder.deserialize(frame.payload(), frame.header().rows());
+                    Batch batch = builder.build();
+                    return new Batch(
+                            batch.rows(),
+                            IntStream.of(wanted).<Column>mapToObj(batch::column).toList());
+                });
+            });
+        }
+
+        @Override
+        public boolean isComputed() {
+            return false;
+        }
+
+        @Override
+        public Optional<List<Volume>> sizesByPartition(Tuning tuning) {
+            return Optional.empty();
+        }
+
+        @Override
+        public long storedBytes() {
+            return inputs.on(side).storedBytes();
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.TestSessions.explain;
+import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static org.apache.spark.sql.functions.udf;
+import static org.apache.spark.sql.types.DataTypes.LongType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each side is computed once and each join runs once, whatever consumes it. A UDF counts its calls. */
+class RunsOnceTest {
+    private static final int TABLE_ROWS = 2000;
+    private static final String COUNTED_SIDE = "(SELECT counted(a) a, k FROM l) l FULL JOIN r USING (k)";
+    private static final AtomicLong CALLS = new AtomicLong();
+    private static TestSessions sessions;
+
+    @TempDir
+    static Path folder;
+
+    private SparkSession spark;
+
+    @BeforeAll
+    static void start() {
+        sessions = new TestSessions(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        sessions.close();
+    }
+
+    @BeforeEach
+    void newSession() {
+        spark = sessions.newSession();
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.udf().register("counted", udf((Long value) -> CALLS.incrementAndGet() > 0 ? value : null, LongType));
+        CALLS.set(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"*", "k, sum(a), count(*)"})
+    void aSideIsComputedOnceForRowsAndForAReport(String columns) {
+        String query = "SELECT " + columns + " FROM " + COUNTED_SIDE + (columns.equals("*") ? "" : " GROUP BY k");
+
+        assertThat(sorted(spark.sql(query))).isEqualTo(sessions.sparksRows(query.replace("counted", "")));
+        assertThat(CALLS).hasValue(TABLE_ROWS);
+    }
+
+    @Test
+    void aSideIsComputedOnceForOurWrite() {
+        spark.sql("SELECT * FROM " + COUNTED_SIDE)
+                .write()
+                .parquet(folder.resolve("out").toString());
+
+        assertThat(folder.resolve("out/_manifest.json")).exists();
+        assertThat(CALLS).hasValue(TABLE_ROWS);
+    }
+
+    @Test
+    void eachJoinOfAChainTriesEachPairOnce() {
+        String query = """
+                SELECT l.a, r.b, again.b FROM l JOIN r ON l.k = r.k AND counted(a + r.b) >= 0
+                LEFT JOIN r again ON again.b = r.b""";
+        assertThat(explain(spark, query).split("EvenJoin ")).hasSize(3);
+
+        List<String> rows = sorted(spark.sql(query));
+
+        assertThat(rows).isEqualTo(sessions.sparksRows(query.replace("counted", "")));
+        assertThat(CALLS).hasValue(rows.size());
+    }
+
+    /** With two of its rows in each file, the key is too rare for any one task to notice. */
+    @Test
+    void aLargeProductOfARareKeyIsSpreadOverTasks() {
+        spark.conf().set(Setting.SAMPLE_STRIDE.key(), 8);
+        spark.range(0, 20_000, 1, 100).selectExpr("if(id % 100 = 0, -1, id) k").createOrReplaceTempView("t");
+
+        List<Integer> rowsByTask = spark.sql("SELECT * FROM t JOIN t other USING (k)")
+                .javaRDD()
+                .glom()
+                .map(List::size)
+                .collect();
+
+        assertThat(rowsByTask.stream().mapToInt(rows -> rows).sum()).isEqualTo(200 * 200 + 19_800);
+        assertThat(rowsByTask).allMatch(rows -> rows < 200 * 200 / 2);
+    }
+
+    /** Without a condition, not even the tiles of a split key must run ahead to find their padding. */
+    @ParameterizedTest
+    @ValueSource(strings = {"FULL", "SEMI", "ANTI"})
+    void noRowIsJoinedBeforeTheResultIsRead(String how) throws TimeoutException {
+        AtomicLong rowsFetched = new AtomicLong();
+        SparkListener listener = new SparkListener() {
+            @Override
+            public void onTaskEnd(SparkListenerTaskEnd task) {
+                rowsFetched.addAndGet(task.taskMetrics().shuffleReadMetrics().recordsRead());
+            }
+        };
+        Dataset<Row> joined = spark.sql("SELECT * FROM l " + how + " JOIN r USING (k)");
+        spark.conf().set(Setting.MIN_TASK_ROWS.key(), 64);
+        spark.sparkContext().listenerBus().waitUntilEmpty();
+        spark.sparkContext().addSparkListener(listener);
+
+        joined.queryExecution().toRdd();
+
+        spark.sparkContext().listenerBus().waitUntilEmpty();
+        spark.sparkContext().removeSparkListener(listener);
+        assertThat(rowsFetched).as("the samples, and no rows").hasValueLessThan(100);
+    }
+}
