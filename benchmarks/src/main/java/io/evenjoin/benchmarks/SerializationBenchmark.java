@@ -1,4 +1,7 @@
 package io.evenjoin.benchmarks;
+import java.util.Map;
+import io.evenjoin.core.batch.BatchDeserializer;
+import io.evenjoin.core.batch.SerializedRows;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
@@ -13,19 +16,16 @@ public class SerializationBenchmark extends KernelBenchmark {
     static final int ROWS = 4096;
 
     private final Batch batch = Rows.of(Side.LEFT, ROWS, row -> row);
-    private final BatchSerializer serializer = new BatchSerializer();
-    private final byte[] serialized = serializer.serialize(batch, 0, ROWS);
-    private final BatchBuilder builder = new BatchBuilder(Rows.TYPES, ROWS);
+    private final SerializedRows serialized = SerializedRows.of(BatchSerializer.serialize(batch));
+    private final BatchDeserializer deserializer = new BatchDeserializer(Map.of());
 
     @Benchmark
     public byte[] serialize() {
-        return serializer.serialize(batch, 0, ROWS);
+        return BatchSerializer.serialize(batch);
     }
 
     @Benchmark
     public Batch deserialize() {
-        builder.clear();
-        builder.deserialize(serialized, ROWS);
-        return builder.build();
+        return deserializer.deserialize(serialized);
     }
 }

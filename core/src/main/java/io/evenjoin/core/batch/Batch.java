@@ -30,6 +30,28 @@ public record Batch(int rows, List<Column> columns) {
         return new Batch(rows, all);
     }
 
+    public List<ColumnType> columnTypes() {
+        return columns.stream()
+                .map(column -> column instanceof LongColumn ? ColumnType.LONG : ColumnType.BYTES)
+                .toList();
+    }
+
+    /** Fills the start of the array with the memory that each row takes. */
+    public void sizeOfEachRow(long[] sizes) {
+        long fixedBytes = 0;
+        for (Column column : columns) {
+            fixedBytes += column instanceof LongColumn ? Long.BYTES : Integer.BYTES;
+        }
+        Arrays.fill(sizes, 0, rows, fixedBytes);
+        for (Column column : columns) {
+            if (column instanceof BytesColumn values) {
+                values.addLengths(rows, sizes);
+            } else if (column instanceof DictionaryColumn values) {
+                values.addLengths(rows, sizes);
+            }
+        }
+    }
+
     /** The memory that rows {@code [from, to)} take. */
     public long sizeBytes(int from, int to) {
         long bytes = 0;

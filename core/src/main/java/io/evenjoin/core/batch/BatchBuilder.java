@@ -1,4 +1,5 @@
 package io.evenjoin.core.batch;
+import java.util.Map;
 
 import java.util.List;
 
@@ -7,11 +8,19 @@ public final class BatchBuilder {
     private final ColumnBuilder[] columns;
 
     public BatchBuilder(List<ColumnType> columnTypes, int expectedRows) {
+        this(columnTypes, Map.of(), expectedRows);
+    }
+
+    /** @param dictionaries for the columns that are to be built as a {@link DictionaryColumn}, by index */
+    public BatchBuilder(List<ColumnType> columnTypes, Map<Integer, Dictionary> dictionaries, int expectedRows) {
         columns = new ColumnBuilder[columnTypes.size()];
         for (int i = 0; i < columns.length; i++) {
             columns[i] = switch (columnTypes.get(i)) {
                 case LONG -> new LongColumnBuilder(expectedRows);
-                case BYTES -> new BytesColumnBuilder(expectedRows);
+                case BYTES ->
+                    dictionaries.containsKey(i)
+                            ? new DictionaryColumnBuilder(dictionaries.get(i), expectedRows)
+                            : new BytesColumnBuilder(expectedRows);
             };
         }
     }
@@ -42,24 +51,10 @@ public final class BatchBuilder {
         }
     }
 
-    /** Replaces the content with the source's row {@code i} at {@code targets[i]}, which must be a permutation. */
-    public void scatter(Batch source, int[] targets) {
-        clear();
-        for (int i = 0; i < columns.length; i++) {
-            columns[i].scatter(source.column(i), targets, source.rows());
-        }
-    }
 
-    /** Appends the rows that {@link BatchSerializer} wrote. */
-    public void deserialize(byte[] serialized, int rows) {
-        BatchDeserializer input = new BatchDeserializer(serialized);
-        for (ColumnBuilder column : columns) {
-            column.reserve(rows);
-            if (input.hasNulls()) {
-                input.nulls(column.writableNulls(), column.rows, rows);
-            }
-            column.deserialize(input, rows);
-        }
+    /** Appends the rows that {@link BatchSerializer#serialize} wrote. They must have no dictionary ids. */
+    public void deserialize(byte[] serialized) {
+        append(new BatchDeserializer(Map.of()).deserialize(SerializedRows.of(serialized)));
     }
 
     /** Returns the number of rows, or zero if there are no columns. */

@@ -1,54 +1,149 @@
 package io.evenjoin.core.batch;
 
-/** Reads what {@link BatchSerializer} wrote, part by part. */
-final class BatchDeserializer {
-    private static final int HEADER_BYTES = Long.BYTES + 1;
+import io.evenjoin.core.batch.RowFormat.Fields;
+import io.evenjoin.core.batch.SerializedRows.Header;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
 
-    private final byte[] input;
-    private int position;
+/**
+ * Turns {@link SerializedRows} into a batch, which is valid until the next call. Its arrays are used again, and so stay
+ * in the cache. Values of bytes are not copied: their column points into the serialised rows.
+ */
+public final class BatchDeserializer {
+    private static final Column SKIPPED = new LongColumn(new long[0], null);
 
-    BatchDeserializer(byte[] input) {
-        this.input = input;
+    private final Map<Integer, Dictionary> dictionaries;
+    private final List<ColumnArrays> arrays = new ArrayList<>();
+    private long[] integers = new long[0];
+
+    private static final class ColumnArrays {
+        long[] values = new long[0];
+        int[] offsets = new int[0];
+        int[] ids = new int[0];
+        boolean[] nulls = new boolean[0];
     }
 
-    boolean hasNulls() {
-        return input[position++] != 0;
+    /** @param dictionaries by column */
+    public BatchDeserializer(Map<Integer, Dictionary> dictionaries) {
+        this.dictionaries = dictionaries;
     }
 
-    void nulls(boolean[] target, int to, int count) {
-        for (int i = 0; i < count; i++) {
-            target[to + i] = (input[position + (i >>> 3)] >> (i & 7) & 1) != 0;
+    public Batch deserialize(SerializedRows rows) {
+        return deserialize(rows, column -> true);
+    }
+
+    /** Deserialises the wanted columns. Of the others, it leaves out all but what {@link BatchSerializer#count} reads. */
+    public Batch deserialize(SerializedRows rows, IntPredicate isWanted) {
+        Header header = rows.header();
+        Column[] columns = new Column[header.format().columns().size()];
+        if (integers.length < header.rows()) {
+            integers = new long[roomFor(header.rows())];
         }
-        position += (count + 7) / Byte.SIZE;
-    }
-
-    void longs(long[] target, int to, int count) {
-        long least = Words.get(input, position);
-        int width = input[position + Long.BYTES];
-        long mask = Words.mask(width);
-        int at = position + HEADER_BYTES;
-        for (int i = 0; i < count; i++, at += width) {
-            target[to + i] = least + (Words.get(input, at) & mask);
+        for (int index = 0; index < columns.length; index++) {
+            if (index == arrays.size()) {
+                arrays.add(new ColumnArrays());
+            }
+            columns[index] = column(rows.bytes(), header, index, isWanted.test(index));
         }
-        position = at;
+        return new Batch(header.rows(), List.of(columns));
     }
 
-    /** Reads lengths, and turns them into offsets that continue from {@code target[to]}. */
-    void offsets(int[] target, int to, int count) {
-        int least = (int) Words.get(input, position);
-        int width = input[position + Long.BYTES];
-        long mask = Words.mask(width);
-        int at = position + HEADER_BYTES;
-        int end = target[to];
-        for (int i = 1; i <= count; i++, at += width) {
-            end += least + (int) (Words.get(input, at) & mask);
-            target[to + i] = end;
+    private Column column(byte[] bytes, Header header, int index, boolean isWanted) {
+        Fields fields = header.format().columns().get(index);
+        ColumnArrays own = arrays.get(index);
+        int rows = header.rows();
+        boolean[] nulls = isWanted && fields.nulls() != null ? nulls(unpack(bytes, header, fields.nulls()), rows, own) : null;
+        if (!fields.hasHeap()) {
+            return isWanted ? numbers(bytes, header, fields.values(), nulls, own) : SKIPPED;
         }
-        position = at;
+        BytesColumn values = new BytesColumn(offsets(bytes, header, index, own), bytes, nulls);
+        return isWanted && fields.ids() != null
+                ? new DictionaryColumn(dictionaries.get(index), ids(unpack(bytes, header, fields.ids()), rows, own), values)
+                : values;
     }
 
-    void bytes(byte[] target, int to, int length) {
-        System.arraycopy(input, position, target, to, length);
-        position += length;
+    private LongColumn numbers(byte[] bytes, Header header, BitField field, boolean[] nulls, ColumnArrays own) {
+        if (own.values.length < header.rows()) {
+            own.values = new long[integers.length];
+        }
+        field.unpack(bytes, header.records(), header.format().recordBytes(), header.rows(), own.values);
+        if (nulls != null) {
+            zeroNulls(integers, header.rows(), own.values);
+        }
+        return new LongColumn(own.values, nulls);
+    }
+
+    private int[] offsets(byte[] bytes, Header header, int index, ColumnArrays own) {
+        int rows = header.rows();
+        if (own.offsets.length <= rows) {
+            own.offsets = new int[integers.length + 1];
+        }
+        BitField lengths = header.format().columns().get(index).values();
+        int first = header.heaps()[index];
+        if (first == header.heaps()[index + 1]) {
+            Arrays.fill(own.offsets, 0, rows + 1, first);
+        } else if (lengths.bits() == 0) {
+            countUp(first, (int) lengths.least(), rows, own.offsets);
+        } else {
+            sumUp(first, unpack(bytes, header, lengths), rows, own.offsets);
+        }
+        return own.offsets;
+    }
+
+    private long[] unpack(byte[] bytes, Header header, BitField field) {
+        field.unpack(bytes, header.records(), header.format().recordBytes(), header.rows(), integers);
+        return integers;
+    }
+
+    private static boolean[] nulls(long[] bits, int rows, ColumnArrays own) {
+        if (own.nulls.length < rows) {
+            own.nulls = new boolean[bits.length];
+        }
+        boolean[] nulls = own.nulls;
+        long any = 0;
+        for (int row = 0; row < rows; row++) {
+            Words.putBit(nulls, row, bits[row]);
+            any |= bits[row];
+        }
+        return any == 0 ? null : nulls;
+    }
+
+    private static int[] ids(long[] unpacked, int rows, ColumnArrays own) {
+        if (own.ids.length < rows) {
+            own.ids = new int[unpacked.length];
+        }
+        int[] ids = own.ids;
+        for (int row = 0; row < rows; row++) {
+            ids[row] = (int) unpacked[row];
+        }
+        return ids;
+    }
+
+    private static void zeroNulls(long[] nullBits, int rows, long[] values) {
+        for (int row = 0; row < rows; row++) {
+            values[row] &= nullBits[row] - 1;
+        }
+    }
+
+    private static void countUp(int first, int length, int rows, int[] offsets) {
+        for (int row = 0, at = first; row <= rows; row++, at += length) {
+            offsets[row] = at;
+        }
+    }
+
+    private static void sumUp(int first, long[] lengths, int rows, int[] offsets) {
+        int end = first;
+        offsets[0] = first;
+        for (int row = 0; row < rows; row++) {
+            end += (int) lengths[row];
+            offsets[row + 1] = end;
+        }
+    }
+
+    private static int roomFor(int rows) {
+        return rows + rows / 8;
     }
 }

@@ -1,92 +1,227 @@
 package io.evenjoin.core.batch;
 
+import io.evenjoin.core.batch.RowFormat.Fields;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * Serialises rows for the shuffle. Integers use frame-of-reference encoding: each is stored as its distance from the
- * least, in as few whole bytes as the greatest distance needs. That has most of a general compressor's gain on such
- * data, at a tenth of its cost.
+ * Serialises rows and partitions them in the same step, as a counting sort: each row is packed into a record, and
+ * written once, to its place among the {@link SerializedRows} of its output. Rows keep their order within an output.
  *
  * <pre>
- *   column   = hasNulls:1 [one bit a row] integers [bytes]      integers: the values, or the lengths of the bytes
- *   integers = least:8 width:1 (value - least):width ...
+ *   count every batch --> allocate one array for all outputs --> write every batch --> output(0), output(1), ...
  * </pre>
  */
 public final class BatchSerializer {
-    private static final int COLUMN_HEADER_BYTES = 2 + Long.BYTES;
+    /** So many rows are written at a time, a word of each in turn. Their records stay in the nearest cache meanwhile. */
+    private static final int STEP_ROWS = 256;
 
-    private byte[] output = new byte[0];
-    private long[] lengths = new long[0];
-    private int position;
+    private final RowFormat format;
+    private final int[] rows;
 
-    public byte[] serialize(Batch batch, int from, int to) {
-        long perColumn = (long) COLUMN_HEADER_BYTES + (to - from) / Byte.SIZE + 1;
-        long most = batch.sizeBytes(from, to) + perColumn * batch.columns().size() + Long.BYTES;
-        if (output.length < most) {
-            output = new byte[Math.toIntExact(most + most / 4)];
-        }
-        position = 0;
-        for (Column column : batch.columns()) {
-            nulls(column.nulls(), from, to);
-            if (column instanceof BytesColumn values) {
-                bytes(values, from, to);
-            } else {
-                integers(((LongColumn) column).values(), from, to);
+    /** By column and output: the bytes that were counted for a heap, and then where its next value goes. */
+    private final int[][] heaps;
+
+    private final int[] nextRecords;
+    private final int[] starts;
+    private final long[] words = new long[STEP_ROWS];
+    private final long[] integers = new long[STEP_ROWS];
+    private final int[] records = new int[STEP_ROWS];
+
+    /** By word of a record: the columns that have bits in it. */
+    private final List<int[]> columnsByWord = new ArrayList<>();
+
+    private byte[] bytes;
+
+    /** @param format must hold every row that is written */
+    public BatchSerializer(RowFormat format, int outputs) {
+        this.format = format;
+        rows = new int[outputs];
+        nextRecords = new int[outputs];
+        starts = new int[outputs];
+        heaps = new int[format.columns().size()][];
+        Arrays.setAll(heaps, column -> format.columns().get(column).hasHeap() ? new int[outputs] : null);
+        for (int column = 0; column < heaps.length; column++) {
+            Fields fields = format.columns().get(column);
+            for (int word = fields.values().firstBit() / Long.SIZE; word * Long.SIZE < fields.endBit(); word++) {
+                if (word == columnsByWord.size()) {
+                    columnsByWord.add(new int[] {column, column});
+                }
+                columnsByWord.get(word)[1] = column;
             }
         }
-        // The last integer is read back as a whole word. The slack is zeroed, so that equal rows give equal bytes.
-        Words.put(output, position, 0);
-        return Arrays.copyOf(output, position + Long.BYTES);
     }
 
-    private void nulls(boolean[] nulls, int from, int to) {
-        int flag = position++;
-        output[flag] = 0;
-        if (nulls == null) {
+    /** Serialises a whole batch, for {@link BatchBuilder#deserialize}. */
+    public static byte[] serialize(Batch batch) {
+        BatchSerializer serializer =
+                new BatchSerializer(new RowFormat.Builder().add(batch).build(), 1);
+        int[] outputs = new int[batch.rows()];
+        serializer.count(batch, outputs, 0);
+        serializer.allocate();
+        serializer.write(batch, outputs, 0);
+        return serializer.output(0).alone().bytes();
+    }
+
+    /** Makes room for row {@code i} in output {@code outputs[first + i]}. It reads no column of numbers. */
+    public void count(Batch batch, int[] outputs, int first) {
+        for (int row = 0; row < batch.rows(); row++) {
+            rows[outputs[first + row]]++;
+        }
+        for (int column = 0; column < heaps.length; column++) {
+            if (heaps[column] != null && format.columns().get(column).values().bits() > 0) {
+                countLengths(heapOf(batch.column(column)), batch.rows(), outputs, first, heaps[column]);
+            }
+        }
+    }
+
+    /** Lays the outputs out, and writes their headers. */
+    public void allocate() {
+        ByteBuffer formatBytes = format.toBytes();
+        long size = BytesColumn.SLACK_BYTES;
+        for (int output = 0; output < rows.length; output++) {
+            // The last word of the last record reaches beyond it.
+            size += Integer.BYTES + formatBytes.limit() + (long) rows[output] * format.recordBytes() + Long.BYTES;
+            for (int column = 0; column < heaps.length; column++) {
+                size += heaps[column] == null ? 0 : Integer.BYTES + heapBytes(column, output);
+            }
+        }
+        bytes = new byte[Math.toIntExact(size)];
+        ByteBuffer headers = ByteBuffer.wrap(bytes);
+        for (int output = 0; output < rows.length; output++) {
+            starts[output] = headers.position();
+            headers.putInt(rows[output]).put(formatBytes.array(), 0, formatBytes.limit());
+            placeHeaps(output, headers);
+            headers.position(nextRecords[output] + rows[output] * format.recordBytes() + Long.BYTES);
+        }
+    }
+
+    /** Writes the rows of a batch that was counted, in the same order of batches. */
+    public void write(Batch batch, int[] outputs, int first) {
+        for (int from = 0; from < batch.rows(); from += STEP_ROWS) {
+            int count = Math.min(STEP_ROWS, batch.rows() - from);
+            placeRecords(outputs, first + from, count);
+            // A record's last word spills over into the next record, whose first word is therefore written after it.
+            for (int word = columnsByWord.size() - 1; word >= 0; word--) {
+                pack(batch, from, count, word);
+                scatterWords(word * Long.BYTES, count);
+            }
+            for (int column = 0; column < heaps.length; column++) {
+                if (heaps[column] != null) {
+                    scatterValues(heapOf(batch.column(column)), from, from + count, outputs, first, heaps[column]);
+                }
+            }
+        }
+    }
+
+    /** Returns an output, once all rows have been written. All outputs share one array. */
+    public SerializedRows output(int output) {
+        return new SerializedRows(bytes, starts[output], nextRecords[output] - starts[output]);
+    }
+
+    /** The values of a column that go into its heap. */
+    static BytesColumn heapOf(Column column) {
+        return column instanceof DictionaryColumn encoded ? encoded.others() : (BytesColumn) column;
+    }
+
+    private static void countLengths(BytesColumn values, int count, int[] outputs, int first, int[] heap) {
+        int[] offsets = values.offsets();
+        for (int row = 0; row < count; row++) {
+            heap[outputs[first + row]] += offsets[row + 1] - offsets[row];
+        }
+    }
+
+    private long heapBytes(int column, int output) {
+        BitField lengths = format.columns().get(column).values();
+        return lengths.bits() == 0 ? lengths.least() * rows[output] : heaps[column][output];
+    }
+
+    private void placeHeaps(int output, ByteBuffer header) {
+        int at = header.position();
+        for (int[] heap : heaps) {
+            at += heap == null ? 0 : Integer.BYTES;
+        }
+        for (int column = 0; column < heaps.length; column++) {
+            if (heaps[column] != null) {
+                int length = (int) heapBytes(column, output);
+                header.putInt(length);
+                heaps[column][output] = at;
+                at += length;
+            }
+        }
+        nextRecords[output] = at;
+    }
+
+    private void placeRecords(int[] outputs, int first, int count) {
+        int recordBytes = format.recordBytes();
+        for (int i = 0; i < count; i++) {
+            int output = outputs[first + i];
+            records[i] = nextRecords[output];
+            nextRecords[output] += recordBytes;
+        }
+    }
+
+    private void pack(Batch batch, int from, int count, int word) {
+        Arrays.fill(words, 0, count, 0);
+        for (int index = columnsByWord.get(word)[0]; index <= columnsByWord.get(word)[1]; index++) {
+            Fields fields = format.columns().get(index);
+            Column column = batch.column(index);
+            if (fields.values().overlaps(word)) {
+                if (column instanceof LongColumn numbers) {
+                    fields.values().pack(numbers.values(), from, count, word, words);
+                } else {
+                    fields.values().pack(lengths(heapOf(column).offsets(), from, count), 0, count, word, words);
+                }
+            }
+            if (fields.ids() != null && fields.ids().overlaps(word)) {
+                fields.ids().pack(ids(((DictionaryColumn) column).ids(), from, count), 0, count, word, words);
+            }
+            if (column.nulls() != null && fields.nulls() != null && fields.nulls().overlaps(word)) {
+                packNulls(column.nulls(), from, count, fields.nulls().firstBit());
+            }
+        }
+    }
+
+    private long[] lengths(int[] offsets, int from, int count) {
+        for (int i = 0; i < count; i++) {
+            integers[i] = offsets[from + i + 1] - offsets[from + i];
+        }
+        return integers;
+    }
+
+    private long[] ids(int[] ids, int from, int count) {
+        for (int i = 0; i < count; i++) {
+            integers[i] = ids[from + i];
+        }
+        return integers;
+    }
+
+    private void packNulls(boolean[] nulls, int from, int count, int bit) {
+        for (int i = 0; i < count; i++) {
+            words[i] |= Words.bit(nulls, from + i) << (bit % Long.SIZE);
+        }
+    }
+
+    private void scatterWords(int offset, int count) {
+        for (int i = 0; i < count; i++) {
+            Words.put(bytes, records[i] + offset, words[i]);
+        }
+    }
+
+    private void scatterValues(BytesColumn values, int from, int to, int[] outputs, int first, int[] heap) {
+        int[] offsets = values.offsets();
+        if (offsets[to] == offsets[from]) {
             return;
         }
-        int at = position;
-        for (int start = from; start < to; start += Byte.SIZE) {
-            int bits = 0;
-            for (int i = Math.min(start + Byte.SIZE, to) - 1; i >= start; i--) {
-                bits = bits << 1 | (nulls[i] ? 1 : 0);
-            }
-            output[at++] = (byte) bits;
-            output[flag] |= (byte) bits;
-        }
-        position = output[flag] == 0 ? position : at;
-    }
-
-    private void integers(long[] values, int from, int to) {
-        long least = Long.MAX_VALUE;
-        long greatest = Long.MIN_VALUE;
-        for (int i = from; i < to; i++) {
-            least = Math.min(least, values[i]);
-            greatest = Math.max(greatest, values[i]);
-        }
-        int width = Long.BYTES - Long.numberOfLeadingZeros(greatest - least) / Byte.SIZE;
-        byte[] out = output;
-        Words.put(out, position, least);
-        out[position + Long.BYTES] = (byte) width;
-        int at = position + Long.BYTES + 1;
-        if (width > 0) {
-            for (int i = from; i < to; i++, at += width) {
-                Words.put(out, at, values[i] - least);
+        for (int row = from; row < to; row++) {
+            int length = offsets[row + 1] - offsets[row];
+            if (length > 0) {
+                int output = outputs[first + row];
+                Words.copy(values.bytes(), offsets[row], bytes, heap[output], length);
+                heap[output] += length;
             }
         }
-        position = at;
-    }
-
-    private void bytes(BytesColumn column, int from, int to) {
-        int[] offsets = column.offsets();
-        if (lengths.length < to - from) {
-            lengths = new long[2 * (to - from)];
-        }
-        for (int i = from; i < to; i++) {
-            lengths[i - from] = column.length(i);
-        }
-        integers(lengths, 0, to - from);
-        System.arraycopy(column.bytes(), offsets[from], output, position, offsets[to] - offsets[from]);
-        position += offsets[to] - offsets[from];
     }
 }

@@ -33,6 +33,12 @@ public record BytesColumn(int[] offsets, byte[] bytes, boolean[] nulls) implemen
         return (long) Integer.BYTES + length;
     }
 
+    void addLengths(int rows, long[] sums) {
+        for (int row = 0; row < rows && offsets[rows] > offsets[0]; row++) {
+            sums[row] += length(row);
+        }
+    }
+
     /** The total length of the values at {@code positions[from .. to)}. */
     public long valueBytes(int[] positions, int from, int to) {
         long length = 0;

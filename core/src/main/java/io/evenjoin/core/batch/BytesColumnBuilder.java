@@ -101,53 +101,15 @@ public final class BytesColumnBuilder extends ColumnBuilder {
         }
     }
 
-    private void appendValue(BytesColumn source, int row) {
+    void appendValue(BytesColumn source, int row) {
         int at = appendValue(source.length(row));
         Words.copy(source.bytes(), source.offsets()[row], bytes, at, source.length(row));
     }
 
-    @Override
-    void scatter(Column source, int[] targets, int count) {
-        BytesColumn column = (BytesColumn) source;
-        int[] from = column.offsets();
-        reserve(count);
-        reserveBytes(from[count] - from[0], count);
-        scatterNulls(source, targets, count);
-        scatterLengths(from, targets, count, offsets);
-        sumLengths(offsets, count);
-        scatterValues(column, targets, count, offsets, bytes);
-        rows = count;
-    }
 
-    private static void scatterLengths(int[] from, int[] targets, int count, int[] to) {
-        for (int i = 0; i < count; i++) {
-            to[targets[i] + 1] = from[i + 1] - from[i];
-        }
-    }
 
-    private static void sumLengths(int[] offsets, int count) {
-        int end = 0;
-        for (int i = 1; i <= count; i++) {
-            end += offsets[i];
-            offsets[i] = end;
-        }
-    }
 
-    private static void scatterValues(BytesColumn source, int[] targets, int count, int[] offsets, byte[] bytes) {
-        int[] from = source.offsets();
-        for (int i = 0; i < count; i++) {
-            Words.copy(source.bytes(), from[i], bytes, offsets[targets[i]], from[i + 1] - from[i]);
-        }
-    }
 
-    @Override
-    void deserialize(BatchDeserializer input, int count) {
-        input.offsets(offsets, rows, count);
-        int length = offsets[rows + count] - offsets[rows];
-        reserveBytes(length, count);
-        input.bytes(bytes, offsets[rows], length);
-        rows += count;
-    }
 
     @Override
     long sizeBytes() {

@@ -3,7 +3,7 @@ package io.evenjoin.core.batch;
 import java.util.Arrays;
 
 /** A growing {@link Column}. What {@link #build} returns shares its arrays, and is valid until the next change. */
-public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColumnBuilder {
+public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColumnBuilder, DictionaryColumnBuilder {
     int rows;
     int capacity;
     private boolean[] nulls;
@@ -22,11 +22,7 @@ public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColum
     /** Appends the source's rows at {@code positions[from .. to)}. */
     abstract void gather(Column source, int[] positions, int from, int to);
 
-    /** Fills an empty builder with the source's row {@code i} at {@code targets[i]}, which must be a permutation. */
-    abstract void scatter(Column source, int[] targets, int count);
 
-    /** Appends the values, but not the nulls, that {@link BatchSerializer} wrote. */
-    abstract void deserialize(BatchDeserializer input, int count);
 
     abstract long sizeBytes();
 
@@ -75,13 +71,4 @@ public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColum
         }
     }
 
-    final void scatterNulls(Column source, int[] targets, int count) {
-        boolean[] from = source.nulls();
-        if (from != null) {
-            boolean[] to = writableNulls();
-            for (int i = 0; i < count; i++) {
-                to[targets[i]] = from[i];
-            }
-        }
-    }
 }

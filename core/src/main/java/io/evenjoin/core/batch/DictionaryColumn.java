@@ -47,6 +47,13 @@ public record DictionaryColumn(Dictionary dictionary, int[] ids, BytesColumn oth
         return bytes;
     }
 
+    void addLengths(int rows, long[] sums) {
+        others.addLengths(rows, sums);
+        for (int row = 0; row < rows; row++) {
+            sums[row] += dictionary.length(ids[row]);
+        }
+    }
+
     @Override
     public long maxValueBytes(int rows) {
         return Math.max(Integer.BYTES + dictionary.maxLength(), others.maxValueBytes(rows));

@@ -46,23 +46,7 @@ public final class LongColumnBuilder extends ColumnBuilder {
         rows += to - from;
     }
 
-    @Override
-    void scatter(Column source, int[] targets, int count) {
-        reserve(count);
-        scatterNulls(source, targets, count);
-        long[] from = ((LongColumn) source).values();
-        long[] to = values;
-        for (int i = 0; i < count; i++) {
-            to[targets[i]] = from[i];
-        }
-        rows = count;
-    }
 
-    @Override
-    void deserialize(BatchDeserializer input, int count) {
-        input.longs(values, rows, count);
-        rows += count;
-    }
 
     @Override
     long sizeBytes() {

@@ -1,4 +1,5 @@
 package io.evenjoin.core.batch;
+import java.util.Objects;
 
 import java.lang.reflect.Field;
 import java.nio.ByteOrder;
@@ -18,6 +19,7 @@ public final class Words {
     private static final Unsafe UNSAFE = unsafe();
 
     private static final long BASE = Unsafe.ARRAY_BYTE_BASE_OFFSET;
+    private static final long FLAGS_BASE = Unsafe.ARRAY_BOOLEAN_BASE_OFFSET;
 
     private Words() {}
 
@@ -35,6 +37,16 @@ public final class Words {
         UNSAFE.putLong(bytes, BASE + at, word);
     }
 
+    /** Reads a flag as 0 or 1. The compiler would branch on it, and mispredict. */
+    public static long bit(boolean[] flags, int at) {
+        return UNSAFE.getByte(flags, FLAGS_BASE + Objects.checkIndex(at, flags.length));
+    }
+
+    /** Sets a flag to the lowest bit of a word, without a branch. */
+    public static void putBit(boolean[] flags, int at, long word) {
+        UNSAFE.putByte(flags, FLAGS_BASE + Objects.checkIndex(at, flags.length), (byte) (word & 1));
+    }
+
     /** Keeps the first {@code bytes} bytes of a word, from none to all eight. */
     public static long mask(int bytes) {
         return ~(-1L << (bytes << 2) << (bytes << 2));
@@ -48,6 +60,15 @@ public final class Words {
         } else if (length <= 2 * Long.BYTES) {
             int last = length - Long.BYTES;
             put(target, to, get(source, from));
+            put(target, to + last, get(source, from + last));
+        } else if (length <= 5 * Long.BYTES) {
+            int last = length - Long.BYTES;
+            int third = Math.min(2 * Long.BYTES, last);
+            int fourth = Math.min(3 * Long.BYTES, last);
+            put(target, to, get(source, from));
+            put(target, to + Long.BYTES, get(source, from + Long.BYTES));
+            put(target, to + third, get(source, from + third));
+            put(target, to + fourth, get(source, from + fourth));
             put(target, to + last, get(source, from + last));
         } else {
             System.arraycopy(source, from, target, to, length);

@@ -101,8 +101,7 @@ final class BufferJoin {
     OutputBatches unpaired(Side side) {
         return OutputBatches.ofEach(
                 slices.on(side),
-                slice -> new UnpairedRows(
-                        spec, side, buffers.on(side), slice, matches.on(side).rows()));
+                slice -> new UnpairedRows(spec, side, buffers.on(side), slice, matches.on(side).rows(), keyOrder(side)));
     }
 
     /** Returns how many rows {@link #unpaired} leaves out. */
@@ -111,6 +110,11 @@ final class BufferJoin {
         return spec.type().unpaired(side) == Unpaired.UNMATCHED
                 ? matched
                 : buffers.on(side).rows() - matched;
+    }
+
+    /** Returns the side's positions key by key, in which order they compress best, or null if it has several slices. */
+    private int[] keyOrder(Side side) {
+        return isWhole() && grouped != null ? grouped.groups().members().on(side).positions() : null;
     }
 
     private OutputBatches pairs(Both<Slice> chosen) {
@@ -139,7 +143,7 @@ final class BufferJoin {
         if (grouped == null || !chosen.equals(grouped.slices())) {
             resources.stopIfKilled();
             grouped = null; // Lets go of its batches before the next ones are loaded.
-            KeyGroups groups = ofShare(KeyGroups.of(load(chosen), spec.keys(), spec.hash()), chosen);
+            KeyGroups groups = ofShare(KeyGroups.of(load(chosen), spec.keys(), resources.keyTable(spec)), chosen);
             grouped = new Grouped(
                     chosen, groups, spec.band().exists() ? new BandWindows(spec, load(chosen), groups) : null);
         }

@@ -1,4 +1,5 @@
 package io.evenjoin.core.join;
+import io.evenjoin.core.batch.BatchDeserializer;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
@@ -40,12 +41,10 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
     /** Receives a fetch into parts that should each fit in memory with room to spare. */
     List<Both<SpillableBuffer>> receive(Fetch fetch, Iterator<Frame> frames) {
         Division division = byHash(TaskResources.workingBytes(fetch.rows(), fetch.bytes()), KeyOrder.of(fetch.round()));
-        Both<BatchBuilder> deserialized = spec.columnTypes().map(columnTypes -> new BatchBuilder(columnTypes, 0));
+        Both<BatchDeserializer> deserializers = spec.dictionaries().map(BatchDeserializer::new);
         fetch.receive(frames, frame -> {
-            BatchBuilder rows = deserialized.on(frame.header().side());
-            rows.clear();
-            rows.deserialize(frame.payload(), frame.header().rows());
-            division.add(frame.header().side(), rows.build());
+            Side side = frame.header().side();
+            division.add(side, deserializers.on(side).deserialize(frame.payload()));
         });
         return division.finish();
     }
@@ -98,9 +97,7 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
                     .limit(count)
                     .toList();
             long bufferBytes = Math.min(MAX_BUFFER_BYTES, resources.workingBytes() / 2 / PartitionBuffer.COPIES);
-            partitionBuffers = spec.columnTypes()
-                    .map(columnTypes -> new PartitionBuffer(
-                            columnTypes, count, bufferBytes, spec.tuning().batchRows()));
+            partitionBuffers = Both.of(side -> new PartitionBuffer(spec, side, count, bufferBytes));
         }
 
         List<Both<SpillableBuffer>> of(Both<SpillableBuffer> buffers) {
@@ -132,9 +129,11 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
 
         private void drain(Side side) {
             partitionBuffers.on(side).drain((part, rows, bytes, payload) -> {
-                SpillableBuffer buffer = parts.get(part).on(side);
-                buffer.add(new Frame(
-                        new Frame.Header(side, part, 0, buffer.rows(), new RowStats(rows, bytes, 0)), payload));
+                if (part != PartitionBuffer.DROP) {
+                    SpillableBuffer buffer = parts.get(part).on(side);
+                    Frame.Header header = new Frame.Header(side, part, 0, buffer.rows(), new RowStats(rows, bytes, 0));
+                    buffer.add(new Frame(header, payload));
+                }
             });
         }
     }

@@ -62,8 +62,8 @@ final class PairEnumerator implements OutputBatches {
         outerSide = BandWindows.outerSide(spec);
         outer = groups.members().on(outerSide);
         inner = groups.members().on(outerSide.other());
-        outerRows = new int[spec.tuning().batchRows()];
-        innerRows = new int[spec.tuning().batchRows()];
+        outerRows = new int[(int) Math.min(spec.tuning().batchRows(), groups.pairs())];
+        innerRows = new int[outerRows.length];
         listLimit = outerRows.length;
         minTilePairs = spec.conditional() ? Long.MAX_VALUE : spec.tuning().minTilePairs();
         if (!spec.conditional()) {
@@ -77,7 +77,9 @@ final class PairEnumerator implements OutputBatches {
     public OutputBatch next() {
         while (group < groups.count() || listed > 0) {
             while (group < groups.count() && !isFull() && !isTile()) {
-                listGroup();
+                if (!listWholeProducts()) {
+                    listGroup();
+                }
             }
             if (group < groups.count() && !isFull()) {
                 return takeTile();
@@ -88,6 +90,45 @@ final class PairEnumerator implements OutputBatches {
             }
         }
         return null;
+    }
+
+    /**
+     * Lists small products while they fit, each with its shorter side as the outer one, so that the writer gets the
+     * longest runs. Returns false if it listed none.
+     */
+    private boolean listWholeProducts() {
+        int first = group;
+        int next = group;
+        int at = listed;
+        for (; !spec.conditional() && outerDone + innerDone == 0 && next < groups.count(); next++) {
+            long pairs = (long) outer.rows(next) * inner.rows(next);
+            if (pairs >= minTilePairs || pairs > listLimit - at) {
+                break;
+            }
+            if (outer.rows(next) <= inner.rows(next)) {
+                listProduct(outer, inner, next, outerRows, innerRows, at);
+            } else {
+                listProduct(inner, outer, next, innerRows, outerRows, at);
+            }
+            at += (int) pairs;
+        }
+        group = next;
+        listed = at;
+        return next > first;
+    }
+
+    private static void listProduct(Members few, Members many, int group, int[] fewRows, int[] manyRows, int first) {
+        int fewAt = few.starts()[group];
+        int manyFrom = many.starts()[group];
+        int manyAt = manyFrom;
+        for (int at = first; fewAt < few.starts()[group + 1]; at++) {
+            fewRows[at] = few.positions()[fewAt];
+            manyRows[at] = many.positions()[manyAt];
+            if (++manyAt == many.starts()[group + 1]) {
+                manyAt = manyFrom;
+                fewAt++;
+            }
+        }
     }
 
     /** Lists the current group's pairs until they end or the list is full. */
@@ -206,16 +247,9 @@ final class PairEnumerator implements OutputBatches {
     }
 
     private void markWholeGroups(Side side) {
-        if (!spec.type().tracksMatches(side)) {
-            return;
-        }
-        Members own = groups.members().on(side);
-        Members other = groups.members().on(side.other());
-        LoadedSlice loaded = sides.on(side);
-        for (int each = 0; each < groups.count(); each++) {
-            if (other.rows(each) > 0) {
-                loaded.mark(own.positions(), own.starts()[each], own.starts()[each + 1]);
-            }
+        if (spec.type().tracksMatches(side)) {
+            Members members = groups.members().on(side);
+            sides.on(side).mark(members.positions(), 0, members.starts()[groups.count()]);
         }
     }
 }

@@ -1,4 +1,7 @@
 package io.evenjoin.core.join;
+import io.evenjoin.core.batch.RowFormat;
+import io.evenjoin.core.batch.SerializedRows;
+import io.evenjoin.core.batch.BatchDeserializer;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
@@ -19,10 +22,11 @@ import java.util.List;
  * The frames of one side in a task, in memory as far as they fit and on disk beyond that. Rows are numbered from zero.
  */
 public final class SpillableBuffer {
-    private final List<ColumnType> columnTypes;
-    private final Tuning tuning;
+    private final JoinSpec spec;
+    private final Side side;
     private final TaskResources resources;
     private final List<Entry> entries = new ArrayList<>();
+    private final RowFormat.Builder format = new RowFormat.Builder();
     private RowStats stats = RowStats.NONE;
     private Slice loadedSlice;
     private Batch loaded;
@@ -31,7 +35,7 @@ public final class SpillableBuffer {
 
     private sealed interface Content {}
 
-    private record Held(byte[] payload) implements Content {}
+    private record Held(SerializedRows payload) implements Content {}
 
     private record Spilled(long position) implements Content {}
 
@@ -41,8 +45,8 @@ public final class SpillableBuffer {
     record Slice(int from, int to, int firstRow, int rows) {}
 
     SpillableBuffer(JoinSpec spec, Side side, TaskResources resources) {
-        columnTypes = spec.columnTypes().on(side);
-        tuning = spec.tuning();
+        this.spec = spec;
+        this.side = side;
         this.resources = resources;
     }
 
@@ -74,7 +78,8 @@ public final class SpillableBuffer {
      * must not depend on the memory granted, or a rerun of a mapper that reads them would make other frames.
      */
     public Iterator<Batch> batches() {
-        BatchBuilder builder = new BatchBuilder(columnTypes, (int) Math.min(rows(), 2L * tuning.batchRows()));
+        BatchBuilder builder = spec.newBatch(side, (int) Math.min(rows(), 2L * spec.tuning().batchRows()));
+        BatchDeserializer deserializer = new BatchDeserializer(spec.dictionaries().on(side));
         Iterator<Entry> remaining = entries.iterator();
         return new Iterator<>() {
             @Override
@@ -86,8 +91,8 @@ public final class SpillableBuffer {
             public Batch next() {
                 builder.clear();
                 do {
-                    deserialize(remaining.next(), builder);
-                } while (remaining.hasNext() && builder.sizeBytes() < tuning.cacheBytes() / 2);
+                    builder.append(deserialize(remaining.next(), deserializer));
+                } while (remaining.hasNext() && builder.sizeBytes() < spec.tuning().cacheBytes() / 2);
                 return builder.build();
             }
         };
@@ -95,12 +100,23 @@ public final class SpillableBuffer {
 
     void add(Frame frame) {
         resources.stopIfKilled();
-        byte[] payload = frame.payload();
-        Content content = resources.tryHold(payload.length)
+        SerializedRows payload = frame.payload().alone();
+        format.add(payload);
+        Content content = resources.tryHold(payload.length())
                 ? new Held(payload)
-                : new Spilled(resources.spillFile().append(payload));
+                : new Spilled(resources.spillFile().append(payload.bytes()));
         entries.add(new Entry(frame.header(), content));
         stats = stats.plus(frame.header().stats());
+    }
+
+    /** Returns the frames that were added, and reads back those that were spilled as it comes to them. */
+    Iterable<SerializedRows> frames() {
+        return () -> entries.stream().map(this::payload).iterator();
+    }
+
+    /** Returns a format that holds the rows of all those frames. */
+    RowFormat format() {
+        return format.build();
     }
 
     long rows() {
@@ -145,9 +161,10 @@ public final class SpillableBuffer {
     Batch load(Slice slice) {
         if (!slice.equals(loadedSlice)) {
             loaded = null;
-            BatchBuilder builder = new BatchBuilder(columnTypes, slice.rows());
+            BatchBuilder builder = spec.newBatch(side, slice.rows());
+            BatchDeserializer deserializer = new BatchDeserializer(spec.dictionaries().on(side));
             for (Entry entry : entries.subList(slice.from(), slice.to())) {
-                deserialize(entry, builder);
+                builder.append(deserialize(entry, deserializer));
             }
             loaded = builder.build();
             loadedSlice = slice;
@@ -159,7 +176,7 @@ public final class SpillableBuffer {
     void discard() {
         for (Entry entry : entries) {
             if (entry.content() instanceof Held held) {
-                resources.release(held.payload().length);
+                resources.release(held.payload().length());
             }
         }
         entries.clear();
@@ -167,16 +184,14 @@ public final class SpillableBuffer {
         loadedSlice = null;
     }
 
-    private void deserialize(Entry entry, BatchBuilder builder) {
+    private Batch deserialize(Entry entry, BatchDeserializer deserializer) {
+        return entry.content() instanceof Deserialized rows ? rows.batch() : deserializer.deserialize(payload(entry));
+    }
+
+    private SerializedRows payload(Entry entry) {
         resources.stopIfKilled();
-        if (entry.content() instanceof Held held) {
-            builder.deserialize(held.payload(), entry.header().rows());
-        } else if (entry.content() instanceof Spilled spilled) {
-            builder.deserialize(
-                    resources.spillFile().read(spilled.position()),
-                    entry.header().rows());
-        } else {
-            builder.append(((Deserialized) entry.content()).batch());
-        }
+        return entry.content() instanceof Held held
+                ? held.payload()
+                : SerializedRows.of(resources.spillFile().read(((Spilled) entry.content()).position()));
     }
 }

@@ -1,4 +1,6 @@
 package io.evenjoin.core.join;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.key.GroupByHash;
 
 /**
  * What a task gives the join: the memory that it was granted, of which a third holds serialised frames; a spill file
@@ -15,6 +17,7 @@ public final class TaskResources implements AutoCloseable {
     private final SpillFile spillFile;
     private final Runnable stopIfKilled;
     private long heldBytes;
+    private GroupByHash keyTable;
 
     /** @param stopIfKilled throws once the task is to stop */
     public TaskResources(long memoryBytes, SpillFile.Disk disk, Runnable stopIfKilled) {
@@ -49,6 +52,12 @@ public final class TaskResources implements AutoCloseable {
 
     void release(int bytes) {
         heldBytes -= bytes;
+    }
+
+    /** Returns the one hash table that all parts of a work unit use in turn. */
+    GroupByHash keyTable(JoinSpec spec) {
+        keyTable = keyTable == null ? spec.newKeyTable() : keyTable;
+        return keyTable;
     }
 
     SpillFile spillFile() {

@@ -21,32 +21,40 @@ final class UnpairedRows implements OutputBatches {
     private final SpillableBuffer buffer;
     private final SpillableBuffer.Slice slice;
     private final BitSet wanted;
+    private final int[] order;
     private final Batch noRows;
     private final int[] positions;
     private final int[] padding;
     private int next;
 
-    UnpairedRows(JoinSpec spec, Side side, SpillableBuffer buffer, SpillableBuffer.Slice slice, BitSet matched) {
+    /** @param order all the slice's positions, or null to emit them as they come */
+    UnpairedRows(
+            JoinSpec spec, Side side, SpillableBuffer buffer, SpillableBuffer.Slice slice, BitSet matched, int[] order) {
         this.side = side;
         this.buffer = buffer;
         this.slice = slice;
+        this.order = order;
         wanted = matched.get(slice.firstRow(), slice.firstRow() + slice.rows());
         if (spec.type().unpaired(side) == Unpaired.UNMATCHED) {
             wanted.flip(0, slice.rows());
         }
-        noRows = new BatchBuilder(spec.columnTypes().on(side.other()), 0).build();
-        positions = new int[spec.tuning().batchRows()];
+        noRows = Batch.ofNulls(spec.columnTypes().on(side.other()), 0);
+        positions = new int[Math.min(spec.tuning().batchRows(), wanted.cardinality())];
         padding = new int[positions.length];
         Arrays.fill(padding, RowPairs.PADDING);
-        next = wanted.nextSetBit(0);
     }
 
     @Override
     public OutputBatch next() {
         int count = 0;
-        for (; next >= 0 && count < positions.length; next = wanted.nextSetBit(next + 1)) {
-            positions[count++] = next;
+        int index = next;
+        for (; index < slice.rows() && count < positions.length; index++) {
+            int position = order == null ? index : order[index];
+            if (wanted.get(position)) {
+                positions[count++] = position;
+            }
         }
+        next = index;
         if (count == 0) {
             return null;
         }

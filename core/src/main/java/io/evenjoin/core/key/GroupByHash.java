@@ -2,22 +2,48 @@ package io.evenjoin.core.key;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
-import io.evenjoin.core.key.Collisions.Candidates;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Words;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Assigns a group id, from zero, to each distinct row of a series of batches. Null is a value like any other. As in
- * {@link KeyGroups}, hashes are looked up first and keys compared afterwards.
+ * A hash table that assigns a group id, from zero, to each distinct row of a series of batches. Null is a value like any
+ * other. It takes a few hundred rows at a time, in three passes:
+ *
+ * <pre>
+ *   1. look up their hashes, and begin a group for each new one      cells --> group id --> its hash
+ *   2. copy the keys of the new groups
+ *   3. compare each row with its group's key, a column at a time
+ * </pre>
+ *
+ * Each loop is short and hardly branches, so its cache misses overlap. A key whose hash another key had first fails the
+ * third pass, and gets its group from a search tree. So a look-up takes logarithmic time even if all keys collide.
  */
 public final class GroupByHash {
+    private static final int STEP_ROWS = 512;
+    private static final int CELLS_PER_GROUP = 4;
+    private static final int FREE = -1;
+
     private final Key key;
     private final KeyHash hash;
     private final BatchBuilder keys;
-    private GroupTable table = new GroupTable(0);
-    private Collisions collisions = new Collisions(table);
-    private long[] hashes = new long[0];
+    private final Map<ByteBuffer, Integer> collisions = new TreeMap<>();
+
+    /** The first row of each group that the current step has begun. */
+    private final int[] firstRows = new int[STEP_ROWS + 1];
+
+    private int[] cells = new int[0];
+    private long[] groupHashes = new long[0];
+    private long[] rowHashes = new long[0];
+    private int size;
 
     public GroupByHash(List<ColumnType> columnTypes, KeyHash routingHash) {
         hash = routingHash.remixed();
@@ -28,7 +54,7 @@ public final class GroupByHash {
     }
 
     public int size() {
-        return table.groups();
+        return size;
     }
 
     public long keyBytes() {
@@ -37,34 +63,150 @@ public final class GroupByHash {
 
     /** Returns the distinct rows, by group id. */
     public Batch keys() {
-        return new Batch(size(), keys.build().columns());
+        return new Batch(size, keys.build().columns());
     }
 
+    /** Forgets all groups. It keeps its arrays, which are probably still in the cache. */
+    public void clear() {
+        Arrays.fill(cells, FREE);
+        keys.clear();
+        collisions.clear();
+        size = 0;
+    }
+
+    /** The batch must have no {@link io.evenjoin.core.batch.DictionaryColumn}. */
     public int[] groupIds(Batch batch) {
-        if (size() + batch.rows() > hashes.length) {
-            rebuild(2 * size() + batch.rows());
+        if (rowHashes.length < batch.rows()) {
+            rowHashes = new long[batch.rows() + batch.rows() / 8];
         }
-        hash.hash(key, batch, hashes);
-        int known = size();
-        int[] groupIds = table.insert(hashes, batch.rows());
-        keys.gather(batch, table.firstRows(), known, size());
-        int withCells = size();
-        collisions.insert(new Candidates(batch.columns(), keys().columns(), groupIds), groupIds);
-        keys.gather(batch, table.firstRows(), withCells, size());
+        hash.hash(key, batch, rowHashes);
+        int[] groupIds = new int[batch.rows()];
+        for (int from = 0; from < batch.rows(); from += STEP_ROWS) {
+            int to = Math.min(batch.rows(), from + STEP_ROWS);
+            reserve(size + to - from);
+            int known = size;
+            lookUpHashes(from, to, groupIds);
+            keys.gather(batch, firstRows, 0, size - known);
+            if (!keysAgree(batch, from, to, groupIds)) {
+                separateCollisions(batch, from, to, groupIds);
+            }
+        }
         return groupIds;
     }
 
-    /** Rebuilds the table with more capacity. The known keys all differ, so they keep their ids. */
-    private void rebuild(int capacity) {
-        Batch known = keys();
-        hashes = new long[capacity];
-        table = new GroupTable(capacity);
-        collisions = new Collisions(table);
-        hash.hash(key, known, hashes);
-        for (int groupId = 0; groupId < known.rows(); groupId++) {
-            if (!table.insertNew(hashes[groupId], groupId)) {
-                collisions.put(known.columns(), groupId, groupId);
+    /** Each row prepares a new group, which it keeps if its cell is free. So only a cell of another hash takes a branch. */
+    private void lookUpHashes(int from, int to, int[] groupIds) {
+        int[] table = cells;
+        long[] hashes = groupHashes;
+        int mask = table.length - 1;
+        int known = size;
+        int groups = known;
+        int probes = 0;
+        for (int row = from; row < to; ) {
+            long rowHash = rowHashes[row];
+            hashes[groups] = rowHash;
+            firstRows[groups - known] = row;
+            int cell = ((int) rowHash + probes) & mask;
+            int found = table[cell];
+            int isFree = found >> 31;
+            int group = found + ((groups - FREE) & isFree);
+            if (hashes[group] == rowHash) {
+                table[cell] = group;
+                groupIds[row++] = group;
+                groups -= isFree;
+                probes = 0;
+            } else {
+                probes++;
             }
         }
+        size = groups;
+    }
+
+    private void reserve(int groups) {
+        if (groups <= groupHashes.length) {
+            return;
+        }
+        groupHashes = Arrays.copyOf(groupHashes, 2 * Integer.highestOneBit(groups));
+        cells = new int[Math.multiplyExact(CELLS_PER_GROUP, groupHashes.length)];
+        Arrays.fill(cells, FREE);
+        for (int group = 0; group < size; group++) {
+            int cell = (int) groupHashes[group] & (cells.length - 1);
+            while (cells[cell] != FREE && groupHashes[cells[cell]] != groupHashes[group]) {
+                cell = (cell + 1) & (cells.length - 1);
+            }
+            cells[cell] = cells[cell] == FREE ? group : cells[cell];
+        }
+    }
+
+    private boolean keysAgree(Batch batch, int from, int to, int[] groupIds) {
+        Batch groups = keys.build();
+        for (int part = 0; part < batch.columns().size(); part++) {
+            Column rows = batch.column(part);
+            Column ofGroups = groups.column(part);
+            boolean agree = rows instanceof BytesColumn values
+                    ? bytesAgree(values, (BytesColumn) ofGroups, from, to, groupIds)
+                    : longsAgree(((LongColumn) rows).values(), ((LongColumn) ofGroups).values(), from, to, groupIds);
+            if (!agree || !nullsAgree(rows, ofGroups, from, to, groupIds)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean longsAgree(long[] rows, long[] groups, int from, int to, int[] groupIds) {
+        long differences = 0;
+        for (int row = from; row < to; row++) {
+            differences |= rows[row] ^ groups[groupIds[row]];
+        }
+        return differences == 0;
+    }
+
+    private static boolean bytesAgree(BytesColumn rows, BytesColumn groups, int from, int to, int[] groupIds) {
+        for (int row = from; row < to; row++) {
+            int group = groupIds[row];
+            int length = rows.length(row);
+            if (length != groups.length(group)
+                    || !Words.equal(rows.bytes(), rows.offsets()[row], groups.bytes(), groups.offsets()[group], length)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean nullsAgree(Column rows, Column groups, int from, int to, int[] groupIds) {
+        for (int row = from; row < to && (rows.nulls() != null || groups.nulls() != null); row++) {
+            if (rows.isNull(row) != groups.isNull(groupIds[row])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void separateCollisions(Batch batch, int from, int to, int[] groupIds) {
+        for (int row = from; row < to; row++) {
+            ByteBuffer own = encode(batch, row);
+            if (!own.equals(encode(keys.build(), groupIds[row]))) {
+                groupIds[row] = collisions.computeIfAbsent(own, any -> size);
+            }
+            if (groupIds[row] == size) {
+                groupHashes[size++] = rowHashes[row];
+                keys.gather(batch, new int[] {row}, 0, 1);
+            }
+        }
+    }
+
+    /** Encodes a key for the search tree: for each part a null flag, its value or its length, and its bytes. */
+    private static ByteBuffer encode(Batch batch, int row) {
+        int headerBytes = (1 + Long.BYTES) * batch.columns().size();
+        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(headerBytes + batch.sizeBytes(row, row + 1)));
+        for (Column part : batch.columns()) {
+            bytes.put((byte) (part.isNull(row) ? 1 : 0));
+            if (part instanceof BytesColumn values) {
+                bytes.putLong(values.length(row)).put(values.bytes(), values.offsets()[row], values.length(row));
+            } else {
+                bytes.putLong(((LongColumn) part).values()[row]);
+            }
+        }
+        return bytes.flip();
     }
 }

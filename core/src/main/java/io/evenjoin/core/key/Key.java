@@ -1,4 +1,5 @@
 package io.evenjoin.core.key;
+import java.util.Arrays;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
@@ -21,8 +22,20 @@ public record Key(List<Part> parts, List<Integer> required) implements Serializa
         this(parts, List.of());
     }
 
-    List<Column> columns(Batch batch) {
-        return parts.stream().map(part -> batch.column(part.column())).toList();
+    public boolean hasColumn(int column) {
+        for (Part part : parts) {
+            if (part.column() == column) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the key's columns of a batch. */
+    Batch of(Batch batch) {
+        Column[] columns = new Column[parts.size()];
+        Arrays.setAll(columns, part -> batch.column(parts.get(part).column()));
+        return new Batch(batch.rows(), List.of(columns));
     }
 
     /** Returns the rows that can match nothing because of a null, or {@code null} if there are none. */

@@ -2,11 +2,8 @@ package io.evenjoin.core.key;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.key.Collisions.Candidates;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -14,15 +11,25 @@ import java.util.function.IntUnaryOperator;
  * counts before a pair is made, lets a large product stay a tile, and puts equal values side by side for the writer.
  *
  * <pre>
- *   left   a b a d      group 0 (b):  left 1     right 0
- *   right  b a a        group 1 (a):  left 0 2   right 1 2        d is in no group
+ *   left   a b a d c d      group 0 (b):  left 1     right 0
+ *   right  b a a            group 1 (a):  left 0 2   right 1 2        in no group:  left 4 3 5
  * </pre>
  *
- * The table compares hashes only, so that its loop is short and many cache misses overlap. The keys themselves are
- * compared afterwards, a column at a time; those that differ get their groups from {@link Collisions}.
+ * Only a key that is on both sides has a group. Keys with the same numbers of rows are adjacent, so that the loops over
+ * their rows, here and in the writer, are predicted.
+ *
+ * @param pairs the pairs of all groups
  */
-public record KeyGroups(int count, Both<Members> members) {
-    /** Group {@code g} has the rows at {@code positions[starts[g] .. starts[g + 1])}, in the batch's order. */
+public record KeyGroups(int count, long pairs, Both<Members> members) {
+    /** Keys with more rows than this on a side are not sorted further. */
+    private static final int MAX_SORTED_ROWS = 15;
+
+    private static final int SHAPES = (MAX_SORTED_ROWS + 1) * (MAX_SORTED_ROWS + 1);
+
+    /**
+     * Group {@code g} has the rows at {@code positions[starts[g] .. starts[g + 1])}, in the batch's order. The rows of no
+     * group follow, key by key.
+     */
     public record Members(int[] starts, int[] positions) {
         public int rows(int group) {
             return starts[group + 1] - starts[group];
@@ -31,67 +38,82 @@ public record KeyGroups(int count, Both<Members> members) {
 
     /** Groups two batches. Neither may have a row that is {@link Key#unmatchable}, unless the other batch is empty. */
     public static KeyGroups of(Both<Batch> batches, Both<Key> keys, KeyHash routingHash) {
-        Side build = batches.left().rows() < batches.right().rows() ? Side.LEFT : Side.RIGHT;
-        Side probe = build.other();
-        KeyHash hash = routingHash.remixed();
-        long[] hashes = new long[batches.on(probe).rows()];
-        Both<List<Column>> columns = Both.of(side -> keys.on(side).columns(batches.on(side)));
-        GroupTable table = new GroupTable(batches.on(build).rows());
-        Collisions collisions = new Collisions(table);
+        return of(batches, keys, new GroupByHash(keys.left().of(batches.left()).columnTypes(), routingHash));
+    }
 
-        hash.hash(keys.on(build), batches.on(build), hashes);
-        int[] built = table.insert(hashes, batches.on(build).rows());
-        collisions.insert(new Candidates(columns.on(build), columns.on(build), table.firstRowOfEach(built)), built);
-
-        hash.hash(keys.on(probe), batches.on(probe), hashes);
-        int[] probed = table.find(hashes, batches.on(probe).rows());
-        collisions.find(new Candidates(columns.on(probe), columns.on(build), table.firstRowOfEach(probed)), probed);
-
-        return new KeyGroups(table.groups(), Both.of(side -> sort(side == build ? built : probed, table.groups())));
+    /** Groups two batches in a table that has served before, and is cleared. */
+    public static KeyGroups of(Both<Batch> batches, Both<Key> keys, GroupByHash table) {
+        table.clear();
+        Both<int[]> keyIds = Both.of(side -> table.groupIds(keys.on(side).of(batches.on(side))));
+        return sorted(keyIds, table.size());
     }
 
     public long pairs(int group) {
         return (long) members.left().rows(group) * members.right().rows(group);
     }
 
-    /** Returns the pairs of all groups. */
-    public long pairs() {
-        long pairs = 0;
-        for (int group = 0; group < count; group++) {
-            pairs += pairs(group);
-        }
-        return pairs;
-    }
-
     /** Divides each group into so many, by the part that each row's position is mapped to. */
     public KeyGroups divided(int parts, Both<IntUnaryOperator> partOfRow) {
         int divided = Math.multiplyExact(count, parts);
-        return new KeyGroups(divided, Both.of(side -> {
+        Both<int[]> ids = Both.of(side -> {
             Members old = members.on(side);
-            int[] groups = new int[old.positions().length];
-            Arrays.fill(groups, divided);
+            int[] ofRows = new int[old.positions().length];
+            Arrays.fill(ofRows, divided + side.ordinal());
             for (int group = 0; group < count; group++) {
                 for (int i = old.starts()[group]; i < old.starts()[group + 1]; i++) {
-                    groups[old.positions()[i]] =
-                            group * parts + partOfRow.on(side).applyAsInt(old.positions()[i]);
+                    ofRows[old.positions()[i]] = group * parts + partOfRow.on(side).applyAsInt(old.positions()[i]);
                 }
             }
-            return sort(groups, divided);
-        }));
+            return ofRows;
+        });
+        return sorted(ids, divided + Side.values().length);
     }
 
-    /** A counting sort. Rows in no group carry the number {@code count}, and end up last. */
-    private static Members sort(int[] groups, int count) {
-        int[] starts = new int[count + 3];
-        for (int group : groups) {
-            starts[group + 2]++;
+    private static KeyGroups sorted(Both<int[]> keyIds, int keys) {
+        Both<int[]> rows = keyIds.map(ids -> histogram(ids, keys));
+        int[] left = rows.left();
+        int[] right = rows.right();
+        int[] shapes = new int[keys];
+        long pairs = 0;
+        int groups = 0;
+        for (int id = 0; id < keys; id++) {
+            int leftRows = Math.min(left[id], MAX_SORTED_ROWS);
+            int rightRows = Math.min(right[id], MAX_SORTED_ROWS);
+            int isGroup = Math.min(1, leftRows * rightRows);
+            shapes[id] = (1 - isGroup) * SHAPES + rightRows * (MAX_SORTED_ROWS + 1) + leftRows;
+            pairs += (long) left[id] * right[id];
+            groups += isGroup;
         }
-        for (int i = 2; i < starts.length; i++) {
-            starts[i] += starts[i - 1];
+        int[] order = sort(shapes, histogram(shapes, 2 * SHAPES), null).positions();
+        return new KeyGroups(groups, pairs, Both.of(side -> sort(keyIds.on(side), rows.on(side), order)));
+    }
+
+    private static int[] histogram(int[] values, int range) {
+        int[] counts = new int[range];
+        for (int value : values) {
+            counts[value]++;
         }
-        int[] positions = new int[groups.length];
-        for (int row = 0; row < groups.length; row++) {
-            positions[starts[groups[row] + 1]++] = row;
+        return counts;
+    }
+
+    /**
+     * A counting sort of the values' positions. It overwrites the counts.
+     *
+     * @param order the distinct values in the wanted order, or null for ascending
+     */
+    private static Members sort(int[] values, int[] counts, int[] order) {
+        int[] starts = new int[counts.length + 1];
+        int end = 0;
+        for (int i = 0; i < counts.length; i++) {
+            int value = order == null ? i : order[i];
+            int count = counts[value];
+            counts[value] = end;
+            end += count;
+            starts[i + 1] = end;
+        }
+        int[] positions = new int[values.length];
+        for (int position = 0; position < values.length; position++) {
+            positions[counts[values[position]]++] = position;
         }
         return new Members(starts, positions);
     }

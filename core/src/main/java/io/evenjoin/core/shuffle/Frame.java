@@ -1,6 +1,9 @@
 package io.evenjoin.core.shuffle;
 
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.Key;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -13,12 +16,15 @@ import java.util.zip.CRC32C;
  * marker.
  *
  * <pre>
- *   frame  = header crc:4 payload crc:4
+ *   frame  = header crc:4 payload
  *   header = side:1 partition:4 mapper:4 firstRow:8 rows:4 bytes:8 checksum:8 payloadLength:4
  * </pre>
+ *
+ * The one checksum of the payload serves twice: it shows damage on the way, and a rerun that has made other rows.
  */
-public record Frame(Header header, byte[] payload) {
+public record Frame(Header header, SerializedRows payload) {
     private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES + 3 * Long.BYTES;
+    private static final SerializedRows NO_ROWS = SerializedRows.of(new byte[BytesColumn.SLACK_BYTES]);
 
     /** @param firstRow the position of the frame's first row in its shuffle block */
     public record Header(Side side, int partition, int mapper, long firstRow, RowStats stats) {
@@ -36,7 +42,13 @@ public record Frame(Header header, byte[] payload) {
 
     /** Returns the end marker of a shuffle block: a frame without rows. If it arrives, so has the whole block. */
     public static Frame endOfBlock(int partition, int mapper) {
-        return new Frame(new Header(Side.LEFT, partition, mapper, 0, RowStats.NONE), new byte[0]);
+        return new Frame(new Header(Side.LEFT, partition, mapper, 0, RowStats.NONE), NO_ROWS);
+    }
+
+    /** Returns a checksum of every byte of a payload, of its block and of its position there. */
+    static long checksum(int partition, int mapper, long firstRow, SerializedRows payload) {
+        long block = Key.mix((long) partition << Integer.SIZE | mapper);
+        return Key.mix(block + (firstRow << Integer.SIZE ^ crc(payload.bytes(), payload.from(), payload.length())));
     }
 
     public boolean endsBlock() {
@@ -45,50 +57,46 @@ public record Frame(Header header, byte[] payload) {
 
     /** Writes the frame. The header has a checksum of its own, so that a damaged length is never used. */
     public void writeTo(DataOutput output) throws IOException {
-        writeChecked(
-                output,
-                ByteBuffer.allocate(HEADER_BYTES)
-                        .put((byte) header.side.ordinal())
-                        .putInt(header.partition)
-                        .putInt(header.mapper)
-                        .putLong(header.firstRow)
-                        .putInt(header.rows())
-                        .putLong(header.stats.bytes())
-                        .putLong(header.stats.checksum())
-                        .putInt(payload.length)
-                        .array());
-        writeChecked(output, payload);
+        ByteBuffer fields = ByteBuffer.allocate(HEADER_BYTES + Integer.BYTES)
+                .put((byte) header.side.ordinal())
+                .putInt(header.partition)
+                .putInt(header.mapper)
+                .putLong(header.firstRow)
+                .putInt(header.rows())
+                .putLong(header.stats.bytes())
+                .putLong(header.stats.checksum())
+                .putInt(payload.length());
+        output.write(fields.putInt(crc(fields.array(), 0, HEADER_BYTES)).array());
+        output.write(payload.bytes(), payload.from(), payload.length());
     }
 
     /** @throws java.io.EOFException if there is no further block, or only a part of one */
     public static Frame readFrom(DataInput input) throws IOException {
-        ByteBuffer fields = ByteBuffer.wrap(readChecked(input, HEADER_BYTES));
+        ByteBuffer fields = ByteBuffer.allocate(HEADER_BYTES + Integer.BYTES);
+        input.readFully(fields.array());
+        requireIntact(fields.getInt(HEADER_BYTES) == crc(fields.array(), 0, HEADER_BYTES));
         Header header = new Header(
                 fields.get() == 0 ? Side.LEFT : Side.RIGHT,
                 fields.getInt(),
                 fields.getInt(),
                 fields.getLong(),
                 new RowStats(fields.getInt(), fields.getLong(), fields.getLong()));
-        return new Frame(header, readChecked(input, fields.getInt()));
+        SerializedRows payload = SerializedRows.of(new byte[fields.getInt() + BytesColumn.SLACK_BYTES]);
+        input.readFully(payload.bytes(), 0, payload.length());
+        requireIntact(header.rows() == 0
+                || header.stats.checksum() == checksum(header.partition, header.mapper, header.firstRow, payload));
+        return new Frame(header, payload);
     }
 
-    private static void writeChecked(DataOutput output, byte[] bytes) throws IOException {
-        output.write(bytes);
-        output.writeInt(checksum(bytes));
-    }
-
-    private static byte[] readChecked(DataInput input, int length) throws IOException {
-        byte[] bytes = new byte[length];
-        input.readFully(bytes);
-        if (input.readInt() != checksum(bytes)) {
+    private static void requireIntact(boolean matches) throws IOException {
+        if (!matches) {
             throw new IOException("A shuffle block has a wrong checksum");
         }
-        return bytes;
     }
 
-    static int checksum(byte[] bytes) {
+    private static int crc(byte[] bytes, int from, int length) {
         CRC32C crc = new CRC32C();
-        crc.update(bytes);
+        crc.update(bytes, from, length);
         return (int) crc.getValue();
     }
 }

@@ -1,4 +1,5 @@
 package io.evenjoin.core.shuffle;
+import io.evenjoin.core.batch.SerializedRows;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
  * the same checksums.
  */
 public final class Mapper implements Iterator<Frame> {
-    private static final long BYTES_PER_PARTITION = 12 << 10;
+    private static final long BYTES_PER_PARTITION = 24 << 10;
     private static final long MIN_BUFFER_BYTES = 4 << 20;
 
     private final Input input;
@@ -43,11 +44,7 @@ public final class Mapper implements Iterator<Frame> {
         this.input = input;
         this.mapper = mapper;
         router = new Router(spec, routes, input.side(), input.labels());
-        buffer = new PartitionBuffer(
-                spec.columnTypes().on(input.side()),
-                routes.partitions(),
-                memoryBytes(spec, routes) / PartitionBuffer.COPIES,
-                spec.tuning().batchRows());
+        buffer = new PartitionBuffer(spec, input.side(), routes.partitions(), memoryBytes(spec, routes) / PartitionBuffer.COPIES);
         sent = new RowStats[routes.partitions()];
         Arrays.fill(sent, RowStats.NONE);
     }
@@ -81,7 +78,9 @@ public final class Mapper implements Iterator<Frame> {
     public boolean hasNext() {
         while (ready.isEmpty() && input.batches().hasNext()) {
             do {
-                add(input.batches().next());
+                Batch batch = input.batches().next();
+                buffer.add(batch, router.route(batch));
+                rowsRead += batch.rows();
             } while (!buffer.isFull() && input.batches().hasNext());
             buffer.drain(this::send);
         }
@@ -96,26 +95,15 @@ public final class Mapper implements Iterator<Frame> {
         return ready.remove();
     }
 
-    private void add(Batch batch) {
-        int[] partitions = router.route(batch);
-        for (int row = 0; row < batch.rows(); row++) {
-            if (partitions[row] == PartitionBuffer.DROP) {
-                rowsDropped++;
-            }
-        }
-        buffer.add(batch, partitions);
-        rowsRead += batch.rows();
-        bytesRead += batch.sizeBytes(0, batch.rows());
-    }
 
-    /**
-     * Queues a frame. Its checksum covers every byte, its block and its position, so that a rerun with any other value is noticed.
-     */
-    private void send(int partition, int rows, long bytes, byte[] payload) {
+    private void send(int partition, int rows, long bytes, SerializedRows payload) {
+        bytesRead += bytes;
+        if (partition == PartitionBuffer.DROP) {
+            rowsDropped += rows;
+            return;
+        }
         long firstRow = sent[partition].rows();
-        long block = Key.mix((long) partition << Integer.SIZE | mapper);
-        long checksum = Key.mix(block + (firstRow << Integer.SIZE ^ Frame.checksum(payload)));
-        RowStats stats = new RowStats(rows, bytes, checksum);
+        RowStats stats = new RowStats(rows, bytes, Frame.checksum(partition, mapper, firstRow, payload));
         sent[partition] = sent[partition].plus(stats);
         ready.add(new Frame(new Frame.Header(input.side(), partition, mapper, firstRow, stats), payload));
     }

@@ -3,97 +3,136 @@ package io.evenjoin.core.shuffle;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BatchSerializer;
-import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.RowFormat;
+import io.evenjoin.core.batch.SerializedRows;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.spec.JoinSpec;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * Collects rows for many partitions, then sorts them by partition and serialises them. The sort moves one column at a
- * time, reading in order and writing at one point for each partition. That stays in the cache, which appending whole
- * rows would not.
+ * Collects rows for many partitions, and serialises them into frames. A row is given its frame as it is added, and its
+ * values are measured while they are in the cache. So draining reads each row once, and writes it once.
  */
 public final class PartitionBuffer {
     /** The partition of a row that is dropped. */
     public static final int DROP = -1;
 
-    /** How many times the buffer holds its rows: as added, sorted, and serialised. */
-    public static final int COPIES = 3;
+    /** How many times the buffer holds its rows: as added, and serialised. */
+    public static final int COPIES = 2;
 
+    /** A frame that is always full. Every partition begins with it, so that opening its first frame is no special case. */
+    private static final int FULL = 0;
+
+    private final int[] dictionaryColumns;
     private final BatchBuilder rows;
-    private final BatchBuilder sorted;
-    private final BatchSerializer serializer = new BatchSerializer();
-    private final int partitionCount;
+    private final BatchBuilder encoded;
     private final long capacityBytes;
-    private final int frameRows;
-    private int[] partitions = new int[0];
+    private final int maxFrameRows;
 
-    /** Takes the serialised rows of one frame. */
+    /** By partition, counted from {@link #DROP}: the frame that takes its next row. */
+    private final int[] openFrames;
+
+    private RowFormat.Builder format = new RowFormat.Builder();
+    private int[] frameOfRow = new int[0];
+    private long[] rowBytes = new long[0];
+    private int frames = FULL + 1;
+    private int[] framePartitions = new int[frames];
+    private int[] frameRows;
+    private long[] frameBytes = new long[frames];
+
+    /** Takes the serialised rows of one frame, with their size as a batch. */
     @FunctionalInterface
     public interface Output {
-        void accept(int partition, int rows, long bytes, byte[] payload);
+        void accept(int partition, int rows, long bytes, SerializedRows payload);
     }
 
-    public PartitionBuffer(List<ColumnType> columnTypes, int partitionCount, long capacityBytes, int frameRows) {
-        rows = new BatchBuilder(columnTypes, 0);
-        sorted = new BatchBuilder(columnTypes, 0);
-        this.partitionCount = partitionCount;
+    public PartitionBuffer(JoinSpec spec, Side side, int partitions, long capacityBytes) {
+        dictionaryColumns = spec.dictionaries().on(side).keySet().stream()
+                .mapToInt(Integer::intValue)
+                .toArray();
+        rows = spec.newBatch(side, 0);
+        encoded = spec.newBatch(side, 0);
         this.capacityBytes = capacityBytes;
-        this.frameRows = frameRows;
+        maxFrameRows = spec.tuning().batchRows();
+        frameRows = new int[] {maxFrameRows};
+        openFrames = new int[partitions - DROP];
     }
 
     public void add(Batch batch, int[] partitionOfRow) {
+        Batch added = withIds(batch);
         int start = rows.rows();
-        if (partitions.length < start + batch.rows()) {
-            partitions = Arrays.copyOf(partitions, 2 * (start + batch.rows()));
+        if (frameOfRow.length < start + added.rows()) {
+            frameOfRow = Arrays.copyOf(frameOfRow, 2 * (start + added.rows()));
         }
-        System.arraycopy(partitionOfRow, 0, partitions, start, batch.rows());
-        rows.append(batch);
+        if (rowBytes.length < added.rows()) {
+            rowBytes = new long[2 * added.rows()];
+        }
+        added.sizeOfEachRow(rowBytes);
+        assignFrames(partitionOfRow, added.rows(), start);
+        format.add(added);
+        rows.append(added);
     }
 
     public boolean isFull() {
         return rows.sizeBytes() >= capacityBytes;
     }
 
-    /** Empties the buffer. Each partition's rows keep their order. */
+    /** Empties the buffer, the frames of {@link #DROP} included. Each partition's rows keep their order. */
     public void drain(Output output) {
         if (rows.rows() == 0) {
             return;
         }
-        int[] ends = turnPartitionsIntoPositions();
-        sorted.scatter(rows.build(), partitions);
+        Batch batch = rows.build();
+        BatchSerializer serializer = new BatchSerializer(format.build(), frames);
+        serializer.count(batch, frameOfRow, 0);
+        serializer.allocate();
+        serializer.write(batch, frameOfRow, 0);
+        for (int frame = FULL + 1; frame < frames; frame++) {
+            output.accept(framePartitions[frame], frameRows[frame], frameBytes[frame], serializer.output(frame));
+        }
         rows.clear();
-        Batch batch = sorted.build();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            for (int from = ends[partition]; from < ends[partition + 1]; ) {
-                int to = endOfFrame(batch, from, ends[partition + 1]);
-                output.accept(partition, to - from, batch.sizeBytes(from, to), serializer.serialize(batch, from, to));
-                from = to;
+        format = new RowFormat.Builder();
+        Arrays.fill(openFrames, FULL);
+        frames = FULL + 1;
+    }
+
+    /** Looks values up in their column's dictionary, unless the scan has done so. */
+    private Batch withIds(Batch batch) {
+        for (int column : dictionaryColumns) {
+            if (!(batch.column(column) instanceof DictionaryColumn)) {
+                encoded.clear();
+                encoded.append(batch);
+                return encoded.build();
             }
         }
+        return batch;
     }
 
-    /** A counting sort, with the dropped rows first. Partition {@code p} ends at {@code result[p + 1]}. */
-    private int[] turnPartitionsIntoPositions() {
-        int count = rows.rows();
-        int[] next = new int[partitionCount + 2];
+    /** A frame of wide rows ends early, because a receiver loads whole frames. */
+    private void assignFrames(int[] partitionOfRow, int count, int start) {
+        long maxFrameBytes = capacityBytes / 4;
         for (int row = 0; row < count; row++) {
-            next[partitions[row] + 2]++;
+            int frame = openFrames[partitionOfRow[row] - DROP];
+            if (frameRows[frame] == maxFrameRows || frameBytes[frame] + rowBytes[row] > maxFrameBytes) {
+                frame = openFrame(partitionOfRow[row]);
+            }
+            frameRows[frame]++;
+            frameBytes[frame] += rowBytes[row];
+            frameOfRow[start + row] = frame;
         }
-        for (int i = 1; i < next.length; i++) {
-            next[i] += next[i - 1];
-        }
-        for (int row = 0; row < count; row++) {
-            partitions[row] = next[partitions[row] + 1]++;
-        }
-        return next;
     }
 
-    /** Ends a frame early if its rows are wide, because a receiver loads whole frames. */
-    private int endOfFrame(Batch batch, int from, int limit) {
-        int count = Math.min(limit - from, frameRows);
-        while (count > 1 && batch.sizeBytes(from, from + count) > capacityBytes / 4) {
-            count /= 2;
+    private int openFrame(int partition) {
+        if (frames == frameRows.length) {
+            framePartitions = Arrays.copyOf(framePartitions, 2 * frames);
+            frameRows = Arrays.copyOf(frameRows, 2 * frames);
+            frameBytes = Arrays.copyOf(frameBytes, 2 * frames);
         }
-        return from + count;
+        framePartitions[frames] = partition;
+        frameRows[frames] = 0;
+        frameBytes[frames] = 0;
+        openFrames[partition - DROP] = frames;
+        return frames++;
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 public record RowSample(List<ColumnType> columnTypes, double rate, long[] ids, byte[] serialized)
         implements Serializable {
     static RowSample of(List<ColumnType> columnTypes, double rate, long[] ids, Batch rows) {
-        return new RowSample(columnTypes, rate, ids, new BatchSerializer().serialize(rows, 0, ids.length));
+        return new RowSample(columnTypes, rate, ids, BatchSerializer.serialize(new Batch(ids.length, rows.columns())));
     }
 
     static boolean takes(double rate, long id) {
@@ -62,7 +62,7 @@ public record RowSample(List<ColumnType> columnTypes, double rate, long[] ids, b
 
     Batch first(int most) {
         BatchBuilder rows = new BatchBuilder(columnTypes, rows());
-        rows.deserialize(serialized, rows());
+        rows.deserialize(serialized);
         return new Batch(Math.min(most, rows()), rows.build().columns());
     }
 

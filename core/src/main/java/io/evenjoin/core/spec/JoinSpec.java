@@ -1,4 +1,8 @@
 package io.evenjoin.core.spec;
+import io.evenjoin.core.key.GroupByHash;
+import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.Dictionary;
+import java.util.Map;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
@@ -14,6 +18,7 @@ import java.util.List;
  *
  * @param filtered whether pairs must also pass a condition that only the caller can evaluate
  * @param hash the job's hash function, seeded at random so that nobody can choose keys that share a bucket
+ * @param dictionaries by column, for those whose values travel as ids; no key has one
  */
 public record JoinSpec(
         JoinType type,
@@ -23,15 +28,44 @@ public record JoinSpec(
         boolean filtered,
         Tuning tuning,
         Packing packing,
-        KeyHash hash)
+        KeyHash hash,
+        Both<Map<Integer, Dictionary>> dictionaries)
         implements Serializable {
+    /** A join without dictionaries. */
+    public JoinSpec(
+            JoinType type,
+            Both<List<ColumnType>> columnTypes,
+            Both<Key> keys,
+            Band band,
+            boolean filtered,
+            Tuning tuning,
+            Packing packing,
+            KeyHash hash) {
+        this(type, columnTypes, keys, band, filtered, tuning, packing, hash, Both.of(side -> Map.of()));
+    }
+
+    public JoinSpec with(Both<Map<Integer, Dictionary>> others) {
+        return new JoinSpec(type, columnTypes, keys, band, filtered, tuning, packing, hash, others);
+    }
+
+    /** Returns a builder for a side's rows, which keeps their dictionary ids. */
+    public BatchBuilder newBatch(Side side, int expectedRows) {
+        return new BatchBuilder(columnTypes.on(side), dictionaries.on(side), expectedRows);
+    }
+
+    /** Returns an empty hash table for this join's keys. */
+    public GroupByHash newKeyTable() {
+        return new GroupByHash(
+                keys.left().parts().stream().map(part -> columnTypes.left().get(part.column())).toList(), hash);
+    }
+
     /** Computes each row's routing hash, which decides its partition and identifies its key in profiles and plans. */
     public void hashKeys(Side side, Batch batch, long[] hashes) {
         hash.hash(keys.on(side), batch, hashes);
     }
 
     public JoinSpec as(JoinType other) {
-        return new JoinSpec(other, columnTypes, keys, band, filtered, tuning, packing, hash);
+        return new JoinSpec(other, columnTypes, keys, band, filtered, tuning, packing, hash, dictionaries);
     }
 
     /** Whether a consumer pulls the rows once the plan is final; see {@code LazyStages}. */

@@ -1,4 +1,7 @@
 package io.evenjoin.core.join;
+import java.util.stream.IntStream;
+import io.evenjoin.core.batch.SerializedRows;
+import io.evenjoin.core.batch.BatchBuilder;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchSerializer;
@@ -66,8 +69,11 @@ final class JoinFixtures {
             for (int from = 0; from < batch.rows(); from += FRAME_ROWS) {
                 int to = Math.min(batch.rows(), from + FRAME_ROWS);
                 RowStats stats = new RowStats(to - from, batch.sizeBytes(from, to), 0);
+                BatchBuilder frame = spec.newBatch(side, to - from);
+                frame.gather(batch, IntStream.range(from, to).toArray(), 0, to - from);
                 buffer.add(new Frame(
-                        new Frame.Header(side, 0, 0, from, stats), new BatchSerializer().serialize(batch, from, to)));
+                        new Frame.Header(side, 0, 0, from, stats),
+                        SerializedRows.of(BatchSerializer.serialize(frame.build()))));
             }
             return buffer;
         });

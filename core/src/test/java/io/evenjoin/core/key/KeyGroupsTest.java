@@ -24,7 +24,7 @@ class KeyGroupsTest {
         Both<Batch> batches = new Both<>(left.getBytes(UTF_8), HexFormat.of().parseHex(rightHex))
                 .map(key -> Keys.binaries(List.<byte[][]>of(new byte[][] {key})));
         assertThat(KeyGroups.of(batches, Both.of(side -> Keys.ofParts(1)), KeyHash.random())
-                        .pairs(0))
+                        .pairs())
                 .isZero();
     }
 
@@ -48,15 +48,19 @@ class KeyGroupsTest {
                 Both.of(side -> Keys.ofParts(2)),
                 Keys.COLLIDING);
 
-        assertThat(groups.count()).isEqualTo(keys);
-        assertThat(IntStream.range(0, keys).filter(group -> {
+        assertThat(groups.count()).isEqualTo(keys - keys / 2);
+        assertThat(IntStream.range(0, groups.count()).filter(group -> {
                     List<Long> lefts = keysOf(groups.members().left(), group, left);
                     long key = lefts.get(0);
                     return !lefts.equals(List.of(key, key))
-                            || !keysOf(groups.members().right(), group, right)
-                                    .equals(key < keys / 2 ? List.of() : List.of(key));
+                            || !keysOf(groups.members().right(), group, right).equals(List.of(key));
                 }))
                 .isEmpty();
+        int[] positions = groups.members().left().positions();
+        long[] inNoGroup = IntStream.range(groups.members().left().starts()[groups.count()], left.length)
+                .mapToLong(i -> left[positions[i]])
+                .toArray();
+        assertThat(inNoGroup).isEqualTo(LongStream.range(0, keys).map(i -> i / 2).toArray());
     }
 
     private static List<Long> keysOf(KeyGroups.Members members, int group, long[] keys) {

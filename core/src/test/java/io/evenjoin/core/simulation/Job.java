@@ -1,4 +1,5 @@
 package io.evenjoin.core.simulation;
+import java.util.Map;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -41,7 +42,8 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
                 condition.isFiltered(),
                 tuning,
                 packing,
-                Row.HASH);
+                Row.HASH,
+                new Both<>(Row.SOME_PAYLOADS, Map.of()));
     }
 
     Profile profile() {

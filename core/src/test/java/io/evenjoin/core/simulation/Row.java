@@ -1,4 +1,8 @@
 package io.evenjoin.core.simulation;
+import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.Dictionary;
+import java.util.stream.IntStream;
+import java.util.Map;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
@@ -45,6 +49,9 @@ record Row(Long key, long collider, int id, long time, long end, long place, int
     private static final int PAYLOAD = 6;
     private static final int FILLER = 8;
 
+    /** A dictionary that has about half of the payloads. */
+    static final Map<Integer, Dictionary> SOME_PAYLOADS = Map.of(PAYLOAD, somePayloads());
+
     Row(Long key, long collider, int id, long time, long end) {
         this(key, collider, id, time, end, time, 0);
     }
@@ -81,14 +88,35 @@ record Row(Long key, long collider, int id, long time, long end, long place, int
     /** Returns the id at a position, after checking that the payload beside it is that row's. */
     static int idAt(Batch batch, int position) {
         int id = (int) valueAt(batch, ID, position);
-        BytesColumn column = (BytesColumn) batch.column(PAYLOAD);
-        byte[] found = column.isNull(position)
-                ? null
-                : Arrays.copyOfRange(column.bytes(), column.offsets()[position], column.offsets()[position + 1]);
+        byte[] found = bytesAt(batch.column(PAYLOAD), position);
         if (!Arrays.equals(found, payload(id))) {
             throw new AssertionError("row " + id + " has another row's payload");
         }
         return id;
+    }
+
+    private static byte[] bytesAt(Column column, int position) {
+        if (column instanceof DictionaryColumn encoded) {
+            int id = encoded.ids()[position];
+            return id == Dictionary.ABSENT
+                    ? bytesAt(encoded.others(), position)
+                    : bytesAt(encoded.dictionary().entries(), id);
+        }
+        BytesColumn values = (BytesColumn) column;
+        return values.isNull(position)
+                ? null
+                : Arrays.copyOfRange(values.bytes(), values.offsets()[position], values.offsets()[position + 1]);
+    }
+
+    private static Dictionary somePayloads() {
+        int[] ids = IntStream.range(0, 5000)
+                .filter(id -> id % 2 == 0 && payload(id) != null)
+                .toArray();
+        BatchBuilder values = new BatchBuilder(List.of(ColumnType.BYTES), 0);
+        Arrays.stream(ids).forEach(id -> append((BytesColumnBuilder) values.column(0), payload(id)));
+        return new Dictionary(
+                (BytesColumn) values.build().column(0),
+                IntStream.range(0, ids.length).toArray());
     }
 
     private void appendTo(BatchBuilder builder) {

@@ -58,7 +58,7 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
 
         Groups(Batch batch) {
             rows = batch.rows();
-            serialized = new BatchSerializer().serialize(batch, 0, rows);
+            serialized = BatchSerializer.serialize(batch);
         }
     }
 
@@ -126,7 +126,7 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
     private static Batch groupsIn(Object value, List<Attribute> output) {
         BatchBuilder builder = new BatchBuilder(ValueEncoding.columnTypes(output), 0);
         if (value instanceof Groups groups) {
-            builder.deserialize(groups.serialized, groups.rows);
+            builder.deserialize(groups.serialized);
         }
         return builder.build();
     }

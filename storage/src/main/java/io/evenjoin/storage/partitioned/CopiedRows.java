@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * pairs: the first left row with the first right row, and so on.
  */
 final class CopiedRows {
-    private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES;
+    private static final int HEADER_BYTES = 1 + 2 * Integer.BYTES;
 
     private final Both<List<ColumnType>> types;
     private final Both<BatchBuilder> sides;
@@ -42,15 +42,12 @@ final class CopiedRows {
         addPairs(left, right);
     }
 
-    byte[] serialize(BatchSerializer serializer) {
-        Both<Batch> batches = sides.map(BatchBuilder::build);
-        Both<byte[]> serialized = batches.map(batch -> serializer.serialize(batch, 0, batch.rows()));
+    byte[] serialize() {
+        Both<byte[]> serialized = sides.map(side -> BatchSerializer.serialize(side.build()));
         ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + serialized.left().length + serialized.right().length);
         bytes.put((byte) (product ? 1 : 0));
         for (Side side : Side.values()) {
-            bytes.putInt(batches.on(side).rows())
-                    .putInt(serialized.on(side).length)
-                    .put(serialized.on(side));
+            bytes.putInt(serialized.on(side).length).put(serialized.on(side));
         }
         return bytes.array();
     }
@@ -59,10 +56,9 @@ final class CopiedRows {
     OutputBatch deserialize(ByteBuffer bytes) {
         clear(bytes.get() == 1);
         for (Side side : Side.values()) {
-            int rows = bytes.getInt();
             byte[] ofSide = new byte[bytes.getInt()];
             bytes.get(ofSide);
-            sides.on(side).deserialize(ofSide, rows);
+            sides.on(side).deserialize(ofSide);
         }
         return toOutputBatch(sides.left().build(), sides.right().build());
     }

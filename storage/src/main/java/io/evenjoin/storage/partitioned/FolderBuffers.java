@@ -44,7 +44,6 @@ public final class FolderBuffers implements AutoCloseable {
     private final Both<List<ColumnType>> types;
     private final long maxHeldBytes;
     private final SpillFile file;
-    private final BatchSerializer serializer = new BatchSerializer();
     private final CopiedRows scratch;
     private final Map<Integer, CopiedRows> heldPairs = new HashMap<>();
     private final Map<Integer, Long> latestLinks = new HashMap<>();
@@ -135,7 +134,7 @@ public final class FolderBuffers implements AutoCloseable {
     }
 
     private void write(int folder, CopiedRows rows) {
-        byte[] serialized = rows.serialize(serializer);
+        byte[] serialized = rows.serialize();
         long before = latestLinks.getOrDefault(folder, NO_LINK);
         ByteBuffer record = ByteBuffer.allocate(Long.BYTES + serialized.length);
         latestLinks.put(

@@ -1,0 +1,149 @@
+package io.evenjoin.core.batch;
+import java.util.stream.Collectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BatchSerializerTest {
+    private static final Dictionary WORDS = Texts.dictionary(List.of("a", "", "bbb", "c".repeat(50)));
+    private static final long[] EXTREMES = {Long.MIN_VALUE, Long.MIN_VALUE + 1, -1, 0, 1, Long.MAX_VALUE, 1L << 62};
+
+    /** Rows are partitioned, and one partition of several batches then again, as by a mapper and by a bucket's task. */
+    @Test
+    void rowsOfAnyWidthSurviveTwoPartitionings() {
+        for (int seed = 0; seed < 3000; seed++) {
+            Random random = new Random(seed);
+            int[] kinds = random.ints(1 + random.nextInt(9), 0, 3).toArray();
+            BatchDeserializer deserializer = new BatchDeserializer(dictionaries(kinds));
+            List<SerializedRows> frames = new ArrayList<>();
+            List<List<Object>> expected = new ArrayList<>();
+            for (int mapper = random.nextInt(4); mapper >= 0; mapper--) {
+                Batch batch = batch(kinds, random.nextInt(random.nextBoolean() ? 4 : 700), random);
+                int[] outputs = random.ints(batch.rows(), 0, 2).toArray();
+                BatchSerializer first = new BatchSerializer(new RowFormat.Builder().add(batch).build(), 2);
+                first.count(batch, outputs, 0);
+                first.allocate();
+                first.write(batch, outputs, 0);
+                frames.add(first.output(0).alone());
+                expected.addAll(rowsOf(rows(batch), outputs, 0));
+                assertThat(rows(deserializer.deserialize(first.output(1))))
+                        .as("seed %d", seed)
+                        .isEqualTo(rowsOf(rows(batch), outputs, 1));
+            }
+            int[] parts = random.ints(expected.size(), 0, 3).toArray();
+            BatchSerializer second = partition(frames, deserializer, parts);
+            for (int part = 0; part < 3; part++) {
+                assertThat(rows(deserializer.deserialize(second.output(part))))
+                        .as("seed %d", seed)
+                        .isEqualTo(rowsOf(expected, parts, part));
+            }
+        }
+    }
+
+    @Test
+    void numbersTakeOnlyTheBitsInWhichTheyDiffer() {
+        long midnight = 1_798_761_600_000_000L;
+        Column ids = new LongColumn(LongStream.range(1L << 40, (1L << 40) + 1024).toArray(), null);
+        Column millis = new LongColumn(LongStream.range(0, 1024).map(i -> midnight + i * 16_000).toArray(), null);
+        boolean[] nulls = new boolean[1024];
+        nulls[0] = true;
+        Column constant = new LongColumn(LongStream.range(0, 1024).map(i -> i == 0 ? 0 : midnight).toArray(), nulls);
+
+        RowFormat format = new RowFormat.Builder().add(new Batch(1024, List.of(ids, millis, constant))).build();
+
+        assertThat(format.columns().stream().map(RowFormat.Fields::endBit)).containsExactly(10, 20, 21);
+    }
+
+    private static BatchSerializer partition(List<SerializedRows> frames, BatchDeserializer deserializer, int[] parts) {
+        RowFormat.Builder format = new RowFormat.Builder();
+        frames.forEach(format::add);
+        BatchSerializer serializer = new BatchSerializer(format.build(), 3);
+        int first = 0;
+        for (SerializedRows frame : frames) {
+            Batch lengths = deserializer.deserialize(frame, column -> false);
+            serializer.count(lengths, parts, first);
+            first += lengths.rows();
+        }
+        serializer.allocate();
+        first = 0;
+        for (SerializedRows frame : frames) {
+            Batch batch = deserializer.deserialize(frame);
+            serializer.write(batch, parts, first);
+            first += batch.rows();
+        }
+        return serializer;
+    }
+
+    private static Map<Integer, Dictionary> dictionaries(int[] kinds) {
+        return IntStream.range(0, kinds.length).boxed().collect(Collectors.toMap(column -> column, column -> WORDS));
+    }
+
+    private static Batch batch(int[] kinds, int rows, Random random) {
+        List<Column> columns = new ArrayList<>();
+        for (int kind : kinds) {
+            double nullShare = random.nextInt(3) * random.nextInt(2) / 2.0;
+            if (kind == 0) {
+                columns.add(numbers(rows, nullShare, random));
+            } else {
+                int least = random.nextInt(50);
+                int spread = 1 + random.nextInt(2) * random.nextInt(60);
+                List<String> texts = Stream.generate(() -> random.nextDouble() < nullShare
+                                ? null
+                                : Character.toString('a' + random.nextInt(3)).repeat(random.nextInt(spread) + least / 25 * least))
+                        .limit(rows)
+                        .toList();
+                columns.add(kind == 1 ? Texts.column(texts) : Texts.encoded(WORDS, texts));
+            }
+        }
+        return new Batch(rows, columns);
+    }
+
+    private static Column numbers(int rows, double nullShare, Random random) {
+        int shift = random.nextInt(Long.SIZE);
+        long step = random.nextBoolean() ? 1 : 1 + (random.nextLong() >>> 1 >>> random.nextInt(Long.SIZE));
+        long base = random.nextInt(3) == 0 ? EXTREMES[random.nextInt(EXTREMES.length)] : random.nextInt() * step;
+        LongSupplier value = random.nextInt(8) == 0
+                ? () -> EXTREMES[random.nextInt(EXTREMES.length)]
+                : () -> base + (random.nextLong() >> shift) * step;
+        LongColumnBuilder builder = new LongColumnBuilder(rows);
+        for (int row = 0; row < rows; row++) {
+            if (random.nextDouble() < nullShare) {
+                builder.appendNull();
+            } else {
+                builder.appendValue(value.getAsLong());
+            }
+        }
+        return builder.build();
+    }
+
+    /** A number is listed with its null flag, since a null's stored value must be zero. */
+    private static List<List<Object>> rows(Batch batch) {
+        List<List<?>> columns = batch.columns().stream()
+                .<List<?>>map(column -> column instanceof LongColumn numbers
+                        ? IntStream.range(0, batch.rows())
+                                .mapToObj(row -> Arrays.asList(numbers.values()[row], numbers.isNull(row)))
+                                .toList()
+                        : Texts.of(column, batch.rows()))
+                .toList();
+        return IntStream.range(0, batch.rows())
+                .mapToObj(row -> columns.stream().<Object>map(column -> column.get(row)).toList())
+                .toList();
+    }
+
+    private static List<List<Object>> rowsOf(List<List<Object>> rows, int[] outputs, int output) {
+        return IntStream.range(0, outputs.length)
+                .filter(row -> outputs[row] == output)
+                .mapToObj(rows::get)
+                .toList();
+    }
+}
