@@ -1,4 +1,5 @@
 package io.evenjoin.spark.execution;
+import io.evenjoin.core.spec.JoinSpec;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
@@ -28,8 +29,9 @@ import org.apache.spark.rdd.UnionRDD;
 /** The scans of both inputs as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
 record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> knownSizes) {
     static InputScan of(
-            SparkContext spark, Both<JoinInput> inputs, Both<SideLayout> layouts, Tuning tuning, Coverage coverage) {
-        Both<RDD<Rows>> sides = Both.of(side -> scan(side, inputs.on(side), layouts.on(side), tuning, coverage));
+            SparkContext spark, Both<JoinInput> inputs, Both<SideLayout> layouts, JoinSpec spec, Coverage coverage) {
+        Tuning tuning = spec.tuning();
+        Both<RDD<Rows>> sides = Both.of(side -> scan(side, inputs.on(side), layouts.on(side), spec, coverage));
         List<Optional<Volume>> knownSizes = new ArrayList<>();
         for (Side side : Side.values()) {
             // An input with no rows has no split, and yet Spark gives it a partition.
@@ -65,8 +67,9 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
         return costs;
     }
 
-    private static RDD<Rows> scan(Side side, JoinInput input, SideLayout layout, Tuning tuning, Coverage coverage) {
-        RDD<Batch> scanned = input.scan(layout.scanned(), tuning, coverage);
+    private static RDD<Rows> scan(Side side, JoinInput input, SideLayout layout, JoinSpec spec, Coverage coverage) {
+        Tuning tuning = spec.tuning();
+        RDD<Batch> scanned = input.scan(layout.scanned(), spec.dictionaries().on(side), tuning, coverage);
         return new MappedRdd<>(scanned, (batches, context) -> {
             RetryPolicy.delayFailureOnMissingInput(context);
             UnaryOperator<Batch> columnComputer = layout.columnComputer(tuning.batchRows());

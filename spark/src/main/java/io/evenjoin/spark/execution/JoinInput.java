@@ -1,4 +1,7 @@
 package io.evenjoin.spark.execution;
+import java.util.Map;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.batch.Dictionary;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Volume;
@@ -19,8 +22,13 @@ public interface JoinInput {
      * These columns of every row, in batches of the tuning's size, each valid until the next is asked for. The
      * partitions are the same whatever the columns. A partition that is computed again with the same rows has them in the
      * same order.
+     *
+     * @param dictionaries none, or what {@link #dictionaries} gave for these columns
      */
-    RDD<Batch> scan(List<Attribute> columns, Tuning tuning, Coverage coverage);
+    RDD<Batch> scan(List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage);
+
+    /** Chooses dictionaries for those of the columns, by index, that gain from one and are not in the key. */
+    Map<Integer, Dictionary> dictionaries(List<Attribute> columns, Key key, Tuning tuning);
 
     /** Whether Spark's operators compute the rows, so that a second scan could be costly or have effects. */
     boolean isComputed();

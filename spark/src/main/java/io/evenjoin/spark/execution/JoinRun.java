@@ -135,7 +135,7 @@ public final class JoinRun implements AutoCloseable {
         int stride = spec.tuning().sampleStride();
         KeyHash hash = spec.hash();
         Both<SideLayout> keys = operands.layouts().map(SideLayout::keysOnly);
-        InputScan scan = InputScan.of(spark, inputs, keys, spec.tuning(), Coverage.SAMPLE);
+        InputScan scan = InputScan.of(spark, inputs, keys, spec, Coverage.SAMPLE);
         List<Profile> parts = new ArrayList<>(passOver("profile", scan, keys, (rows, layout) -> {
             KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride);
             rows.batches().forEachRemaining(sampler::add);
@@ -247,7 +247,7 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private <T> List<T> passOver(String stage, Both<SideLayout> layouts, ScanPass<T> pass) {
-        return passOver(stage, InputScan.of(spark, inputs, layouts, spec.tuning(), Coverage.ALL), layouts, pass);
+        return passOver(stage, InputScan.of(spark, inputs, layouts, spec, Coverage.ALL), layouts, pass);
     }
 
     private <T> List<T> passOver(String stage, InputScan scan, Both<SideLayout> layouts, ScanPass<T> pass) {
@@ -259,8 +259,10 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> taskOutput) {
-        InputScan scan = InputScan.of(spark, inputs, operands.layouts(), spec.tuning(), Coverage.ALL);
-        RoutedTables tables = new RoutedTables(spark, runner, spec, operands, scan, scan.costs(rowsByScanTask));
+        JoinSpec withIds = spec.with(Both.of(side -> inputs.on(side)
+                .dictionaries(operands.layouts().on(side).scanned(), spec.keys().on(side), spec.tuning())));
+        InputScan scan = InputScan.of(spark, inputs, operands.layouts(), withIds, Coverage.ALL);
+        RoutedTables tables = new RoutedTables(spark, runner, withIds, operands, scan, scan.costs(rowsByScanTask));
         return new SparkStages<>(
                 runner,
                 tables,

@@ -1,4 +1,7 @@
 package io.evenjoin.spark.scan;
+import io.evenjoin.storage.scan.DictionarySampler;
+import io.evenjoin.core.key.Key;
+import io.evenjoin.core.batch.Dictionary;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Volume;
@@ -67,6 +70,14 @@ public final class ParquetScan {
     /** The most bytes of pages to measure: about a second's work for the driver. */
     private static final long MAX_MEASURED_BYTES = 512 << 20;
 
+    /** A smaller table is joined in about the time that it takes to choose its dictionaries. */
+    private static final int MIN_BATCHES_FOR_DICTIONARIES = 256;
+
+    /** Every task gets a side's dictionaries, which take at most this much together. */
+    private static final long DICTIONARY_BYTES = 4 << 20;
+
+    private static final int MAX_DICTIONARIES = 64;
+
     private final FileSourceScanExec scan;
     private final JavaSparkContext context;
     private final ScanListing listing;
@@ -114,8 +125,8 @@ public final class ParquetScan {
     /**
      * Reads some of the scan's columns. Which task reads which rows does not depend on the columns.
      */
-    public RDD<Batch> batches(List<Attribute> columns, Tuning tuning, Coverage coverage) {
-        TaskReader reader = reader(columns, tuning);
+    public RDD<Batch> batches(List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage) {
+        TaskReader reader = reader(columns, dictionaries, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
         List<Tuple2<JavaSerialized<List<ScanListing.FileRange>>, Seq<String>>> tasks =
@@ -131,6 +142,36 @@ public final class ParquetScan {
                 .toJavaRDD()
                 .flatMap(ranges -> reader.read(ranges.deserialize()))
                 .rdd();
+    }
+
+    /** Chooses dictionaries for the columns of text that we read ourselves, by index. The key's columns get none. */
+    public Map<Integer, Dictionary> dictionaries(List<Attribute> columns, Key key, Tuning tuning) {
+        List<ScanColumn> candidates = columns.stream()
+                .filter(column -> key.parts().stream()
+                        .noneMatch(part -> part.column() < columns.size() && columns.get(part.column()).equals(column)))
+                .flatMap(column -> flatColumn(column).stream())
+                .filter(ScanColumn::isText)
+                .distinct()
+                .limit(MAX_DICTIONARIES)
+                .toList();
+        long rows = readableFiles.stream().mapToLong(FileRows::rows).sum();
+        if (candidates.isEmpty() || rows < (long) MIN_BATCHES_FOR_DICTIONARIES * tuning.batchRows()) {
+            return Map.of();
+        }
+        List<List<List<DictionarySampler.Page>>> byFile = inParallel(
+                DictionarySampler.evenlySpaced(readableFiles, DictionarySampler.MAX_FILES),
+                file -> DictionarySampler.pages(file.file(), candidates, hadoop.value().value()));
+        long maxBytes = DICTIONARY_BYTES / Math.max(2, candidates.size());
+        List<Optional<Dictionary>> chosen = inParallel(
+                IntStream.range(0, candidates.size()).boxed().toList(),
+                candidate -> DictionarySampler.choose(
+                        byFile.stream().flatMap(pages -> pages.get(candidate).stream()).toList(), maxBytes));
+        Map<Integer, Dictionary> dictionaries = new HashMap<>();
+        IntStream.range(0, columns.size()).forEach(index -> flatColumn(columns.get(index))
+                    .filter(candidates::contains)
+                    .flatMap(column -> chosen.get(candidates.indexOf(column)))
+                    .ifPresent(dictionary -> dictionaries.put(index, dictionary)));
+        return dictionaries;
     }
 
     /** What each task reads. The rows are exact, and the bytes are estimated from the footers. */
@@ -150,7 +191,15 @@ public final class ParquetScan {
         return flatByName.containsKey(column);
     }
 
-    private TaskReader reader(List<Attribute> columns, Tuning tuning) {
+    /** The stored column behind one of the scan's, if we read it ourselves. */
+    private Optional<ScanColumn> flatColumn(Attribute column) {
+        int index = SideLayout.indexOf(column, Expressions.list(scan.output()));
+        return index < scan.requiredSchema().size()
+                ? Optional.ofNullable(flatByName.get(scan.requiredSchema().fields()[index].name()))
+                : Optional.empty();
+    }
+
+    private TaskReader reader(List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning) {
         List<Attribute> output = Expressions.list(scan.output());
         List<StructField> stored = List.of(scan.requiredSchema().fields());
         List<Integer> wanted = columns.stream()
@@ -167,7 +216,7 @@ public final class ParquetScan {
         IntStream.range(stored.size(), output.size()).forEach(sideBySide::add);
         return new TaskReader(
                 isFlat.get(true).stream()
-                        .map(index -> flatByName.get(stored.get(index).name()))
+                        .map(index -> flatByName.get(stored.get(index).name()).with(dictionaries.get(wanted.indexOf(index))))
                         .toList(),
                 others.isEmpty() ? null : FallbackReader.of(scan, others),
                 scan.relation().partitionSchema(),

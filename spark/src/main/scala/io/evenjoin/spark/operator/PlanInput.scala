@@ -3,7 +3,8 @@ package io.evenjoin.spark.operator
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import io.evenjoin.core.batch.{Batch, Volume}
+import io.evenjoin.core.batch.{Batch, Dictionary, Volume}
+import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.JoinInput
 import io.evenjoin.spark.rows.{Expressions, RowBatcher, RowOrder}
@@ -26,10 +27,19 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
   private val files = filesUnder(child, droppedIfNull)
   private lazy val parquet = files.flatMap(ParquetScan.of(_).toScala)
 
-  override def scan(columns: java.util.List[Attribute], tuning: Tuning, coverage: JoinInput.Coverage): RDD[Batch] = {
-    val stored = if (files.isEmpty) columns else Expressions.list(columns.asScala.toSeq.map(origin(child, _)))
-    parquet.map(_.batches(stored, tuning, coverage)).getOrElse(throughSpark(stored, tuning.batchRows, coverage))
-  }
+  override def scan(
+      columns: java.util.List[Attribute],
+      dictionaries: java.util.Map[Integer, Dictionary],
+      tuning: Tuning,
+      coverage: JoinInput.Coverage): RDD[Batch] =
+    parquet.map(_.batches(stored(columns), dictionaries, tuning, coverage))
+      .getOrElse(throughSpark(stored(columns), tuning.batchRows, coverage))
+
+  override def dictionaries(columns: java.util.List[Attribute], key: Key, tuning: Tuning): java.util.Map[Integer, Dictionary] =
+    parquet.map(_.dictionaries(stored(columns), key, tuning)).getOrElse(java.util.Map.of())
+
+  private def stored(columns: java.util.List[Attribute]): java.util.List[Attribute] =
+    if (files.isEmpty) columns else Expressions.list(columns.asScala.toSeq.map(origin(child, _)))
 
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
     parquet.map(_.sizesByTask(tuning)).toJava

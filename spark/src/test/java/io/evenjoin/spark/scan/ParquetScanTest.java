@@ -315,7 +315,7 @@ class ParquetScanTest {
         List<Attribute> columns =
                 Expressions.list(table.queryExecution().sparkPlan().output());
         for (Tuning tuning : List.of(tuning(1, 4096), tuning(7, 100), tuning(2, 1))) {
-            List<String> actual = scan.batches(columns, tuning, Coverage.ALL)
+            List<String> actual = scan.batches(columns, Map.of(), tuning, Coverage.ALL)
                     .toJavaRDD()
                     .flatMap(batch -> text(batch).iterator())
                     .collect();

@@ -1,4 +1,7 @@
 package io.evenjoin.storage.scan;
+import java.util.Arrays;
+import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.Dictionary;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
@@ -19,6 +22,8 @@ final class ColumnReader {
     private final long[] levelWindow;
     private final boolean[] nulls;
     private final int[] offsets;
+    private final Dictionary dictionary;
+    private final int[] ids;
     private byte[] bytes = new byte[SLACK_BYTES];
     private boolean windowHasNulls;
 
@@ -26,10 +31,13 @@ final class ColumnReader {
     private RleBitPackingDecoder levels;
     private Decoder values;
     private int leftInPage;
+    private boolean pageHasIds;
 
     ColumnReader(ScanColumn column, int windowRows, Decompressor decompressor) {
         holdsBytes = column.holdsBytes();
-        pages = new PageReader(decompressor);
+        pages = new PageReader(decompressor, column.dictionary());
+        dictionary = column.dictionary();
+        ids = new int[dictionary == null ? 0 : windowRows];
         window = new long[windowRows];
         levelWindow = new long[windowRows];
         nulls = new boolean[windowRows];
@@ -84,16 +92,40 @@ final class ColumnReader {
         if (!holdsBytes) {
             return new LongColumn(window, windowHasNulls ? nulls : null);
         }
-        int needed = Math.toIntExact(valueBytes(0, rows) + SLACK_BYTES);
+        if (!pageHasIds) {
+            return copy(rows, valueBytes(0, rows));
+        }
+        long otherBytes = takeIds(window, rows, ids);
+        return new DictionaryColumn(dictionary, ids, copy(rows, otherBytes));
+    }
+
+    private BytesColumn copy(int rows, long valueBytes) {
+        int needed = Math.toIntExact(valueBytes + SLACK_BYTES);
         if (needed > bytes.length) {
             bytes = new byte[PageReader.capacityFor(needed)];
         }
-        copyValues(values.bytes(), window, rows, bytes, offsets);
+        if (valueBytes == 0) {
+            Arrays.fill(offsets, 0, rows + 1, 0);
+        } else {
+            copyValues(values.bytes(), window, rows, bytes, offsets);
+        }
         return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null);
     }
 
+    /** Moves the ids out of the window, and leaves empty ranges in their place. Returns the bytes of the other values. */
+    private static long takeIds(long[] window, int rows, int[] ids) {
+        long otherBytes = 0;
+        for (int row = 0; row < rows; row++) {
+            long range = window[row];
+            ids[row] = ByteRange.id(range);
+            window[row] = range & ~(range >> (Long.SIZE - 1));
+            otherBytes += ByteRange.length(window[row]);
+        }
+        return otherBytes;
+    }
+
     long heldBytes() {
-        long windowBytes = (2L * Long.BYTES + 1) * window.length + (long) Integer.BYTES * offsets.length;
+        long windowBytes = (2L * Long.BYTES + 1) * window.length + (long) Integer.BYTES * (offsets.length + ids.length);
         return pages.heldBytes() + windowBytes + bytes.length;
     }
 
@@ -102,6 +134,7 @@ final class ColumnReader {
         levels = page.levels();
         values = conversion.decoder(page.values());
         leftInPage = page.rows();
+        pageHasIds = page.hasIds();
         int rowsAfterSkip = (int) (page.rowsSkipped() + page.rows() - rowsAhead);
         while (leftInPage > rowsAfterSkip) {
             decode(values.limit(Math.min(leftInPage - rowsAfterSkip, window.length)));
@@ -134,7 +167,7 @@ final class ColumnReader {
         }
     }
 
-    private static void copyValues(byte[] source, long[] ranges, int rows, byte[] target, int[] offsets) {
+    static void copyValues(byte[] source, long[] ranges, int rows, byte[] target, int[] offsets) {
         int end = 0;
         for (int row = 0; row < rows; row++) {
             int start = ByteRange.start(ranges[row]);

@@ -1,4 +1,8 @@
 package io.evenjoin.storage.scan;
+import java.util.List;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Dictionary;
 
 import org.apache.parquet.format.SchemaElement;
 
@@ -12,6 +16,23 @@ record DecodedDictionary(long[] entries, byte[] bytes) {
         long[] entries = new long[count];
         new PlainDecoder(column, page).read(entries, count);
         return new DecodedDictionary(entries, page.bytes());
+    }
+
+    /** Replaces each entry that the job's dictionary has by its id there. The rows then need no look-up of their own. */
+    void translate(Dictionary job) {
+        for (int i = 0; i < entries.length; i++) {
+            int length = ByteRange.length(entries[i]);
+            int id = job.idOf(bytes, ByteRange.start(entries[i]), length);
+            entries[i] = id == Dictionary.ABSENT ? entries[i] : ByteRange.ofId(id, length);
+        }
+    }
+
+    /** Returns entries of bytes that were not translated, as a batch of one column. */
+    Batch values() {
+        int[] offsets = new int[entries.length + 1];
+        byte[] copied = new byte[bytes.length];
+        ColumnReader.copyValues(bytes, entries, entries.length, copied, offsets);
+        return new Batch(entries.length, List.of(new BytesColumn(offsets, copied, null)));
     }
 
     Decoder decoder(ByteCursor page) {

@@ -1,4 +1,6 @@
 package io.evenjoin.storage.scan;
+import java.util.Optional;
+import io.evenjoin.core.batch.Dictionary;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
@@ -22,6 +24,7 @@ final class PageReader {
     static final int OVERSIZED_BYTES = 8 << 20;
 
     private final Decompressor decompressor;
+    private final Dictionary jobDictionary;
     private final ColumnChunkInput input = new ColumnChunkInput();
     private SchemaElement column;
     private ColumnMetaData chunk;
@@ -33,10 +36,17 @@ final class PageReader {
     /**
      * @param rowsSkipped the rows of the pages before this one that were not read
      * @param levels 1 for each value and 0 for each null, or {@code null} in a column that allows no nulls
+     * @param hasIds whether its values may be ids in the job's dictionary
      */
-    record Page(long rowsSkipped, int rows, RleBitPackingDecoder levels, Decoder values, boolean oversized) {}
+    record Page(long rowsSkipped, int rows, RleBitPackingDecoder levels, Decoder values, boolean oversized, boolean hasIds) {}
 
     PageReader(Decompressor decompressor) {
+        this(decompressor, null);
+    }
+
+    /** @param jobDictionary what dictionary pages are translated to, or null */
+    PageReader(Decompressor decompressor, Dictionary jobDictionary) {
+        this.jobDictionary = jobDictionary;
         this.decompressor = decompressor;
     }
 
@@ -76,6 +86,16 @@ final class PageReader {
                         : version2(header, rowsSkipped);
             }
         }
+    }
+
+    /** Reads the page that a column chunk begins with, if that is a dictionary of at most this size. */
+    Optional<DecodedDictionary> dictionaryPage(int maxBytes) {
+        PageHeader header = rowsLeft > 0 ? nextHeader() : new PageHeader();
+        if (header.getType() != PageType.DICTIONARY_PAGE || header.getUncompressed_page_size() > maxBytes) {
+            return Optional.empty();
+        }
+        readDictionary(header);
+        return Optional.of(dictionary);
     }
 
     /** Skips the rest of the column chunk, and returns the rows and uncompressed size of each data page. */
@@ -133,6 +153,9 @@ final class PageReader {
         decompressor.decompress(chunk.getCodec(), body(header), page.bytes(), page.remaining());
         dictionary = DecodedDictionary.read(
                 column, page, header.getDictionary_page_header().getNum_values());
+        if (jobDictionary != null) {
+            dictionary.translate(jobDictionary);
+        }
     }
 
     /**
@@ -169,7 +192,8 @@ final class PageReader {
                 values.remaining() == 0
                         ? new PlainDecoder(column, values)
                         : Decoder.of(encoding, column, values, rows(header), dictionary),
-                values.bytes().length > OVERSIZED_BYTES);
+                values.bytes().length > OVERSIZED_BYTES,
+ jobDictionary != null && (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY));
     }
 
     private ByteCursor body(PageHeader header) {

@@ -1,4 +1,5 @@
 package io.evenjoin.storage.scan;
+import io.evenjoin.core.batch.Dictionary;
 
 import static org.apache.parquet.format.ConvertedType.INT_16;
 import static org.apache.parquet.format.ConvertedType.INT_32;
@@ -16,8 +17,12 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 
-/** A top-level column to read, and the SQL type to read it as. Only a decimal has a precision and a scale. */
-public record ScanColumn(String name, Kind kind, int precision, int scale) implements Serializable {
+/**
+ * A top-level column to read, and the SQL type to read it as. Only a decimal has a precision and a scale.
+ *
+ * @param dictionary if it is not null, the column's dictionary-encoded pages are read as ids in it
+ */
+public record ScanColumn(String name, Kind kind, int precision, int scale, Dictionary dictionary) implements Serializable {
     private static final int MAX_LONG_DIGITS = 18;
     private static final int UNSIGNED_LONG_DIGITS = 20;
 
@@ -41,8 +46,21 @@ public record ScanColumn(String name, Kind kind, int precision, int scale) imple
         this(name, kind, 0, 0);
     }
 
+    public ScanColumn(String name, Kind kind, int precision, int scale) {
+        this(name, kind, precision, scale, null);
+    }
+
+    /** Only text may have a dictionary. */
+    public ScanColumn with(Dictionary other) {
+        return new ScanColumn(name, kind, precision, scale, other);
+    }
+
+    public boolean isText() {
+        return kind == Kind.STRING || kind == Kind.BINARY;
+    }
+
     boolean holdsBytes() {
-        return kind == Kind.STRING || kind == Kind.BINARY || precision > MAX_LONG_DIGITS;
+        return isText() || precision > MAX_LONG_DIGITS;
     }
 
     /**

@@ -1,0 +1,118 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.key.GroupByHash;
+import io.evenjoin.core.key.KeyHash;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.RowGroup;
+
+/**
+ * Chooses a job's {@link Dictionary} for a column of text, from the dictionary pages of a few row groups. Whoever wrote the
+ * files has already found the values that repeat, so no row is read.
+ *
+ * <pre>
+ *   page 1   US DE FR
+ *   page 2   US FR TV      -->   US FR DE TV      the values of several pages first, and then as they were met
+ *   page 3   DE US
+ * </pre>
+ */
+public final class DictionarySampler {
+    /** So many files are enough to see a table from end to end. */
+    public static final int MAX_FILES = 8;
+
+    /** A value that is not among so many rows is too rare to matter. */
+    private static final long ROWS_PER_FILE = 256_000;
+
+    private static final int MAX_PAGES_PER_FILE = 32;
+    private static final int MAX_PAGE_BYTES = 2 << 20;
+
+    /** A dictionary pays if a value has so many of the sampled rows on average. */
+    private static final int MIN_ROWS_PER_VALUE = 4;
+
+    /** The dictionary page of a row group with so many rows. */
+    public record Page(Batch values, long rows) {}
+
+    private DictionarySampler() {}
+
+    /**
+     * Returns some of a file's dictionary pages for each column. A file that cannot be read now has none: the scan will
+     * wait for it, or say what is wrong with it.
+     */
+    public static List<List<Page>> pages(InputFile file, List<ScanColumn> columns, Configuration hadoop) {
+        List<List<Page>> none = columns.stream().map(column -> List.<Page>of()).toList();
+        try (Decompressor decompressor = new Decompressor(hadoop)) {
+            PageReader reader = new PageReader(decompressor);
+            return InputParquetFile.inspect(
+                            file,
+                            hadoop,
+                            (open, footer) -> Optional.of(columns.stream()
+                                    .map(column -> pages(open, footer, column, reader))
+                                    .toList()))
+                    .orElse(none);
+        } catch (UncheckedIOException | EvenJoinException unreadable) {
+            return none;
+        }
+    }
+
+    /** Returns the values that are in most pages, unless they repeat too seldom or are a small part of all. */
+    public static Optional<Dictionary> choose(List<Page> pages, long maxBytes) {
+        GroupByHash distinct = new GroupByHash(List.of(ColumnType.BYTES), KeyHash.random());
+        List<int[]> idsByPage = pages.stream().map(page -> distinct.groupIds(page.values())).toList();
+        long rows = pages.stream().mapToLong(Page::rows).sum();
+        if (distinct.size() == 0 || (long) distinct.size() * MIN_ROWS_PER_VALUE > rows) {
+            return Optional.empty();
+        }
+        int[] sightings = new int[distinct.size()];
+        idsByPage.forEach(ids -> Arrays.stream(ids).forEach(id -> sightings[id]++));
+        BytesColumn values = (BytesColumn) distinct.keys().column(0);
+        int[] order = IntStream.concat(
+                        IntStream.range(0, sightings.length).filter(id -> sightings[id] > 1),
+                        IntStream.range(0, sightings.length).filter(id -> sightings[id] == 1))
+                .toArray();
+        int kept = 0;
+        long keptSightings = 0;
+        for (long bytes = 0; kept < Math.min(order.length, Dictionary.MAX_ENTRIES); kept++) {
+            bytes += values.sizeBytes(order[kept], order[kept] + 1);
+            if (bytes > maxBytes) {
+                break;
+            }
+            keptSightings += sightings[order[kept]];
+        }
+        return 2 * keptSightings < Arrays.stream(sightings).asLongStream().sum()
+                ? Optional.empty()
+                : Optional.of(new Dictionary(values, Arrays.copyOf(order, kept)));
+    }
+
+    /** Returns at most so many elements, at even distances. */
+    public static <T> List<T> evenlySpaced(List<T> all, int most) {
+        int count = Math.min(most, all.size());
+        return IntStream.range(0, count)
+                .mapToObj(i -> all.get((int) ((long) i * all.size() / count)))
+                .toList();
+    }
+
+    private static List<Page> pages(InputParquetFile file, Footer footer, ScanColumn column, PageReader reader) {
+        Footer.Source source = footer.source(column).orElseThrow(() -> file.changed(null));
+        long meanRows = (long) Arrays.stream(footer.rowGroupRows()).average().orElse(0);
+        int wanted = (int) Math.min(MAX_PAGES_PER_FILE, ROWS_PER_FILE / (meanRows + 1) + 1);
+        List<Page> pages = new ArrayList<>();
+        for (RowGroup group : evenlySpaced(footer.rowGroups(), wanted)) {
+            ColumnMetaData chunk = group.getColumns().get(source.chunkIndex()).getMeta_data();
+            reader.open(file, source.element(), chunk);
+            reader.dictionaryPage(MAX_PAGE_BYTES).ifPresent(page -> pages.add(new Page(page.values(), group.getNum_rows())));
+        }
+        return pages;
+    }
+}
