@@ -1,12 +1,11 @@
 package io.evenjoin.benchmarks;
-import java.util.Map;
-import io.evenjoin.core.batch.BatchDeserializer;
-import io.evenjoin.core.batch.SerializedRows;
 
 import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.BatchDeserializer;
 import io.evenjoin.core.batch.BatchSerializer;
+import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
+import java.util.Map;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.OperationsPerInvocation;
 

@@ -1,7 +1,7 @@
 package io.evenjoin.core.batch;
-import java.util.Map;
 
 import java.util.List;
+import java.util.Map;
 
 /** A growing {@link Batch}. What {@link #build} returns shares its arrays, and is valid until the next change. */
 public final class BatchBuilder {
@@ -50,7 +50,6 @@ public final class BatchBuilder {
             columns[i].gather(source.column(i), positions, from, to);
         }
     }
-
 
     /** Appends the rows that {@link BatchSerializer#serialize} wrote. They must have no dictionary ids. */
     public void deserialize(byte[] serialized) {

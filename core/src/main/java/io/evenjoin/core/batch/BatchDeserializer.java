@@ -55,13 +55,15 @@ public final class BatchDeserializer {
         Fields fields = header.format().columns().get(index);
         ColumnArrays own = arrays.get(index);
         int rows = header.rows();
-        boolean[] nulls = isWanted && fields.nulls() != null ? nulls(unpack(bytes, header, fields.nulls()), rows, own) : null;
+        boolean[] nulls =
+                isWanted && fields.nulls() != null ? nulls(unpack(bytes, header, fields.nulls()), rows, own) : null;
         if (!fields.hasHeap()) {
             return isWanted ? numbers(bytes, header, fields.values(), nulls, own) : SKIPPED;
         }
         BytesColumn values = new BytesColumn(offsets(bytes, header, index, own), bytes, nulls);
         return isWanted && fields.ids() != null
-                ? new DictionaryColumn(dictionaries.get(index), ids(unpack(bytes, header, fields.ids()), rows, own), values)
+                ? new DictionaryColumn(
+                        dictionaries.get(index), ids(unpack(bytes, header, fields.ids()), rows, own), values)
                 : values;
     }
 

@@ -178,7 +178,9 @@ public final class BatchSerializer {
             if (fields.ids() != null && fields.ids().overlaps(word)) {
                 fields.ids().pack(ids(((DictionaryColumn) column).ids(), from, count), 0, count, word, words);
             }
-            if (column.nulls() != null && fields.nulls() != null && fields.nulls().overlaps(word)) {
+            if (column.nulls() != null
+                    && fields.nulls() != null
+                    && fields.nulls().overlaps(word)) {
                 packNulls(column.nulls(), from, count, fields.nulls().firstBit());
             }
         }

@@ -106,11 +106,6 @@ public final class BytesColumnBuilder extends ColumnBuilder {
         Words.copy(source.bytes(), source.offsets()[row], bytes, at, source.length(row));
     }
 
-
-
-
-
-
     @Override
     long sizeBytes() {
         return (long) rows * Integer.BYTES + offsets[rows];

@@ -22,8 +22,6 @@ public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColum
     /** Appends the source's rows at {@code positions[from .. to)}. */
     abstract void gather(Column source, int[] positions, int from, int to);
 
-
-
     abstract long sizeBytes();
 
     abstract void resize();
@@ -70,5 +68,4 @@ public abstract sealed class ColumnBuilder permits LongColumnBuilder, BytesColum
             }
         }
     }
-
 }

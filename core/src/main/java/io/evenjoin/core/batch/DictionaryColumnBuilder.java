@@ -35,7 +35,8 @@ final class DictionaryColumnBuilder extends ColumnBuilder {
             others.append(encoded.others(), count);
             rows += count;
         } else {
-            BytesColumn plain = source instanceof DictionaryColumn foreign ? foreign.decoded(count) : (BytesColumn) source;
+            BytesColumn plain =
+                    source instanceof DictionaryColumn foreign ? foreign.decoded(count) : (BytesColumn) source;
             for (int row = 0; row < count; row++) {
                 lookUp(plain, row);
             }

@@ -46,8 +46,6 @@ public final class LongColumnBuilder extends ColumnBuilder {
         rows += to - from;
     }
 
-
-
     @Override
     long sizeBytes() {
         return (long) rows * Long.BYTES;

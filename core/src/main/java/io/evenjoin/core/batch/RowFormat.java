@@ -63,8 +63,9 @@ public final class RowFormat {
         ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + columns.size() * (1 + 2 * MAX_FIELD_BYTES));
         bytes.putInt(columns.size());
         for (Fields column : columns) {
-            bytes.put((byte)
-                    ((column.hasHeap ? BYTES : 0) | (column.ids == null ? 0 : IDS) | (column.nulls == null ? 0 : NULLS)));
+            bytes.put((byte) ((column.hasHeap ? BYTES : 0)
+                    | (column.ids == null ? 0 : IDS)
+                    | (column.nulls == null ? 0 : NULLS)));
             write(column.values, bytes);
             if (column.ids != null) {
                 write(column.ids, bytes);

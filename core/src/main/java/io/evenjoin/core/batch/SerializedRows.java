@@ -1,7 +1,6 @@
 package io.evenjoin.core.batch;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * Rows in a {@link RowFormat}, at {@code bytes[from .. from + length)}. The array has {@link BytesColumn#SLACK_BYTES}

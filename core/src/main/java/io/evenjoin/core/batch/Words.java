@@ -1,9 +1,9 @@
 package io.evenjoin.core.batch;
-import java.util.Objects;
 
 import java.lang.reflect.Field;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 import sun.misc.Unsafe;
 
 /**

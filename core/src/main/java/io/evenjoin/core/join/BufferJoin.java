@@ -101,7 +101,8 @@ final class BufferJoin {
     OutputBatches unpaired(Side side) {
         return OutputBatches.ofEach(
                 slices.on(side),
-                slice -> new UnpairedRows(spec, side, buffers.on(side), slice, matches.on(side).rows(), keyOrder(side)));
+                slice -> new UnpairedRows(
+                        spec, side, buffers.on(side), slice, matches.on(side).rows(), keyOrder(side)));
     }
 
     /** Returns how many rows {@link #unpaired} leaves out. */
@@ -114,7 +115,9 @@ final class BufferJoin {
 
     /** Returns the side's positions key by key, in which order they compress best, or null if it has several slices. */
     private int[] keyOrder(Side side) {
-        return isWhole() && grouped != null ? grouped.groups().members().on(side).positions() : null;
+        return isWhole() && grouped != null
+                ? grouped.groups().members().on(side).positions()
+                : null;
     }
 
     private OutputBatches pairs(Both<Slice> chosen) {

@@ -1,8 +1,7 @@
 package io.evenjoin.core.join;
-import io.evenjoin.core.batch.BatchDeserializer;
 
 import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.BatchDeserializer;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.shuffle.Fetch;

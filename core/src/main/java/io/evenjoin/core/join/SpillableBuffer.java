@@ -1,18 +1,16 @@
 package io.evenjoin.core.join;
-import io.evenjoin.core.batch.RowFormat;
-import io.evenjoin.core.batch.SerializedRows;
-import io.evenjoin.core.batch.BatchDeserializer;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.BatchDeserializer;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.RowFormat;
+import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.spec.Tuning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -78,8 +76,10 @@ public final class SpillableBuffer {
      * must not depend on the memory granted, or a rerun of a mapper that reads them would make other frames.
      */
     public Iterator<Batch> batches() {
-        BatchBuilder builder = spec.newBatch(side, (int) Math.min(rows(), 2L * spec.tuning().batchRows()));
-        BatchDeserializer deserializer = new BatchDeserializer(spec.dictionaries().on(side));
+        BatchBuilder builder =
+                spec.newBatch(side, (int) Math.min(rows(), 2L * spec.tuning().batchRows()));
+        BatchDeserializer deserializer =
+                new BatchDeserializer(spec.dictionaries().on(side));
         Iterator<Entry> remaining = entries.iterator();
         return new Iterator<>() {
             @Override
@@ -92,7 +92,8 @@ public final class SpillableBuffer {
                 builder.clear();
                 do {
                     builder.append(deserialize(remaining.next(), deserializer));
-                } while (remaining.hasNext() && builder.sizeBytes() < spec.tuning().cacheBytes() / 2);
+                } while (remaining.hasNext()
+                        && builder.sizeBytes() < spec.tuning().cacheBytes() / 2);
                 return builder.build();
             }
         };
@@ -162,7 +163,8 @@ public final class SpillableBuffer {
         if (!slice.equals(loadedSlice)) {
             loaded = null;
             BatchBuilder builder = spec.newBatch(side, slice.rows());
-            BatchDeserializer deserializer = new BatchDeserializer(spec.dictionaries().on(side));
+            BatchDeserializer deserializer =
+                    new BatchDeserializer(spec.dictionaries().on(side));
             for (Entry entry : entries.subList(slice.from(), slice.to())) {
                 builder.append(deserialize(entry, deserializer));
             }

@@ -1,6 +1,7 @@
 package io.evenjoin.core.join;
-import io.evenjoin.core.spec.JoinSpec;
+
 import io.evenjoin.core.key.GroupByHash;
+import io.evenjoin.core.spec.JoinSpec;
 
 /**
  * What a task gives the join: the memory that it was granted, of which a third holds serialised frames; a spill file

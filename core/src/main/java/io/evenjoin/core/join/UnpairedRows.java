@@ -1,7 +1,6 @@
 package io.evenjoin.core.join;
 
 import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
@@ -29,7 +28,12 @@ final class UnpairedRows implements OutputBatches {
 
     /** @param order all the slice's positions, or null to emit them as they come */
     UnpairedRows(
-            JoinSpec spec, Side side, SpillableBuffer buffer, SpillableBuffer.Slice slice, BitSet matched, int[] order) {
+            JoinSpec spec,
+            Side side,
+            SpillableBuffer buffer,
+            SpillableBuffer.Slice slice,
+            BitSet matched,
+            int[] order) {
         this.side = side;
         this.buffer = buffer;
         this.slice = slice;

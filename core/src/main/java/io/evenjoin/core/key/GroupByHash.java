@@ -166,7 +166,8 @@ public final class GroupByHash {
             int group = groupIds[row];
             int length = rows.length(row);
             if (length != groups.length(group)
-                    || !Words.equal(rows.bytes(), rows.offsets()[row], groups.bytes(), groups.offsets()[group], length)) {
+                    || !Words.equal(
+                            rows.bytes(), rows.offsets()[row], groups.bytes(), groups.offsets()[group], length)) {
                 return false;
             }
         }

@@ -1,9 +1,9 @@
 package io.evenjoin.core.key;
-import java.util.Arrays;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.List;
 
 /**

@@ -61,7 +61,8 @@ public record KeyGroups(int count, long pairs, Both<Members> members) {
             Arrays.fill(ofRows, divided + side.ordinal());
             for (int group = 0; group < count; group++) {
                 for (int i = old.starts()[group]; i < old.starts()[group + 1]; i++) {
-                    ofRows[old.positions()[i]] = group * parts + partOfRow.on(side).applyAsInt(old.positions()[i]);
+                    ofRows[old.positions()[i]] =
+                            group * parts + partOfRow.on(side).applyAsInt(old.positions()[i]);
                 }
             }
             return ofRows;

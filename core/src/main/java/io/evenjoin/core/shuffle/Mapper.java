@@ -1,10 +1,9 @@
 package io.evenjoin.core.shuffle;
-import io.evenjoin.core.batch.SerializedRows;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyLabels;
 import io.evenjoin.core.shuffle.MapReport.Sent;
 import io.evenjoin.core.spec.JoinSpec;
@@ -44,7 +43,8 @@ public final class Mapper implements Iterator<Frame> {
         this.input = input;
         this.mapper = mapper;
         router = new Router(spec, routes, input.side(), input.labels());
-        buffer = new PartitionBuffer(spec, input.side(), routes.partitions(), memoryBytes(spec, routes) / PartitionBuffer.COPIES);
+        buffer = new PartitionBuffer(
+                spec, input.side(), routes.partitions(), memoryBytes(spec, routes) / PartitionBuffer.COPIES);
         sent = new RowStats[routes.partitions()];
         Arrays.fill(sent, RowStats.NONE);
     }
@@ -94,7 +94,6 @@ public final class Mapper implements Iterator<Frame> {
         }
         return ready.remove();
     }
-
 
     private void send(int partition, int rows, long bytes, SerializedRows payload) {
         bytesRead += bytes;

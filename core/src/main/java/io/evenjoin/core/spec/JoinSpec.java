@@ -1,17 +1,17 @@
 package io.evenjoin.core.spec;
-import io.evenjoin.core.key.GroupByHash;
-import io.evenjoin.core.batch.BatchBuilder;
-import io.evenjoin.core.batch.Dictionary;
-import java.util.Map;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.GroupByHash;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Everything that core knows of a join. It has no SQL types or expressions.
@@ -56,7 +56,10 @@ public record JoinSpec(
     /** Returns an empty hash table for this join's keys. */
     public GroupByHash newKeyTable() {
         return new GroupByHash(
-                keys.left().parts().stream().map(part -> columnTypes.left().get(part.column())).toList(), hash);
+                keys.left().parts().stream()
+                        .map(part -> columnTypes.left().get(part.column()))
+                        .toList(),
+                hash);
     }
 
     /** Computes each row's routing hash, which decides its partition and identifies its key in profiles and plans. */

@@ -1,5 +1,4 @@
 package io.evenjoin.core.batch;
-import java.util.stream.Collectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,7 +30,8 @@ class BatchSerializerTest {
             for (int mapper = random.nextInt(4); mapper >= 0; mapper--) {
                 Batch batch = batch(kinds, random.nextInt(random.nextBoolean() ? 4 : 700), random);
                 int[] outputs = random.ints(batch.rows(), 0, 2).toArray();
-                BatchSerializer first = new BatchSerializer(new RowFormat.Builder().add(batch).build(), 2);
+                BatchSerializer first =
+                        new BatchSerializer(new RowFormat.Builder().add(batch).build(), 2);
                 first.count(batch, outputs, 0);
                 first.allocate();
                 first.write(batch, outputs, 0);
@@ -53,13 +54,18 @@ class BatchSerializerTest {
     @Test
     void numbersTakeOnlyTheBitsInWhichTheyDiffer() {
         long midnight = 1_798_761_600_000_000L;
-        Column ids = new LongColumn(LongStream.range(1L << 40, (1L << 40) + 1024).toArray(), null);
-        Column millis = new LongColumn(LongStream.range(0, 1024).map(i -> midnight + i * 16_000).toArray(), null);
+        Column ids =
+                new LongColumn(LongStream.range(1L << 40, (1L << 40) + 1024).toArray(), null);
+        Column millis = new LongColumn(
+                LongStream.range(0, 1024).map(i -> midnight + i * 16_000).toArray(), null);
         boolean[] nulls = new boolean[1024];
         nulls[0] = true;
-        Column constant = new LongColumn(LongStream.range(0, 1024).map(i -> i == 0 ? 0 : midnight).toArray(), nulls);
+        Column constant = new LongColumn(
+                LongStream.range(0, 1024).map(i -> i == 0 ? 0 : midnight).toArray(), nulls);
 
-        RowFormat format = new RowFormat.Builder().add(new Batch(1024, List.of(ids, millis, constant))).build();
+        RowFormat format = new RowFormat.Builder()
+                .add(new Batch(1024, List.of(ids, millis, constant)))
+                .build();
 
         assertThat(format.columns().stream().map(RowFormat.Fields::endBit)).containsExactly(10, 20, 21);
     }
@@ -99,7 +105,8 @@ class BatchSerializerTest {
                 int spread = 1 + random.nextInt(2) * random.nextInt(60);
                 List<String> texts = Stream.generate(() -> random.nextDouble() < nullShare
                                 ? null
-                                : Character.toString('a' + random.nextInt(3)).repeat(random.nextInt(spread) + least / 25 * least))
+                                : Character.toString('a' + random.nextInt(3))
+                                        .repeat(random.nextInt(spread) + least / 25 * least))
                         .limit(rows)
                         .toList();
                 columns.add(kind == 1 ? Texts.column(texts) : Texts.encoded(WORDS, texts));
@@ -136,7 +143,8 @@ class BatchSerializerTest {
                         : Texts.of(column, batch.rows()))
                 .toList();
         return IntStream.range(0, batch.rows())
-                .mapToObj(row -> columns.stream().<Object>map(column -> column.get(row)).toList())
+                .mapToObj(row ->
+                        columns.stream().<Object>map(column -> column.get(row)).toList())
                 .toList();
     }
 

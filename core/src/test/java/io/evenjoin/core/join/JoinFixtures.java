@@ -1,14 +1,13 @@
 package io.evenjoin.core.join;
-import java.util.stream.IntStream;
-import io.evenjoin.core.batch.SerializedRows;
-import io.evenjoin.core.batch.BatchBuilder;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
@@ -23,6 +22,7 @@ import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 

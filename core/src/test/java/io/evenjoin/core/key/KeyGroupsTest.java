@@ -60,7 +60,8 @@ class KeyGroupsTest {
         long[] inNoGroup = IntStream.range(groups.members().left().starts()[groups.count()], left.length)
                 .mapToLong(i -> left[positions[i]])
                 .toArray();
-        assertThat(inNoGroup).isEqualTo(LongStream.range(0, keys).map(i -> i / 2).toArray());
+        assertThat(inNoGroup)
+                .isEqualTo(LongStream.range(0, keys).map(i -> i / 2).toArray());
     }
 
     private static List<Long> keysOf(KeyGroups.Members members, int group, long[] keys) {

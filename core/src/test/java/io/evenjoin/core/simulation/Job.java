@@ -1,5 +1,4 @@
 package io.evenjoin.core.simulation;
-import java.util.Map;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -12,6 +11,7 @@ import io.evenjoin.core.spec.Tuning;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;

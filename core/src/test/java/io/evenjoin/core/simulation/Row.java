@@ -1,8 +1,4 @@
 package io.evenjoin.core.simulation;
-import io.evenjoin.core.batch.DictionaryColumn;
-import io.evenjoin.core.batch.Dictionary;
-import java.util.stream.IntStream;
-import java.util.Map;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
@@ -10,6 +6,8 @@ import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.BytesColumnBuilder;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.LongColumnBuilder;
 import io.evenjoin.core.key.Key;
@@ -17,6 +15,8 @@ import io.evenjoin.core.key.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A row of a simulated table, with a key of three parts.

@@ -1,10 +1,10 @@
 package io.evenjoin.spark.execution;
-import io.evenjoin.core.spec.JoinSpec;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;

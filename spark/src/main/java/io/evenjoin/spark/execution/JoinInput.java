@@ -1,12 +1,12 @@
 package io.evenjoin.spark.execution;
-import java.util.Map;
-import io.evenjoin.core.key.Key;
-import io.evenjoin.core.batch.Dictionary;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.expressions.Attribute;

@@ -1,12 +1,11 @@
 package io.evenjoin.spark.scan;
-import io.evenjoin.storage.scan.DictionarySampler;
-import io.evenjoin.core.key.Key;
-import io.evenjoin.core.batch.Dictionary;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.rows.Expressions;
@@ -14,6 +13,7 @@ import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
 import io.evenjoin.storage.scan.DictionaryRows;
+import io.evenjoin.storage.scan.DictionarySampler;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.RowGroupSampler;
@@ -125,7 +125,8 @@ public final class ParquetScan {
     /**
      * Reads some of the scan's columns. Which task reads which rows does not depend on the columns.
      */
-    public RDD<Batch> batches(List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage) {
+    public RDD<Batch> batches(
+            List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage) {
         TaskReader reader = reader(columns, dictionaries, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
@@ -148,7 +149,8 @@ public final class ParquetScan {
     public Map<Integer, Dictionary> dictionaries(List<Attribute> columns, Key key, Tuning tuning) {
         List<ScanColumn> candidates = columns.stream()
                 .filter(column -> key.parts().stream()
-                        .noneMatch(part -> part.column() < columns.size() && columns.get(part.column()).equals(column)))
+                        .noneMatch(part -> part.column() < columns.size()
+                                && columns.get(part.column()).equals(column)))
                 .flatMap(column -> flatColumn(column).stream())
                 .filter(ScanColumn::isText)
                 .distinct()
@@ -160,17 +162,22 @@ public final class ParquetScan {
         }
         List<List<List<DictionarySampler.Page>>> byFile = inParallel(
                 DictionarySampler.evenlySpaced(readableFiles, DictionarySampler.MAX_FILES),
-                file -> DictionarySampler.pages(file.file(), candidates, hadoop.value().value()));
+                file -> DictionarySampler.pages(
+                        file.file(), candidates, hadoop.value().value()));
         long maxBytes = DICTIONARY_BYTES / Math.max(2, candidates.size());
         List<Optional<Dictionary>> chosen = inParallel(
                 IntStream.range(0, candidates.size()).boxed().toList(),
                 candidate -> DictionarySampler.choose(
-                        byFile.stream().flatMap(pages -> pages.get(candidate).stream()).toList(), maxBytes));
+                        byFile.stream()
+                                .flatMap(pages -> pages.get(candidate).stream())
+                                .toList(),
+                        maxBytes));
         Map<Integer, Dictionary> dictionaries = new HashMap<>();
-        IntStream.range(0, columns.size()).forEach(index -> flatColumn(columns.get(index))
-                    .filter(candidates::contains)
-                    .flatMap(column -> chosen.get(candidates.indexOf(column)))
-                    .ifPresent(dictionary -> dictionaries.put(index, dictionary)));
+        IntStream.range(0, columns.size())
+                .forEach(index -> flatColumn(columns.get(index))
+                        .filter(candidates::contains)
+                        .flatMap(column -> chosen.get(candidates.indexOf(column)))
+                        .ifPresent(dictionary -> dictionaries.put(index, dictionary)));
         return dictionaries;
     }
 
@@ -195,7 +202,8 @@ public final class ParquetScan {
     private Optional<ScanColumn> flatColumn(Attribute column) {
         int index = SideLayout.indexOf(column, Expressions.list(scan.output()));
         return index < scan.requiredSchema().size()
-                ? Optional.ofNullable(flatByName.get(scan.requiredSchema().fields()[index].name()))
+                ? Optional.ofNullable(
+                        flatByName.get(scan.requiredSchema().fields()[index].name()))
                 : Optional.empty();
     }
 
@@ -216,7 +224,8 @@ public final class ParquetScan {
         IntStream.range(stored.size(), output.size()).forEach(sideBySide::add);
         return new TaskReader(
                 isFlat.get(true).stream()
-                        .map(index -> flatByName.get(stored.get(index).name()).with(dictionaries.get(wanted.indexOf(index))))
+                        .map(index ->
+                                flatByName.get(stored.get(index).name()).with(dictionaries.get(wanted.indexOf(index))))
                         .toList(),
                 others.isEmpty() ? null : FallbackReader.of(scan, others),
                 scan.relation().partitionSchema(),

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.rows.Expressions;
@@ -315,7 +318,8 @@ class ParquetScanTest {
         List<Attribute> columns =
                 Expressions.list(table.queryExecution().sparkPlan().output());
         for (Tuning tuning : List.of(tuning(1, 4096), tuning(7, 100), tuning(2, 1))) {
-            List<String> actual = scan.batches(columns, Map.of(), tuning, Coverage.ALL)
+            Map<Integer, Dictionary> dictionaries = scan.dictionaries(columns, new Key(List.of()), tuning);
+            List<String> actual = scan.batches(columns, dictionaries, tuning, Coverage.ALL)
                     .toJavaRDD()
                     .flatMap(batch -> text(batch).iterator())
                     .collect();
@@ -391,6 +395,14 @@ class ParquetScanTest {
     }
 
     private static String text(Column column, int row) {
+        if (column instanceof DictionaryColumn encoded) {
+            int id = encoded.ids()[row];
+            assertThat(id == Dictionary.ABSENT || (encoded.others().length(row) == 0 && !column.isNull(row)))
+                    .isTrue();
+            return id == Dictionary.ABSENT
+                    ? text(encoded.others(), row)
+                    : text(encoded.dictionary().entries(), id);
+        }
         String value = column instanceof BytesColumn bytes
                 ? HexFormat.of().formatHex(bytes.bytes(), bytes.offsets()[row], bytes.offsets()[row + 1])
                 : Long.toString(((LongColumn) column).values()[row]);

@@ -2,7 +2,6 @@ package io.evenjoin.storage.partitioned;
 
 import static io.evenjoin.core.result.RowPairs.PADDING;
 
-import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.join.SpillFile;

@@ -1,14 +1,14 @@
 package io.evenjoin.storage.scan;
-import java.util.Arrays;
-import io.evenjoin.core.batch.DictionaryColumn;
-import io.evenjoin.core.batch.Dictionary;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Words;
+import java.util.Arrays;
 import org.apache.parquet.format.RowGroup;
 
 /**

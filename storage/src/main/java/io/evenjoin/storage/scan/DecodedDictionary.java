@@ -1,9 +1,9 @@
 package io.evenjoin.storage.scan;
-import java.util.List;
-import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.Dictionary;
 
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Dictionary;
+import java.util.List;
 import org.apache.parquet.format.SchemaElement;
 
 /** A column chunk's dictionary page. Each entry is a number, or a {@link ByteRange} of {@code bytes}. */

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.ColumnMetaData;
@@ -69,7 +68,8 @@ public final class DictionarySampler {
     /** Returns the values that are in most pages, unless they repeat too seldom or are a small part of all. */
     public static Optional<Dictionary> choose(List<Page> pages, long maxBytes) {
         GroupByHash distinct = new GroupByHash(List.of(ColumnType.BYTES), KeyHash.random());
-        List<int[]> idsByPage = pages.stream().map(page -> distinct.groupIds(page.values())).toList();
+        List<int[]> idsByPage =
+                pages.stream().map(page -> distinct.groupIds(page.values())).toList();
         long rows = pages.stream().mapToLong(Page::rows).sum();
         if (distinct.size() == 0 || (long) distinct.size() * MIN_ROWS_PER_VALUE > rows) {
             return Optional.empty();
@@ -111,7 +111,8 @@ public final class DictionarySampler {
         for (RowGroup group : evenlySpaced(footer.rowGroups(), wanted)) {
             ColumnMetaData chunk = group.getColumns().get(source.chunkIndex()).getMeta_data();
             reader.open(file, source.element(), chunk);
-            reader.dictionaryPage(MAX_PAGE_BYTES).ifPresent(page -> pages.add(new Page(page.values(), group.getNum_rows())));
+            reader.dictionaryPage(MAX_PAGE_BYTES)
+                    .ifPresent(page -> pages.add(new Page(page.values(), group.getNum_rows())));
         }
         return pages;
     }

@@ -1,12 +1,12 @@
 package io.evenjoin.storage.scan;
-import java.util.Optional;
-import io.evenjoin.core.batch.Dictionary;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -38,7 +38,13 @@ final class PageReader {
      * @param levels 1 for each value and 0 for each null, or {@code null} in a column that allows no nulls
      * @param hasIds whether its values may be ids in the job's dictionary
      */
-    record Page(long rowsSkipped, int rows, RleBitPackingDecoder levels, Decoder values, boolean oversized, boolean hasIds) {}
+    record Page(
+            long rowsSkipped,
+            int rows,
+            RleBitPackingDecoder levels,
+            Decoder values,
+            boolean oversized,
+            boolean hasIds) {}
 
     PageReader(Decompressor decompressor) {
         this(decompressor, null);
@@ -193,7 +199,8 @@ final class PageReader {
                         ? new PlainDecoder(column, values)
                         : Decoder.of(encoding, column, values, rows(header), dictionary),
                 values.bytes().length > OVERSIZED_BYTES,
- jobDictionary != null && (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY));
+                jobDictionary != null
+                        && (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY));
     }
 
     private ByteCursor body(PageHeader header) {

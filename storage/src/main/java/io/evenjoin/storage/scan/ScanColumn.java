@@ -1,5 +1,4 @@
 package io.evenjoin.storage.scan;
-import io.evenjoin.core.batch.Dictionary;
 
 import static org.apache.parquet.format.ConvertedType.INT_16;
 import static org.apache.parquet.format.ConvertedType.INT_32;
@@ -9,6 +8,7 @@ import static org.apache.parquet.format.ConvertedType.UINT_16;
 import static org.apache.parquet.format.ConvertedType.UINT_32;
 import static org.apache.parquet.format.ConvertedType.UINT_8;
 
+import io.evenjoin.core.batch.Dictionary;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Optional;
@@ -22,7 +22,8 @@ import org.apache.parquet.format.Type;
  *
  * @param dictionary if it is not null, the column's dictionary-encoded pages are read as ids in it
  */
-public record ScanColumn(String name, Kind kind, int precision, int scale, Dictionary dictionary) implements Serializable {
+public record ScanColumn(String name, Kind kind, int precision, int scale, Dictionary dictionary)
+        implements Serializable {
     private static final int MAX_LONG_DIGITS = 18;
     private static final int UNSIGNED_LONG_DIGITS = 20;
 
