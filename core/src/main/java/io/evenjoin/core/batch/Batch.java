@@ -40,14 +40,18 @@ public record Batch(int rows, List<Column> columns) {
     public void sizeOfEachRow(long[] sizes) {
         long fixedBytes = 0;
         for (Column column : columns) {
-            fixedBytes += column instanceof LongColumn ? Long.BYTES : Integer.BYTES;
+            fixedBytes += column instanceof LongColumn
+                    ? Long.BYTES
+                    : Integer.BYTES
+                            + Math.max(0, DictionaryColumn.plainPart(column).fixedLength());
         }
         Arrays.fill(sizes, 0, rows, fixedBytes);
         for (Column column : columns) {
-            if (column instanceof BytesColumn values) {
-                values.addLengths(rows, sizes);
-            } else if (column instanceof DictionaryColumn values) {
-                values.addLengths(rows, sizes);
+            if (column instanceof DictionaryColumn encoded) {
+                encoded.dictionary().addLengths(encoded.ids(), rows, sizes);
+            }
+            if (!(column instanceof LongColumn)) {
+                DictionaryColumn.plainPart(column).addVariableLengths(rows, sizes);
             }
         }
     }

@@ -3,7 +3,6 @@ package io.evenjoin.core.batch;
 import io.evenjoin.core.batch.RowFormat.Fields;
 import io.evenjoin.core.batch.SerializedRows.Header;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -60,7 +59,7 @@ public final class BatchDeserializer {
         if (!fields.hasHeap()) {
             return isWanted ? numbers(bytes, header, fields.values(), nulls, own) : SKIPPED;
         }
-        BytesColumn values = new BytesColumn(offsets(bytes, header, index, own), bytes, nulls);
+        BytesColumn values = heap(bytes, header, index, nulls, own);
         return isWanted && fields.ids() != null
                 ? new DictionaryColumn(
                         dictionaries.get(index), ids(unpack(bytes, header, fields.ids()), rows, own), values)
@@ -78,21 +77,20 @@ public final class BatchDeserializer {
         return new LongColumn(own.values, nulls);
     }
 
-    private int[] offsets(byte[] bytes, Header header, int index, ColumnArrays own) {
+    private BytesColumn heap(byte[] bytes, Header header, int index, boolean[] nulls, ColumnArrays own) {
         int rows = header.rows();
         if (own.offsets.length <= rows) {
             own.offsets = new int[integers.length + 1];
         }
         BitField lengths = header.format().columns().get(index).values();
-        int first = header.heaps()[index];
-        if (first == header.heaps()[index + 1]) {
-            Arrays.fill(own.offsets, 0, rows + 1, first);
-        } else if (lengths.bits() == 0) {
-            countUp(first, (int) lengths.least(), rows, own.offsets);
-        } else {
-            sumUp(first, unpack(bytes, header, lengths), rows, own.offsets);
+        own.offsets[0] = header.heaps()[index];
+        boolean isEmpty = header.heaps()[index] == header.heaps()[index + 1];
+        if (isEmpty || lengths.bits() == 0) {
+            int length = isEmpty ? 0 : (int) lengths.least();
+            BytesColumn.countUp(own.offsets, 0, rows, length);
+            return new BytesColumn(own.offsets, bytes, nulls, length);
         }
-        return own.offsets;
+        return new BytesColumn(own.offsets, bytes, nulls, sumUp(unpack(bytes, header, lengths), rows, own.offsets));
     }
 
     private long[] unpack(byte[] bytes, Header header, BitField field) {
@@ -104,13 +102,7 @@ public final class BatchDeserializer {
         if (own.nulls.length < rows) {
             own.nulls = new boolean[bits.length];
         }
-        boolean[] nulls = own.nulls;
-        long any = 0;
-        for (int row = 0; row < rows; row++) {
-            Words.putBit(nulls, row, bits[row]);
-            any |= bits[row];
-        }
-        return any == 0 ? null : nulls;
+        return Words.putBits(bits, rows, own.nulls) ? own.nulls : null;
     }
 
     private static int[] ids(long[] unpacked, int rows, ColumnArrays own) {
@@ -130,19 +122,17 @@ public final class BatchDeserializer {
         }
     }
 
-    private static void countUp(int first, int length, int rows, int[] offsets) {
-        for (int row = 0, at = first; row <= rows; row++, at += length) {
-            offsets[row] = at;
-        }
-    }
-
-    private static void sumUp(int first, long[] lengths, int rows, int[] offsets) {
-        int end = first;
-        offsets[0] = first;
+    /** Turns some lengths into the offsets after the first. Returns their fixed length, as other rows may have widened the field. */
+    private static int sumUp(long[] lengths, int rows, int[] offsets) {
+        int end = offsets[0];
+        long first = lengths[0];
+        long differences = 0;
         for (int row = 0; row < rows; row++) {
             end += (int) lengths[row];
             offsets[row + 1] = end;
+            differences |= lengths[row] ^ first;
         }
+        return differences == 0 ? (int) first : BytesColumn.VARIABLE;
     }
 
     private static int roomFor(int rows) {

@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class BatchSerializer {
     /** So many rows are written at a time, a word of each in turn. Their records stay in the nearest cache meanwhile. */
-    private static final int STEP_ROWS = 256;
+    private static final int STEP_ROWS = 512;
 
     private final RowFormat format;
     private final int[] rows;
@@ -28,7 +28,7 @@ public final class BatchSerializer {
     private final int[] starts;
     private final long[] words = new long[STEP_ROWS];
     private final long[] integers = new long[STEP_ROWS];
-    private final int[] records = new int[STEP_ROWS];
+    private final int[] places = new int[STEP_ROWS];
 
     /** By word of a record: the columns that have bits in it. */
     private final List<int[]> columnsByWord = new ArrayList<>();
@@ -59,31 +59,29 @@ public final class BatchSerializer {
         BatchSerializer serializer =
                 new BatchSerializer(new RowFormat.Builder().add(batch).build(), 1);
         int[] outputs = new int[batch.rows()];
-        serializer.count(batch, outputs, 0);
+        serializer.count(batch, outputs);
         serializer.allocate();
-        serializer.write(batch, outputs, 0);
+        serializer.write(batch, outputs);
         return serializer.output(0).alone().bytes();
     }
 
-    /** Makes room for row {@code i} in output {@code outputs[first + i]}. It reads no column of numbers. */
-    public void count(Batch batch, int[] outputs, int first) {
-        for (int row = 0; row < batch.rows(); row++) {
-            rows[outputs[first + row]]++;
-        }
+    /** Makes room for row {@code i} in output {@code outputs[i]}. It reads no column of numbers. */
+    public void count(Batch batch, int[] outputs) {
+        countRows(outputs, batch.rows(), rows);
         for (int column = 0; column < heaps.length; column++) {
             if (heaps[column] != null && format.columns().get(column).values().bits() > 0) {
-                countLengths(heapOf(batch.column(column)), batch.rows(), outputs, first, heaps[column]);
+                countLengths(DictionaryColumn.plainPart(batch.column(column)), batch.rows(), outputs, heaps[column]);
             }
         }
     }
 
     /** Lays the outputs out, and writes their headers. */
     public void allocate() {
-        ByteBuffer formatBytes = format.toBytes();
+        byte[] formatBytes = format.toBytes();
         long size = BytesColumn.SLACK_BYTES;
         for (int output = 0; output < rows.length; output++) {
             // The last word of the last record reaches beyond it.
-            size += Integer.BYTES + formatBytes.limit() + (long) rows[output] * format.recordBytes() + Long.BYTES;
+            size += Integer.BYTES + formatBytes.length + (long) rows[output] * format.recordBytes() + Long.BYTES;
             for (int column = 0; column < heaps.length; column++) {
                 size += heaps[column] == null ? 0 : Integer.BYTES + heapBytes(column, output);
             }
@@ -92,25 +90,30 @@ public final class BatchSerializer {
         ByteBuffer headers = ByteBuffer.wrap(bytes);
         for (int output = 0; output < rows.length; output++) {
             starts[output] = headers.position();
-            headers.putInt(rows[output]).put(formatBytes.array(), 0, formatBytes.limit());
+            headers.putInt(rows[output]).put(formatBytes);
             placeHeaps(output, headers);
             headers.position(nextRecords[output] + rows[output] * format.recordBytes() + Long.BYTES);
         }
     }
 
     /** Writes the rows of a batch that was counted, in the same order of batches. */
-    public void write(Batch batch, int[] outputs, int first) {
+    public void write(Batch batch, int[] outputs) {
         for (int from = 0; from < batch.rows(); from += STEP_ROWS) {
             int count = Math.min(STEP_ROWS, batch.rows() - from);
-            placeRecords(outputs, first + from, count);
+            place(outputs, from, count, format.recordBytes(), nextRecords, places);
             // A record's last word spills over into the next record, whose first word is therefore written after it.
             for (int word = columnsByWord.size() - 1; word >= 0; word--) {
                 pack(batch, from, count, word);
-                scatterWords(word * Long.BYTES, count);
+                scatterWords(words, count, places, word * Long.BYTES, bytes);
             }
             for (int column = 0; column < heaps.length; column++) {
                 if (heaps[column] != null) {
-                    scatterValues(heapOf(batch.column(column)), from, from + count, outputs, first, heaps[column]);
+                    scatterValues(
+                            DictionaryColumn.plainPart(batch.column(column)),
+                            from,
+                            from + count,
+                            outputs,
+                            heaps[column]);
                 }
             }
         }
@@ -121,15 +124,16 @@ public final class BatchSerializer {
         return new SerializedRows(bytes, starts[output], nextRecords[output] - starts[output]);
     }
 
-    /** The values of a column that go into its heap. */
-    static BytesColumn heapOf(Column column) {
-        return column instanceof DictionaryColumn encoded ? encoded.others() : (BytesColumn) column;
+    private static void countRows(int[] outputs, int count, int[] rows) {
+        for (int row = 0; row < count; row++) {
+            rows[outputs[row]]++;
+        }
     }
 
-    private static void countLengths(BytesColumn values, int count, int[] outputs, int first, int[] heap) {
+    private static void countLengths(BytesColumn values, int count, int[] outputs, int[] heap) {
         int[] offsets = values.offsets();
         for (int row = 0; row < count; row++) {
-            heap[outputs[first + row]] += offsets[row + 1] - offsets[row];
+            heap[outputs[row]] += offsets[row + 1] - offsets[row];
         }
     }
 
@@ -154,12 +158,12 @@ public final class BatchSerializer {
         nextRecords[output] = at;
     }
 
-    private void placeRecords(int[] outputs, int first, int count) {
-        int recordBytes = format.recordBytes();
+    private static void place(int[] outputs, int first, int count, int length, int[] next, int[] places) {
         for (int i = 0; i < count; i++) {
             int output = outputs[first + i];
-            records[i] = nextRecords[output];
-            nextRecords[output] += recordBytes;
+            int place = next[output];
+            places[i] = place;
+            next[output] = place + length;
         }
     }
 
@@ -170,59 +174,70 @@ public final class BatchSerializer {
             Column column = batch.column(index);
             if (fields.values().overlaps(word)) {
                 if (column instanceof LongColumn numbers) {
-                    fields.values().pack(numbers.values(), from, count, word, words);
+                    System.arraycopy(numbers.values(), from, integers, 0, count);
                 } else {
-                    fields.values().pack(lengths(heapOf(column).offsets(), from, count), 0, count, word, words);
+                    readLengths(DictionaryColumn.plainPart(column).offsets(), from, count, integers);
                 }
+                fields.values().pack(integers, count, word, words);
             }
             if (fields.ids() != null && fields.ids().overlaps(word)) {
-                fields.ids().pack(ids(((DictionaryColumn) column).ids(), from, count), 0, count, word, words);
+                readIds(((DictionaryColumn) column).ids(), from, count, integers);
+                fields.ids().pack(integers, count, word, words);
             }
             if (column.nulls() != null
                     && fields.nulls() != null
                     && fields.nulls().overlaps(word)) {
-                packNulls(column.nulls(), from, count, fields.nulls().firstBit());
+                Words.getBits(column.nulls(), from, count, integers);
+                fields.nulls().pack(integers, count, word, words);
             }
         }
     }
 
-    private long[] lengths(int[] offsets, int from, int count) {
+    private static void readLengths(int[] offsets, int from, int count, long[] lengths) {
         for (int i = 0; i < count; i++) {
-            integers[i] = offsets[from + i + 1] - offsets[from + i];
-        }
-        return integers;
-    }
-
-    private long[] ids(int[] ids, int from, int count) {
-        for (int i = 0; i < count; i++) {
-            integers[i] = ids[from + i];
-        }
-        return integers;
-    }
-
-    private void packNulls(boolean[] nulls, int from, int count, int bit) {
-        for (int i = 0; i < count; i++) {
-            words[i] |= Words.bit(nulls, from + i) << (bit % Long.SIZE);
+            lengths[i] = (long) offsets[from + i + 1] - offsets[from + i];
         }
     }
 
-    private void scatterWords(int offset, int count) {
+    private static void readIds(int[] ids, int from, int count, long[] widened) {
         for (int i = 0; i < count; i++) {
-            Words.put(bytes, records[i] + offset, words[i]);
+            widened[i] = ids[from + i];
         }
     }
 
-    private void scatterValues(BytesColumn values, int from, int to, int[] outputs, int first, int[] heap) {
+    private static void scatterWords(long[] words, int count, int[] places, int offset, byte[] target) {
+        for (int i = 0; i < count; i++) {
+            Words.put(target, places[i] + offset, words[i]);
+        }
+    }
+
+    private void scatterValues(BytesColumn values, int from, int to, int[] outputs, int[] heap) {
+        int length = values.fixedLength();
+        if (length == BytesColumn.VARIABLE) {
+            scatterVariable(values, from, to, outputs, heap, bytes);
+        } else if (length > 0) {
+            place(outputs, from, to - from, length, heap, places);
+            scatterFixed(values.bytes(), values.offsets()[from], length, to - from, places, bytes);
+        }
+    }
+
+    private static void scatterFixed(byte[] source, int first, int length, int count, int[] places, byte[] target) {
+        for (int i = 0, at = first; i < count; i++, at += length) {
+            Words.copy(source, at, target, places[i], length);
+        }
+    }
+
+    private static void scatterVariable(
+            BytesColumn values, int from, int to, int[] outputs, int[] heap, byte[] target) {
         int[] offsets = values.offsets();
-        if (offsets[to] == offsets[from]) {
-            return;
-        }
+        byte[] source = values.bytes();
         for (int row = from; row < to; row++) {
             int length = offsets[row + 1] - offsets[row];
             if (length > 0) {
-                int output = outputs[first + row];
-                Words.copy(values.bytes(), offsets[row], bytes, heap[output], length);
-                heap[output] += length;
+                int output = outputs[row];
+                int place = heap[output];
+                heap[output] = place + length;
+                Words.copy(source, offsets[row], target, place, length);
             }
         }
     }

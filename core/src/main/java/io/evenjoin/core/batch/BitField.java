@@ -24,26 +24,28 @@ record BitField(long least, long step, int bits, int firstBit) {
         return bits > 0 && firstBit < (word + 1) * Long.SIZE && endBit() > word * Long.SIZE;
     }
 
-    /** Sets the field's bits in that word of each record, from {@code values[from .. from + count)}. */
-    void pack(long[] values, int from, int count, int word, long[] words) {
+    /** Sets the field's bits in that word of each record. The arrays have one index, or the loop would not be vectorised. */
+    void pack(long[] values, int count, int word, long[] words) {
+        long base = least;
         long mask = mask();
         int evenBits = Long.numberOfTrailingZeros(step);
         long inverse = inverse(step >>> evenBits);
         int left = Math.max(0, firstBit - word * Long.SIZE);
         int right = Math.max(0, word * Long.SIZE - firstBit);
         for (int i = 0; i < count; i++) {
-            long steps = ((values[from + i] - least) >>> evenBits) * inverse;
-            words[i] |= (steps & mask) >>> right << left;
+            words[i] |= (((values[i] - base) >>> evenBits) * inverse & mask) >>> right << left;
         }
     }
 
     /** Reads the field of consecutive records, the first of which is at {@code bytes[records]}. */
     void unpack(byte[] bytes, int records, int recordBytes, int count, long[] values) {
+        Words.getStrided(bytes, records + firstBit / Byte.SIZE, recordBytes, count, values);
+        long base = least;
+        long factor = step;
         long mask = mask();
         int shift = firstBit % Byte.SIZE;
-        int at = records + firstBit / Byte.SIZE;
-        for (int i = 0; i < count; i++, at += recordBytes) {
-            values[i] = least + step * (Words.get(bytes, at) >>> shift & mask);
+        for (int i = 0; i < count; i++) {
+            values[i] = base + factor * (values[i] >>> shift & mask);
         }
     }
 

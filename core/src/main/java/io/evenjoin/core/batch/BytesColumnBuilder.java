@@ -1,6 +1,7 @@
 package io.evenjoin.core.batch;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
+import static io.evenjoin.core.batch.BytesColumn.VARIABLE;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
@@ -13,6 +14,7 @@ public final class BytesColumnBuilder extends ColumnBuilder {
     private static final long MAX_GUESS_BYTES = 16 << 20;
 
     private int[] offsets;
+    private int fixedLength;
     private byte[] bytes = new byte[SLACK_BYTES];
 
     BytesColumnBuilder(int capacity) {
@@ -22,13 +24,14 @@ public final class BytesColumnBuilder extends ColumnBuilder {
 
     @Override
     public BytesColumn build() {
-        return new BytesColumn(offsets, bytes, nullsOrNone());
+        return new BytesColumn(offsets, bytes, nullsOrNone(), fixedLength);
     }
 
     /** Appends a value, and returns where in {@link #bytes()} the caller must put it. */
     public int appendValue(int length) {
         reserve(1);
         reserveBytes(length, 1);
+        noteLength(length, 1);
         int at = offsets[rows++];
         offsets[rows] = at + length;
         return at;
@@ -56,6 +59,7 @@ public final class BytesColumnBuilder extends ColumnBuilder {
         reserve(count);
         reserveBytes(length, count);
         appendNulls(source, count);
+        noteLength(column.fixedLength(), count);
         System.arraycopy(column.bytes(), from[0], bytes, offsets[rows], length);
         int shift = offsets[rows] - from[0];
         for (int i = 1; i <= count; i++) {
@@ -73,6 +77,11 @@ public final class BytesColumnBuilder extends ColumnBuilder {
         BytesColumn column = (BytesColumn) source;
         reserve(to - from);
         gatherNulls(source, positions, from, to);
+        noteLength(column.fixedLength(), to - from);
+        if (column.fixedLength() != VARIABLE) {
+            gatherFixed(column, positions, from, to);
+            return;
+        }
         int end = offsets[rows];
         for (int i = from, row = rows; i < to; i++) {
             end = Math.addExact(end, column.length(positions[i]));
@@ -81,9 +90,27 @@ public final class BytesColumnBuilder extends ColumnBuilder {
         reserveBytes(end - offsets[rows], to - from);
         for (int i = from, row = rows; i < to; i++, row++) {
             int start = offsets[row];
-            Words.copy(column.bytes(), column.offsets()[positions[i]], bytes, start, offsets[row + 1] - start);
+            Words.copyWithSlack(column.bytes(), column.offsets()[positions[i]], bytes, start, offsets[row + 1] - start);
         }
         rows += to - from;
+    }
+
+    private void gatherFixed(BytesColumn source, int[] positions, int from, int to) {
+        int length = source.fixedLength();
+        reserveBytes(Math.multiplyExact(length, to - from), to - from);
+        BytesColumn.countUp(offsets, rows, to - from, length);
+        int first = source.offsets()[0];
+        for (int i = from, at = offsets[rows]; i < to && length > 0; i++, at += length) {
+            Words.copy(source.bytes(), first + positions[i] * length, bytes, at, length);
+        }
+        rows += to - from;
+    }
+
+    /** Called before so many values of this length, or of {@link BytesColumn#VARIABLE} lengths, are added. */
+    private void noteLength(int length, int count) {
+        if (count > 0) {
+            fixedLength = rows == 0 || length == fixedLength ? length : VARIABLE;
+        }
     }
 
     private void decode(DictionaryColumn source, IntUnaryOperator rowAt, int from, int to) {

@@ -22,6 +22,9 @@ public final class Dictionary implements Serializable {
     private final int[] offsets;
     private final byte[] bytes;
 
+    /** By id plus one. They are narrow so that they stay in the cache, since every row's size is counted. */
+    private final char[] lengths;
+
     /** An open-addressing index. A cell has an id plus one, or zero. */
     private final char[] cells;
 
@@ -32,6 +35,7 @@ public final class Dictionary implements Serializable {
     public Dictionary(BytesColumn values, int[] positions) {
         int most = Math.min(positions.length, MAX_ENTRIES);
         offsets = new int[most + 1];
+        lengths = new char[most + 1];
         bytes = new byte[Math.toIntExact(values.valueBytes(positions, 0, most) + BytesColumn.SLACK_BYTES)];
         cells = new char[Integer.highestOneBit(most + 1) * 4];
         for (int i = 0; i < most; i++) {
@@ -54,7 +58,14 @@ public final class Dictionary implements Serializable {
 
     /** The length of an entry, or zero for {@link #ABSENT}. */
     public int length(int id) {
-        return offsets[id + 1] - offsets[Math.max(id, 0)];
+        return lengths[id + 1];
+    }
+
+    /** Adds the length of each of the first ids to its sum. */
+    void addLengths(int[] ids, int count, long[] sums) {
+        for (int i = 0; i < count; i++) {
+            sums[i] += length(ids[i]);
+        }
     }
 
     /** Returns the id of the value at {@code source[from .. from + length)}, after which the array must have slack. */
@@ -65,10 +76,11 @@ public final class Dictionary implements Serializable {
 
     private void add(byte[] source, int from, int length) {
         int cell = cellOf(source, from, length);
-        if (cell != ABSENT && cells[cell] == 0) {
+        if (cell != ABSENT && cells[cell] == 0 && length <= Character.MAX_VALUE) {
             System.arraycopy(source, from, bytes, offsets[size], length);
             offsets[size + 1] = offsets[size] + length;
             cells[cell] = (char) ++size;
+            lengths[size] = (char) length;
             maxLength = Math.max(maxLength, length);
         }
     }

@@ -40,18 +40,16 @@ public record DictionaryColumn(Dictionary dictionary, int[] ids, BytesColumn oth
 
     @Override
     public long sizeBytes(int[] positions, int from, int to) {
-        long bytes = (long) (to - from) * Integer.BYTES;
+        long bytes = others.sizeBytes(positions, from, to);
         for (int i = from; i < to; i++) {
-            bytes += length(positions[i]);
+            bytes += dictionary.length(ids[positions[i]]);
         }
         return bytes;
     }
 
-    void addLengths(int rows, long[] sums) {
-        others.addLengths(rows, sums);
-        for (int row = 0; row < rows; row++) {
-            sums[row] += dictionary.length(ids[row]);
-        }
+    /** Returns the values of a column of bytes that are not ids: all of them, unless it is a dictionary column. */
+    static BytesColumn plainPart(Column column) {
+        return column instanceof DictionaryColumn encoded ? encoded.others() : (BytesColumn) column;
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.evenjoin.core.batch;
 
 import java.util.Arrays;
 
-/** Builds a {@link DictionaryColumn}. It looks up the values of a plain column in its dictionary. */
+/** Builds a {@link DictionaryColumn}. It looks up the values of a plain column in its dictionary, and takes no ids of another. */
 final class DictionaryColumnBuilder extends ColumnBuilder {
     private final Dictionary dictionary;
     private final BytesColumnBuilder others;
@@ -35,19 +35,25 @@ final class DictionaryColumnBuilder extends ColumnBuilder {
             others.append(encoded.others(), count);
             rows += count;
         } else {
-            BytesColumn plain =
-                    source instanceof DictionaryColumn foreign ? foreign.decoded(count) : (BytesColumn) source;
             for (int row = 0; row < count; row++) {
-                lookUp(plain, row);
+                lookUp((BytesColumn) source, row);
             }
         }
     }
 
     @Override
     void gather(Column source, int[] positions, int from, int to) {
-        BytesColumnBuilder gathered = new BytesColumnBuilder(to - from);
-        gathered.gather(source, positions, from, to);
-        append(gathered.build(), to - from);
+        reserve(to - from);
+        if (source instanceof DictionaryColumn encoded && encoded.dictionary() == dictionary) {
+            for (int i = from; i < to; i++) {
+                ids[rows++] = encoded.ids()[positions[i]];
+            }
+            others.gather(encoded.others(), positions, from, to);
+        } else {
+            for (int i = from; i < to; i++) {
+                lookUp((BytesColumn) source, positions[i]);
+            }
+        }
     }
 
     @Override

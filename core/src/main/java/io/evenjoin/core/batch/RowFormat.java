@@ -2,6 +2,7 @@ package io.evenjoin.core.batch;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -59,7 +60,7 @@ public final class RowFormat {
     }
 
     /** Returns the format as it is serialised. */
-    ByteBuffer toBytes() {
+    byte[] toBytes() {
         ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + columns.size() * (1 + 2 * MAX_FIELD_BYTES));
         bytes.putInt(columns.size());
         for (Fields column : columns) {
@@ -71,7 +72,7 @@ public final class RowFormat {
                 write(column.ids, bytes);
             }
         }
-        return bytes.flip();
+        return Arrays.copyOf(bytes.array(), bytes.position());
     }
 
     static RowFormat read(ByteBuffer bytes) {
@@ -132,7 +133,7 @@ public final class RowFormat {
                     ranges.ids().add(Dictionary.ABSENT, encoded.dictionary().size() - 1L);
                 }
                 ranges.hasHeap = true;
-                addLengths(BatchSerializer.heapOf(column).offsets(), batch.rows(), ranges.values);
+                addLengths(DictionaryColumn.plainPart(column), batch.rows(), ranges.values);
             }
             return this;
         }
@@ -153,6 +154,12 @@ public final class RowFormat {
             return this;
         }
 
+        /** Adds a last column of numbers of any size, without nulls. */
+        public Builder addWideColumn() {
+            ranges(columns.size()).values.add(Long.MIN_VALUE, Long.MAX_VALUE);
+            return this;
+        }
+
         public RowFormat build() {
             List<Fields> fields = new ArrayList<>();
             for (Ranges column : columns) {
@@ -170,10 +177,15 @@ public final class RowFormat {
             return columns.get(index);
         }
 
-        private static void addLengths(int[] offsets, int rows, BitField.Range range) {
+        private static void addLengths(BytesColumn column, int rows, BitField.Range range) {
+            if (column.fixedLength() != BytesColumn.VARIABLE) {
+                range.add(column.fixedLength(), column.fixedLength());
+                return;
+            }
+            int[] offsets = column.offsets();
             int least = Integer.MAX_VALUE;
             int greatest = 0;
-            for (int row = 0; row < rows && offsets[rows] > offsets[0]; row++) {
+            for (int row = 0; row < rows; row++) {
                 int length = offsets[row + 1] - offsets[row];
                 least = Math.min(least, length);
                 greatest = Math.max(greatest, length);

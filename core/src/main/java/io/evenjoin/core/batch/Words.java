@@ -21,30 +21,50 @@ public final class Words {
     private static final long BASE = Unsafe.ARRAY_BYTE_BASE_OFFSET;
     private static final long FLAGS_BASE = Unsafe.ARRAY_BOOLEAN_BASE_OFFSET;
 
+    /** Up to this length, a value is five words at most, of which some overlap. */
+    private static final int MAX_WORDWISE_BYTES = 5 * Long.BYTES;
+
     private Words() {}
 
     public static long get(byte[] bytes, int at) {
-        if (at < 0 || at > bytes.length - Long.BYTES) {
-            throw new IndexOutOfBoundsException(at);
-        }
+        checkRange(bytes, at, Long.BYTES);
         return UNSAFE.getLong(bytes, BASE + at);
     }
 
     public static void put(byte[] bytes, int at, long word) {
-        if (at < 0 || at > bytes.length - Long.BYTES) {
-            throw new IndexOutOfBoundsException(at);
-        }
+        checkRange(bytes, at, Long.BYTES);
         UNSAFE.putLong(bytes, BASE + at, word);
     }
 
-    /** Reads a flag as 0 or 1. The compiler would branch on it, and mispredict. */
-    public static long bit(boolean[] flags, int at) {
-        return UNSAFE.getByte(flags, FLAGS_BASE + Objects.checkIndex(at, flags.length));
+    /** Reads so many words, each a stride after the last. */
+    public static void getStrided(byte[] bytes, int first, int stride, int count, long[] words) {
+        if (count > 0) {
+            Objects.checkFromToIndex(first, first + (long) stride * (count - 1) + Long.BYTES, bytes.length);
+            Objects.checkIndex(stride, Integer.MAX_VALUE);
+        }
+        long address = BASE + first;
+        for (int i = 0; i < count; i++, address += stride) {
+            words[i] = UNSAFE.getLong(bytes, address);
+        }
     }
 
-    /** Sets a flag to the lowest bit of a word, without a branch. */
-    public static void putBit(boolean[] flags, int at, long word) {
-        UNSAFE.putByte(flags, FLAGS_BASE + Objects.checkIndex(at, flags.length), (byte) (word & 1));
+    /** Reads flags as 0 or 1. The compiler would branch on each, and mispredict. */
+    public static void getBits(boolean[] flags, int from, int count, long[] bits) {
+        Objects.checkFromIndexSize(from, count, flags.length);
+        for (int i = 0; i < count; i++) {
+            bits[i] = UNSAFE.getByte(flags, FLAGS_BASE + from + i);
+        }
+    }
+
+    /** Sets flags to the lowest bit of each word, without a branch. Returns whether any is set. */
+    public static boolean putBits(long[] bits, int count, boolean[] flags) {
+        Objects.checkFromIndexSize(0, count, flags.length);
+        long any = 0;
+        for (int i = 0; i < count; i++) {
+            UNSAFE.putByte(flags, FLAGS_BASE + i, (byte) (bits[i] & 1));
+            any |= bits[i];
+        }
+        return (any & 1) != 0;
     }
 
     /** Keeps the first {@code bytes} bytes of a word, from none to all eight. */
@@ -57,33 +77,68 @@ public final class Words {
         if (length < Long.BYTES) {
             long mask = mask(length);
             put(target, to, (get(source, from) & mask) | (get(target, to) & ~mask));
-        } else if (length <= 2 * Long.BYTES) {
+        } else if (length <= MAX_WORDWISE_BYTES) {
+            checkRange(source, from, length);
+            checkRange(target, to, length);
             int last = length - Long.BYTES;
-            put(target, to, get(source, from));
-            put(target, to + last, get(source, from + last));
-        } else if (length <= 5 * Long.BYTES) {
-            int last = length - Long.BYTES;
-            int third = Math.min(2 * Long.BYTES, last);
-            int fourth = Math.min(3 * Long.BYTES, last);
-            put(target, to, get(source, from));
-            put(target, to + Long.BYTES, get(source, from + Long.BYTES));
-            put(target, to + third, get(source, from + third));
-            put(target, to + fourth, get(source, from + fourth));
-            put(target, to + last, get(source, from + last));
+            copyWord(source, from, target, to, 0);
+            copyWord(source, from, target, to, last);
+            if (last > Long.BYTES) {
+                copyWord(source, from, target, to, Long.BYTES);
+                copyWord(source, from, target, to, Math.min(2 * Long.BYTES, last));
+                copyWord(source, from, target, to, Math.min(3 * Long.BYTES, last));
+            }
         } else {
             System.arraycopy(source, from, target, to, length);
         }
+    }
+
+    /** Copies a value to where nothing follows it yet. It may overwrite the slack, and so has no branch on a short length. */
+    public static void copyWithSlack(byte[] source, int from, byte[] target, int to, int length) {
+        if (length > BytesColumn.SLACK_BYTES) {
+            copy(source, from, target, to, length);
+            return;
+        }
+        checkRange(source, from, BytesColumn.SLACK_BYTES);
+        checkRange(target, to, BytesColumn.SLACK_BYTES);
+        copyWord(source, from, target, to, 0);
+        copyWord(source, from, target, to, Long.BYTES);
+        copyWord(source, from, target, to, 2 * Long.BYTES);
+        copyWord(source, from, target, to, 3 * Long.BYTES);
     }
 
     public static boolean equal(byte[] a, int fromA, byte[] b, int fromB, int length) {
         if (length < Long.BYTES) {
             return ((get(a, fromA) ^ get(b, fromB)) & mask(length)) == 0;
         }
-        if (length <= 2 * Long.BYTES) {
-            int last = length - Long.BYTES;
-            return ((get(a, fromA) ^ get(b, fromB)) | (get(a, fromA + last) ^ get(b, fromB + last))) == 0;
+        if (length > MAX_WORDWISE_BYTES) {
+            return Arrays.equals(a, fromA, fromA + length, b, fromB, fromB + length);
         }
-        return Arrays.equals(a, fromA, fromA + length, b, fromB, fromB + length);
+        checkRange(a, fromA, length);
+        checkRange(b, fromB, length);
+        int last = length - Long.BYTES;
+        long difference = difference(a, fromA, b, fromB, 0) | difference(a, fromA, b, fromB, last);
+        if (last > Long.BYTES) {
+            difference |= difference(a, fromA, b, fromB, Long.BYTES)
+                    | difference(a, fromA, b, fromB, Math.min(2 * Long.BYTES, last))
+                    | difference(a, fromA, b, fromB, Math.min(3 * Long.BYTES, last));
+        }
+        return difference == 0;
+    }
+
+    private static void copyWord(byte[] source, int from, byte[] target, int to, int offset) {
+        UNSAFE.putLong(target, BASE + to + offset, UNSAFE.getLong(source, BASE + from + offset));
+    }
+
+    private static long difference(byte[] a, int fromA, byte[] b, int fromB, int offset) {
+        return UNSAFE.getLong(a, BASE + fromA + offset) ^ UNSAFE.getLong(b, BASE + fromB + offset);
+    }
+
+    /** Checks a range of a positive length, with a single branch. */
+    private static void checkRange(byte[] bytes, int at, int length) {
+        if (Integer.toUnsignedLong(at) > bytes.length - length) {
+            throw new IndexOutOfBoundsException(at);
+        }
     }
 
     private static Unsafe unsafe() {

@@ -146,7 +146,9 @@ final class BufferJoin {
         if (grouped == null || !chosen.equals(grouped.slices())) {
             resources.stopIfKilled();
             grouped = null; // Lets go of its batches before the next ones are loaded.
-            KeyGroups groups = ofShare(KeyGroups.of(load(chosen), spec.keys(), resources.keyTable(spec)), chosen);
+            Both<long[]> hashes = Both.of(side -> buffers.on(side).hashes(chosen.on(side)));
+            KeyGroups groups =
+                    ofShare(KeyGroups.of(load(chosen), spec.keys(), hashes, resources.keyTable(spec)), chosen);
             grouped = new Grouped(
                     chosen, groups, spec.band().exists() ? new BandWindows(spec, load(chosen), groups) : null);
         }

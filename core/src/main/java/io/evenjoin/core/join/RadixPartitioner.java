@@ -4,12 +4,15 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchDeserializer;
 import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -44,10 +47,9 @@ record RadixPartitioner(JoinSpec spec, TaskResources resources, KeyOrder order) 
         return new AbstractList<>() {
             @Override
             public Both<SpillableBuffer> get(int part) {
-                return Both.of(side -> {
-                    SerializedRows rows = partitioned.on(side).output(part);
-                    return SpillableBuffer.of(spec, side, deserializers.on(side).deserialize(rows), resources);
-                });
+                return Both.of(side -> buffer(
+                        side,
+                        deserializers.on(side).deserialize(partitioned.on(side).output(part))));
             }
 
             @Override
@@ -57,33 +59,33 @@ record RadixPartitioner(JoinSpec spec, TaskResources resources, KeyOrder order) 
         };
     }
 
+    /** Each row takes its hash along, as a last column, so that the hash table need not compute it again. */
     private BatchSerializer partition(Side side, SpillableBuffer buffer, int parts, BatchDeserializer deserializer) {
-        BatchSerializer serializer = new BatchSerializer(buffer.format(), parts);
+        BatchSerializer serializer =
+                new BatchSerializer(buffer.format().addWideColumn().build(), parts);
         Key key = spec.keys().on(side);
-        int[] partOfRow = new int[Math.toIntExact(buffer.rows())];
-        long[] hashes = new long[spec.tuning().batchRows()];
-        int first = 0;
+        List<long[]> hashesByFrame = new ArrayList<>();
+        int[] partOfRow = new int[spec.tuning().batchRows()];
         for (SerializedRows frame : buffer.frames()) {
             Batch keys = deserializer.deserialize(frame, key::hasColumn);
-            spec.hashKeys(side, keys, hashes);
-            assignParts(hashes, keys.rows(), parts, partOfRow, first);
-            serializer.count(keys, partOfRow, first);
-            first += keys.rows();
+            hashesByFrame.add(spec.hash().hash(key, keys));
+            order.parts(hashesByFrame.get(hashesByFrame.size() - 1), parts, partOfRow);
+            serializer.count(keys, partOfRow);
         }
         serializer.allocate();
-        first = 0;
-        for (SerializedRows frame : buffer.frames()) {
-            Batch rows = deserializer.deserialize(frame);
-            serializer.write(rows, partOfRow, first);
-            first += rows.rows();
+        Iterator<SerializedRows> frames = buffer.frames().iterator();
+        for (long[] hashes : hashesByFrame) {
+            order.parts(hashes, parts, partOfRow);
+            serializer.write(
+                    deserializer.deserialize(frames.next()).plus(List.of(new LongColumn(hashes, null))), partOfRow);
         }
         buffer.discard();
         return serializer;
     }
 
-    private void assignParts(long[] hashes, int rows, int parts, int[] partOfRow, int first) {
-        for (int row = 0; row < rows; row++) {
-            partOfRow[first + row] = order.part(hashes[row], parts);
-        }
+    private SpillableBuffer buffer(Side side, Batch withHashes) {
+        int last = withHashes.columns().size() - 1;
+        Batch rows = new Batch(withHashes.rows(), withHashes.columns().subList(0, last));
+        return SpillableBuffer.of(spec, side, rows, ((LongColumn) withHashes.column(last)).values(), resources);
     }
 }

@@ -28,6 +28,7 @@ public final class SpillableBuffer {
     private RowStats stats = RowStats.NONE;
     private Slice loadedSlice;
     private Batch loaded;
+    private long[] loadedHashes;
 
     private record Entry(Frame.Header header, Content content) {}
 
@@ -57,6 +58,13 @@ public final class SpillableBuffer {
             buffer.loadedSlice = new Slice(0, 1, 0, batch.rows());
             buffer.loaded = batch;
         }
+        return buffer;
+    }
+
+    /** Returns a buffer of rows that are already deserialised, and whose keys have been hashed. */
+    static SpillableBuffer of(JoinSpec spec, Side side, Batch batch, long[] hashes, TaskResources resources) {
+        SpillableBuffer buffer = of(spec, side, batch, resources);
+        buffer.loadedHashes = hashes;
         return buffer;
     }
 
@@ -115,9 +123,9 @@ public final class SpillableBuffer {
         return () -> entries.stream().map(this::payload).iterator();
     }
 
-    /** Returns a format that holds the rows of all those frames. */
-    RowFormat format() {
-        return format.build();
+    /** Returns the ranges of all those frames' values. */
+    RowFormat.Builder format() {
+        return format;
     }
 
     long rows() {
@@ -162,6 +170,7 @@ public final class SpillableBuffer {
     Batch load(Slice slice) {
         if (!slice.equals(loadedSlice)) {
             loaded = null;
+            loadedHashes = null;
             BatchBuilder builder = spec.newBatch(side, slice.rows());
             BatchDeserializer deserializer =
                     new BatchDeserializer(spec.dictionaries().on(side));
@@ -174,6 +183,15 @@ public final class SpillableBuffer {
         return loaded;
     }
 
+    /** Returns the routing hashes of a slice's keys. */
+    long[] hashes(Slice slice) {
+        Batch batch = load(slice);
+        if (loadedHashes == null) {
+            loadedHashes = spec.hash().hash(spec.keys().on(side), batch);
+        }
+        return loadedHashes;
+    }
+
     /** Drops the rows and releases their memory. */
     void discard() {
         for (Entry entry : entries) {
@@ -183,6 +201,7 @@ public final class SpillableBuffer {
         }
         entries.clear();
         loaded = null;
+        loadedHashes = null;
         loadedSlice = null;
     }
 

@@ -42,11 +42,10 @@ public final class GroupByHash {
 
     private int[] cells = new int[0];
     private long[] groupHashes = new long[0];
-    private long[] rowHashes = new long[0];
     private int size;
 
-    public GroupByHash(List<ColumnType> columnTypes, KeyHash routingHash) {
-        hash = routingHash.remixed();
+    public GroupByHash(List<ColumnType> columnTypes, KeyHash hash) {
+        this.hash = hash;
         key = new Key(IntStream.range(0, columnTypes.size())
                 .mapToObj(column -> new Key.Part(column, true))
                 .toList());
@@ -76,26 +75,29 @@ public final class GroupByHash {
 
     /** The batch must have no {@link io.evenjoin.core.batch.DictionaryColumn}. */
     public int[] groupIds(Batch batch) {
-        if (rowHashes.length < batch.rows()) {
-            rowHashes = new long[batch.rows() + batch.rows() / 8];
-        }
-        hash.hash(key, batch, rowHashes);
+        long[] hashes = new long[batch.rows()];
+        hash.hash(key, batch, hashes);
+        return groupIds(batch, hashes);
+    }
+
+    /** Takes the rows' hashes from the caller, who must then do so for every batch. Their low bits choose a cell. */
+    int[] groupIds(Batch batch, long[] rowHashes) {
         int[] groupIds = new int[batch.rows()];
         for (int from = 0; from < batch.rows(); from += STEP_ROWS) {
             int to = Math.min(batch.rows(), from + STEP_ROWS);
             reserve(size + to - from);
             int known = size;
-            lookUpHashes(from, to, groupIds);
+            lookUpHashes(rowHashes, from, to, groupIds);
             keys.gather(batch, firstRows, 0, size - known);
             if (!keysAgree(batch, from, to, groupIds)) {
-                separateCollisions(batch, from, to, groupIds);
+                separateCollisions(batch, rowHashes, from, to, groupIds);
             }
         }
         return groupIds;
     }
 
     /** Each row prepares a new group, which it keeps if its cell is free. So only a cell of another hash takes a branch. */
-    private void lookUpHashes(int from, int to, int[] groupIds) {
+    private void lookUpHashes(long[] rowHashes, int from, int to, int[] groupIds) {
         int[] table = cells;
         long[] hashes = groupHashes;
         int mask = table.length - 1;
@@ -162,12 +164,26 @@ public final class GroupByHash {
     }
 
     private static boolean bytesAgree(BytesColumn rows, BytesColumn groups, int from, int to, int[] groupIds) {
+        if (rows.fixedLength() != BytesColumn.VARIABLE && rows.fixedLength() == groups.fixedLength()) {
+            return fixedAgree(
+                    rows.bytes(), rows.offsets()[from], groups.bytes(), rows.fixedLength(), from, to, groupIds);
+        }
         for (int row = from; row < to; row++) {
             int group = groupIds[row];
             int length = rows.length(row);
             if (length != groups.length(group)
                     || !Words.equal(
                             rows.bytes(), rows.offsets()[row], groups.bytes(), groups.offsets()[group], length)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean fixedAgree(
+            byte[] rows, int first, byte[] groups, int length, int from, int to, int[] groupIds) {
+        for (int row = from, at = first; row < to; row++, at += length) {
+            if (!Words.equal(rows, at, groups, groupIds[row] * length, length)) {
                 return false;
             }
         }
@@ -183,7 +199,7 @@ public final class GroupByHash {
         return true;
     }
 
-    private void separateCollisions(Batch batch, int from, int to, int[] groupIds) {
+    private void separateCollisions(Batch batch, long[] rowHashes, int from, int to, int[] groupIds) {
         for (int row = from; row < to; row++) {
             ByteBuffer own = encode(batch, row);
             if (!own.equals(encode(keys.build(), groupIds[row]))) {

@@ -37,14 +37,19 @@ public record KeyGroups(int count, long pairs, Both<Members> members) {
     }
 
     /** Groups two batches. Neither may have a row that is {@link Key#unmatchable}, unless the other batch is empty. */
-    public static KeyGroups of(Both<Batch> batches, Both<Key> keys, KeyHash routingHash) {
-        return of(batches, keys, new GroupByHash(keys.left().of(batches.left()).columnTypes(), routingHash));
+    public static KeyGroups of(Both<Batch> batches, Both<Key> keys, KeyHash hash) {
+        Both<long[]> hashes = Both.of(side -> hash.hash(keys.on(side), batches.on(side)));
+        return of(
+                batches,
+                keys,
+                hashes,
+                new GroupByHash(keys.left().of(batches.left()).columnTypes(), hash));
     }
 
-    /** Groups two batches in a table that has served before, and is cleared. */
-    public static KeyGroups of(Both<Batch> batches, Both<Key> keys, GroupByHash table) {
+    /** Groups two batches whose keys have been hashed, in a table that may have served before. */
+    public static KeyGroups of(Both<Batch> batches, Both<Key> keys, Both<long[]> hashes, GroupByHash table) {
         table.clear();
-        Both<int[]> keyIds = Both.of(side -> table.groupIds(keys.on(side).of(batches.on(side))));
+        Both<int[]> keyIds = Both.of(side -> table.groupIds(keys.on(side).of(batches.on(side)), hashes.on(side)));
         return sorted(keyIds, table.size());
     }
 

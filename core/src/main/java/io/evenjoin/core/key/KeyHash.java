@@ -34,6 +34,8 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
 
     private static final int TAG_WEIGHT_BITS = 52;
 
+    private static final int MAX_SHORT_BYTES = 64;
+
     private static final int NO_TAG = 0;
     private static final int NULL = 1;
     private static final int LAST_WORD = 2;
@@ -51,12 +53,10 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         return of(new SecureRandom().nextLong(1, 1L << 53));
     }
 
-    /**
-     * Returns an independent function for a hash table inside a task, whose rows may all agree in some bits of this
-     * one.
-     */
-    KeyHash remixed() {
-        return new KeyHash(Key.mix(~seed), point, tagWeight);
+    public long[] hash(Key key, Batch batch) {
+        long[] hashes = new long[batch.rows()];
+        hash(key, batch, hashes);
+        return hashes;
     }
 
     /** Hashes every row of the batch into {@code hashes}. */
@@ -64,7 +64,11 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         Arrays.fill(hashes, 0, batch.rows(), 1);
         for (Key.Part part : key.parts()) {
             Column column = batch.column(part.column());
-            if (column instanceof BytesColumn values) {
+            if (column instanceof BytesColumn values
+                    && values.fixedLength() >= 0
+                    && values.fixedLength() <= MAX_SHORT_BYTES) {
+                addFixedLength(values, batch.rows(), hashes);
+            } else if (column instanceof BytesColumn values) {
                 addBytes(values, batch.rows(), hashes);
             } else {
                 addLongs(((LongColumn) column).values(), batch.rows(), hashes);
@@ -92,6 +96,30 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         byte[] bytes = column.bytes();
         for (int i = 0; i < rows; i++) {
             hashes[i] = add(hashes[i], bytes, offsets[i], offsets[i + 1]);
+        }
+    }
+
+    /** Adds short values of one length, the same word of each at a time. The rows' multiplications then overlap. */
+    private void addFixedLength(BytesColumn column, int rows, long[] hashes) {
+        int length = column.fixedLength();
+        int done = 0;
+        for (; length - done > Long.BYTES; done += Long.BYTES) {
+            addWords(column.bytes(), column.offsets()[0] + done, length, Long.BYTES, NO_TAG, rows, hashes);
+        }
+        addWords(
+                column.bytes(),
+                column.offsets()[0] + done,
+                length,
+                length - done,
+                LAST_WORD + length - done,
+                rows,
+                hashes);
+    }
+
+    private void addWords(byte[] bytes, int first, int stride, int length, int tag, int rows, long[] hashes) {
+        long mask = Words.mask(length);
+        for (int i = 0, at = first; i < rows; i++, at += stride) {
+            hashes[i] = add(hashes[i], Words.get(bytes, at) & mask, tag);
         }
     }
 

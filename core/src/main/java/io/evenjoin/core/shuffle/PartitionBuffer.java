@@ -85,9 +85,9 @@ public final class PartitionBuffer {
         }
         Batch batch = rows.build();
         BatchSerializer serializer = new BatchSerializer(format.build(), frames);
-        serializer.count(batch, frameOfRow, 0);
+        serializer.count(batch, frameOfRow);
         serializer.allocate();
-        serializer.write(batch, frameOfRow, 0);
+        serializer.write(batch, frameOfRow);
         for (int frame = FULL + 1; frame < frames; frame++) {
             output.accept(framePartitions[frame], frameRows[frame], frameBytes[frame], serializer.output(frame));
         }

@@ -32,9 +32,9 @@ class BatchSerializerTest {
                 int[] outputs = random.ints(batch.rows(), 0, 2).toArray();
                 BatchSerializer first =
                         new BatchSerializer(new RowFormat.Builder().add(batch).build(), 2);
-                first.count(batch, outputs, 0);
+                first.count(batch, outputs);
                 first.allocate();
-                first.write(batch, outputs, 0);
+                first.write(batch, outputs);
                 frames.add(first.output(0).alone());
                 expected.addAll(rowsOf(rows(batch), outputs, 0));
                 assertThat(rows(deserializer.deserialize(first.output(1))))
@@ -77,14 +77,14 @@ class BatchSerializerTest {
         int first = 0;
         for (SerializedRows frame : frames) {
             Batch lengths = deserializer.deserialize(frame, column -> false);
-            serializer.count(lengths, parts, first);
+            serializer.count(lengths, Arrays.copyOfRange(parts, first, parts.length));
             first += lengths.rows();
         }
         serializer.allocate();
         first = 0;
         for (SerializedRows frame : frames) {
             Batch batch = deserializer.deserialize(frame);
-            serializer.write(batch, parts, first);
+            serializer.write(batch, Arrays.copyOfRange(parts, first, parts.length));
             first += batch.rows();
         }
         return serializer;

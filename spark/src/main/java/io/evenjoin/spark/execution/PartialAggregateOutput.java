@@ -53,11 +53,9 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
     private static final class Groups implements Serializable {
         private static final long serialVersionUID = 1;
 
-        private final int rows;
         private final byte[] serialized;
 
         Groups(Batch batch) {
-            rows = batch.rows();
             serialized = BatchSerializer.serialize(batch);
         }
     }

@@ -39,7 +39,7 @@ class DictionaryIdsTest {
                 .write()
                 .parquet(folder.resolve("clicks").toString());
         for (int file = 0; file < 2; file++) {
-            spark.range(file * 1500, (file + 1) * 1500, 1, 1)
+            spark.range(file * 1500L, (file + 1) * 1500L, 1, 1)
                     .selectExpr("id AS b", "'k' || IF(id % 50 = 0, 0, id % 900 + 300) AS k", PUBLISHER + "2")
                     .write()
                     .mode("append")

@@ -8,7 +8,6 @@ import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Words;
-import java.util.Arrays;
 import org.apache.parquet.format.RowGroup;
 
 /**
@@ -104,12 +103,13 @@ final class ColumnReader {
         if (needed > bytes.length) {
             bytes = new byte[PageReader.capacityFor(needed)];
         }
+        int fixedLength = 0;
         if (valueBytes == 0) {
-            Arrays.fill(offsets, 0, rows + 1, 0);
+            BytesColumn.countUp(offsets, 0, rows, 0);
         } else {
-            copyValues(values.bytes(), window, rows, bytes, offsets);
+            fixedLength = copyValues(values.bytes(), window, rows, bytes, offsets);
         }
-        return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null);
+        return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null, fixedLength);
     }
 
     /** Moves the ids out of the window, and leaves empty ranges in their place. Returns the bytes of the other values. */
@@ -167,21 +167,18 @@ final class ColumnReader {
         }
     }
 
-    static void copyValues(byte[] source, long[] ranges, int rows, byte[] target, int[] offsets) {
+    /** Returns the values' {@link BytesColumn#fixedLength}. */
+    static int copyValues(byte[] source, long[] ranges, int rows, byte[] target, int[] offsets) {
+        int first = rows == 0 ? 0 : ByteRange.length(ranges[0]);
+        int differences = 0;
         int end = 0;
         for (int row = 0; row < rows; row++) {
-            int start = ByteRange.start(ranges[row]);
             int length = ByteRange.length(ranges[row]);
-            if (length <= 3 * Long.BYTES) {
-                // Copies whole words. The next value overwrites the extra bytes.
-                Words.put(target, end, Words.get(source, start));
-                Words.put(target, end + Long.BYTES, Words.get(source, start + Long.BYTES));
-                Words.put(target, end + 2 * Long.BYTES, Words.get(source, start + 2 * Long.BYTES));
-            } else {
-                System.arraycopy(source, start, target, end, length);
-            }
+            Words.copyWithSlack(source, ByteRange.start(ranges[row]), target, end, length);
             end += length;
             offsets[row + 1] = end;
+            differences |= length ^ first;
         }
+        return differences == 0 ? first : BytesColumn.VARIABLE;
     }
 }
