@@ -42,6 +42,12 @@ final class RandomCondition {
         return String.join(" AND ", conjuncts);
     }
 
+    /** The plain key, and perhaps one comparison that cannot fail. */
+    String plainClause() {
+        String column = dice.pick("n", "t", "dt", "kind", "d");
+        return "l.k = r.k" + (dice.oneIn(4) ? "" : " AND l." + column + comparison() + "r." + column);
+    }
+
     String test() {
         return dice.<Supplier<String>>pick(
                         this::oneSided,

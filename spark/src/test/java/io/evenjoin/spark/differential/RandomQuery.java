@@ -41,7 +41,9 @@ final class RandomQuery {
                         this::selection,
                         this::aggregate,
                         this::aggregate,
-                        this::subquery,
+                        this::rewritten,
+                        this::rewritten,
+                        this::rewritten,
                         this::operatorAbove)
                 .get();
     }
@@ -89,16 +91,89 @@ final class RandomQuery {
                 .replace("@", dice.pick("l", "r"));
     }
 
+    /**
+     * A query whose joins Spark's optimizer makes, copies or renames, alone or under an aggregate. Each such relation has
+     * the columns {@code id}, {@code k} and a number {@code x}.
+     */
+    private String rewritten() {
+        String rows = dice.<Supplier<String>>pick(
+                        this::subquery, this::subquery, this::subquery, this::selfJoin, this::reusedCte, this::setOperation)
+                .get();
+        return dice.pick(
+                        "SELECT id, x FROM (@)",
+                        "SELECT id, x FROM (@)",
+                        "SELECT count(*) FROM (@)",
+                        "SELECT count(*), sum(x) FROM (@)",
+                        "SELECT k, count(x), max(x), sum(id) FROM (@) GROUP BY k",
+                        "SELECT x, count(*) FROM (@) GROUP BY x",
+                        "SELECT id, (SELECT sum(x) FROM (@)) FROM t1 WHERE id < 3",
+                        "SELECT count(*), sum(x), min(n) FROM (@) LEFT JOIN t1 USING (k)")
+                .replace("(@)", "(" + rows + ")");
+    }
+
+    /** Under an inequality, Spark joins the subquery with the outer table's distinct values, and then joins back. */
     private String subquery() {
         String not = dice.pick("", "NOT ");
-        String inner = "FROM %s r WHERE %s".formatted(side(1), conditions.onClause());
+        String correlation = dice.oneIn(2) ? conditions.onClause() : conditions.plainClause();
+        String inner = "FROM %s r WHERE %s".formatted(side(1), correlation);
+        String value = dice.pick("max(r.n)", "count(*)", "sum(r.n)", "count(r.v)", "min(r.id) + 1");
+        String lateral = "x FROM $ l " + dice.pick("JOIN", "LEFT JOIN") + " LATERAL ";
         String rest = dice.pick(
-                "FROM @ l WHERE " + not + "EXISTS (SELECT 1 " + inner + ")",
-                "FROM @ l WHERE " + not + "EXISTS (SELECT 1 " + inner + ")",
-                "FROM @ l WHERE l.n " + not + "IN (SELECT r.n " + inner + ")",
-                "FROM @ l WHERE l.n > (SELECT count(*) " + inner + ")",
-                ", (SELECT max(r.n) " + inner + ") FROM @ l");
-        return "SELECT l.id " + rest.replace("@", side(0));
+                "l.n AS x FROM $ l WHERE " + not + "EXISTS (SELECT 1 " + inner + ")",
+                "l.n AS x FROM $ l WHERE " + not + "EXISTS (SELECT 1 " + inner + ")",
+                "l.n AS x FROM $ l WHERE l.b OR " + not + "EXISTS (SELECT 1 " + inner + ")",
+                "l.n AS x FROM $ l WHERE EXISTS (SELECT r.kind " + inner + " GROUP BY 1 HAVING " + value + " > 1)",
+                "l.n AS x FROM $ l WHERE l.n " + not + "IN (SELECT r.n " + inner + ")",
+                "l.n AS x FROM $ l WHERE l.n " + not + "IN (SELECT " + value + " " + inner + ")",
+                "l.n AS x FROM $ l WHERE l.n > (SELECT " + value + " " + inner + ")",
+                "(SELECT " + value + " " + inner + ") AS x FROM $ l",
+                "(SELECT " + value + " " + inner + ") + (SELECT count(*) FROM t0 r WHERE r.k = l.k) AS x FROM $ l",
+                "(SELECT count(*) FROM t0 o JOIN (SELECT r.k " + inner + ") USING (k)) AS x FROM $ l",
+                lateral + "(SELECT " + value + " AS x " + inner + ")",
+                lateral + "(SELECT " + value + " AS x " + inner + " GROUP BY r.kind)",
+                lateral + "(SELECT r.n AS x " + inner + ")");
+        return "SELECT l.id, l.k, " + rest.replace("$", side(0));
+    }
+
+    private String selfJoin() {
+        String other = dice.pick(
+                "(SELECT k AS k, n AS n FROM t0)",
+                "(SELECT k, max(n) AS n FROM t0 GROUP BY k)",
+                "(SELECT DISTINCT k, n FROM t0)",
+                "(SELECT a.k, b.n FROM t0 a JOIN t0 b USING (id))");
+        return "SELECT l.id, %s.k, r.n AS x FROM t0 l %s JOIN %s r ON l.k %s r.k%s"
+                .formatted(
+                        dice.pick("l", "r"),
+                        pairType(),
+                        other,
+                        dice.pick("=", "<=>"),
+                        dice.pick("", "", " AND l.n = r.n", " AND l.n <= r.n", " AND r.n > 1"));
+    }
+
+    /** Spark inlines a deterministic CTE into each use, and otherwise shares one shuffle of it. */
+    private String reusedCte() {
+        String body = dice.pick(
+                "SELECT l.id, r.k, r.n AS x FROM @",
+                "SELECT min(l.id) AS id, l.k, count(*) AS x FROM @ GROUP BY l.k",
+                "SELECT min(l.id) AS id, r.k, sum(l.n) + int(rand(1)) AS x FROM @ GROUP BY r.k");
+        return "WITH j AS (" + body.replace("@", join(pairType())) + ") "
+                + dice.pick(
+                        "SELECT a.id, b.k, b.x FROM j a " + pairType() + " JOIN j b ON a.k = b.k AND a.id = b.id",
+                        "SELECT * FROM j UNION ALL SELECT id + 1, k, x FROM j",
+                        "SELECT * FROM j WHERE x >= (SELECT avg(x) FROM j)",
+                        "SELECT * FROM j a WHERE x = (SELECT max(x) FROM j b WHERE a.k = b.k AND b.id <= a.id)");
+    }
+
+    private String setOperation() {
+        Supplier<String> operand = () -> dice.oneIn(3)
+                ? "SELECT id % 2 AS id, k, n AS x FROM " + side(dice.pick(0, 1))
+                : dice.pick(
+                                "SELECT l.id % 2 AS id, l.k, r.n AS x FROM @",
+                                "SELECT max(l.id) % 2 AS id, l.k, min(r.n) AS x FROM @ GROUP BY l.k")
+                        .replace("@", join(pairType()));
+        return "(%s) %s %s (%s)"
+                .formatted(
+                        operand.get(), dice.pick("UNION", "INTERSECT", "EXCEPT"), dice.pick("ALL", "DISTINCT"), operand.get());
     }
 
     private String operatorAbove() {
@@ -110,8 +185,7 @@ final class RandomQuery {
                 "SELECT l.id, rank() OVER (PARTITION BY r.k ORDER BY l.id) FROM " + from,
                 "SELECT l.kind, r.b, count(*) FROM " + from + " GROUP BY ROLLUP (l.kind, r.b)",
                 "SELECT l.id, " + conditions.fallibleNumber() + " FROM " + from,
-                "(SELECT l.k, l.s FROM " + from + ") " + dice.pick("INTERSECT", "EXCEPT") + " SELECT k, s FROM t1",
-                "WITH j AS (SELECT l.k, r.n FROM " + from + ") SELECT n FROM j UNION ALL SELECT k FROM j");
+                "(SELECT l.k, l.s FROM " + from + ") " + dice.pick("INTERSECT", "EXCEPT") + " SELECT k, s FROM t1");
     }
 
     private String where() {

@@ -43,6 +43,7 @@ final class Sessions {
         ours = builder().withExtensions(new EvenJoinExtensions()).create();
         set(Setting.MODE.key(), "always");
         set("spark.sql.autoBroadcastJoinThreshold", "-1");
+        set("spark.sql.planChangeValidation", "true");
         set("spark.sql.shuffle.partitions", "3");
         set("spark.sql.session.timeZone", "UTC");
         set("spark.sql.datetime.java8API.enabled", "true");
