@@ -15,6 +15,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => TagLimitedPlans)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPreCBORule(_ => PinInputVersions)
+    extensions.injectRuntimeOptimizerRule(_ => AggregateBeforeJoin.AfterShuffle)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => PartialAggregationStrategy)
     extensions.injectColumnar(_ => SumInFixedOrder)

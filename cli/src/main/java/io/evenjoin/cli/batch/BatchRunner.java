@@ -1,6 +1,7 @@
 package io.evenjoin.cli.batch;
 
 import io.evenjoin.cli.console.Console;
+import io.evenjoin.spark.shim.ExecutorState;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.ZonedDateTime;
@@ -30,7 +31,7 @@ record BatchRunner(SparkContext spark, List<BatchJob> jobs, Console console, Clo
 
     void run(int jobsAtOnce) throws InterruptedException {
         ZonedDateTime start = ZonedDateTime.now(clock);
-        int cores = spark.isStopped() ? 0 : spark.defaultParallelism();
+        int cores = spark.isStopped() ? 0 : ExecutorState.cores(spark);
         Supplier<String> status = () -> status(start, cores);
         ExecutorService threads = Executors.newFixedThreadPool(jobsAtOnce);
         // Committed jobs are confirmed first, or they would show as waiting for most of the batch.

@@ -1,6 +1,7 @@
 package io.evenjoin.iceberg.read;
 
 import io.evenjoin.iceberg.catalog.ColumnTypes;
+import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.write.VersionedRelation;
 import io.evenjoin.storage.commit.InputDescription;
 import java.io.IOException;
@@ -88,7 +89,7 @@ final class SnapshotRelation extends BaseRelation implements PrunedScan, Version
 
     private List<CombinedScanTask> splits() {
         long share =
-                table.bytes() / ((long) SPLITS_PER_CORE * spark.sparkContext().defaultParallelism());
+                table.bytes() / ((long) SPLITS_PER_CORE * ExecutorState.cores(spark.sparkContext()));
         long splitBytes = Math.max(MIN_SPLIT_BYTES, Math.min(MAX_SPLIT_BYTES, share));
         CloseableIterable<FileScanTask> parts =
                 TableScanUtil.splitFiles(CloseableIterable.withNoopClose(table.files()), splitBytes);

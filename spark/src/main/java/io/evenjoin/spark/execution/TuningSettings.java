@@ -22,7 +22,7 @@ final class TuningSettings {
     private TuningSettings() {}
 
     static Tuning of(SparkContext spark, SQLConf conf, int workers, boolean fixedOrder) {
-        int cores = spark.defaultParallelism();
+        int cores = ExecutorState.cores(spark);
         long heapBytes = ExecutorState.heapBytes(spark);
         double poolBytes = (heapBytes - RESERVED_BYTES)
                 * spark.getConf().getDouble("spark.memory.fraction", DEFAULT_MEMORY_FRACTION);

@@ -56,6 +56,11 @@ public final class OnClause {
         return !nullsEqual.isEmpty();
     }
 
+    /** Whether it asks more than equal keys. */
+    boolean hasPredicates() {
+        return !predicates.isEmpty();
+    }
+
     boolean keyCanFail(Side side) {
         return !keyParts.on(side).stream().allMatch(Infallible::apply);
     }

@@ -12,6 +12,7 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
+import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.storage.scan.DictionaryRows;
 import io.evenjoin.storage.scan.DictionarySampler;
 import io.evenjoin.storage.scan.InputFile;
@@ -105,7 +106,7 @@ public final class ParquetScan {
         long bytes = readableFiles.stream()
                 .flatMapToLong(file -> Arrays.stream(file.rowGroupBytes()))
                 .sum();
-        long large = Math.max(MIN_MEASURED_BYTES, bytes / context.defaultParallelism());
+        long large = Math.max(MIN_MEASURED_BYTES, bytes / ExecutorState.cores(context.sc()));
         DictionaryRows dictionaries = new DictionaryRows(
                 Math.min(MAX_MEASURED_BYTES, Runtime.getRuntime().maxMemory() / 3), settings);
         measuredFiles = inParallel(
@@ -120,6 +121,11 @@ public final class ParquetScan {
                 .map(eligibility -> new ParquetScan(scan, eligibility))
                 .filter(ours ->
                         ours.readableFiles.size() == ours.listing.files().size());
+    }
+
+    /** How our reader knows a column. Empty if it cannot read the type. */
+    public static Optional<ScanColumn> columnOf(Attribute column) {
+        return ScanEligibility.column(new StructField(column.name(), column.dataType(), true, column.metadata()));
     }
 
     /**

@@ -112,7 +112,7 @@ record ScanEligibility(
         return !spec.mode().toString().equals("CORRECTED");
     }
 
-    private static Optional<ScanColumn> column(StructField field) {
+    static Optional<ScanColumn> column(StructField field) {
         if (field.dataType() instanceof DecimalType decimal) {
             return Optional.of(new ScanColumn(field.name(), Kind.DECIMAL, decimal.precision(), decimal.scale()));
         }

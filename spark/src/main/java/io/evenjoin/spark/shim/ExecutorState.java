@@ -30,6 +30,15 @@ public final class ExecutorState {
                 : Set.of();
     }
 
+    /**
+     * How many tasks the executors can run at once. {@code spark.default.parallelism}, the public figure, is often set to many
+     * times that. A cluster that has no executor yet counts as two cores, as it does for Spark.
+     */
+    public static int cores(SparkContext spark) {
+        int slots = spark.maxNumConcurrentTasks(spark.resourceProfileManager().defaultResourceProfile());
+        return Math.max(spark.isLocal() ? 1 : 2, slots);
+    }
+
     /** How many executors have registered with the scheduler, active or not. Not for a local master. */
     public static int registered(SparkContext spark) {
         return spark.getExecutorIds().size();

@@ -19,7 +19,7 @@ public final class LiveWorkers {
     }
 
     public static int coresPerWorker(SparkContext spark, int workers) {
-        return Math.max(1, spark.defaultParallelism() / Math.max(1, workers));
+        return Math.max(1, ExecutorState.cores(spark) / Math.max(1, workers));
     }
 
     public List<Worker> now() {

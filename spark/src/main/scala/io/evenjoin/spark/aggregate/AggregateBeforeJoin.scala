@@ -1,15 +1,16 @@
 package io.evenjoin.spark.aggregate
 
+import io.evenjoin.spark.evidence.ShuffleSizes
 import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, SessionWindow}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.optimizer.DecimalAggregates
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, DomainJoin, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, DomainJoin, Filter, Join, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, OUTER_REFERENCE}
 
 /**
- * Eager aggregation: an optimizer rule that computes COUNT, SUM, AVG, MIN and MAX over a large join
- * or a packed result without producing the joined rows. Any other aggregate is left as it is.
+ * Eager aggregation: an optimizer rule that computes COUNT, SUM, AVG, MIN and MAX over a join with a
+ * large product, or a packed result, without producing the joined rows. Any other aggregate is left as it is.
  *
  * {{{
  *   aggregate functions
@@ -24,8 +25,21 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, OUTER_REFEREN
  * }}}
  */
 object AggregateBeforeJoin extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(AGGREGATE)) {
-    case aggregate: Aggregate if isPlain(aggregate) && !isCorrelated(aggregate) =>
+  override def apply(plan: LogicalPlan): LogicalPlan = rewrite(plan, _ => true)
+
+  /** The same rule under adaptive execution, for a join whose product only Spark's shuffle of its sides has shown. */
+  object AfterShuffle extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = rewrite(plan, isShuffledJoin)
+
+    private def isShuffledJoin(plan: LogicalPlan): Boolean = plan match {
+      case _: Project | _: Filter => isShuffledJoin(plan.children.head)
+      case join: Join => join.children.forall(ShuffleSizes.stageOf(_).nonEmpty)
+      case _ => false
+    }
+  }
+
+  private def rewrite(plan: LogicalPlan, isOver: LogicalPlan => Boolean) = plan.transformUpWithPruning(_.containsPattern(AGGREGATE)) {
+    case aggregate: Aggregate if isOver(aggregate.child) && isPlain(aggregate) && !isCorrelated(aggregate) =>
       // Spark sums and averages short decimals as longs and doubles. Apply that rule first, to
       // round as Spark does.
       rewritten(DecimalAggregates(aggregate).asInstanceOf[Aggregate]).getOrElse(aggregate)

@@ -3,10 +3,9 @@ package io.evenjoin.spark.aggregate
 import io.evenjoin.core.aggregate.AggregateCall
 import io.evenjoin.core.batch.ColumnType
 import io.evenjoin.spark.aggregate.PartialResult.WeightedBuffer
-import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
 import io.evenjoin.spark.rows.ValueEncoding
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
 import org.apache.spark.sql.types.{DoubleType, LongType}
 
@@ -24,7 +23,7 @@ import org.apache.spark.sql.types.{DoubleType, LongType}
  * }}}
  */
 private final class AggregateInOperator(query: AggregateOverJoin) {
-  import query.{join, joinType, spec, sides}
+  import query.{join, spec, sides}
 
   private val (inOperator, afterwards) = spec.aggregates.partition(callFor(_).nonEmpty)
 
@@ -53,7 +52,7 @@ private final class AggregateInOperator(query: AggregateOverJoin) {
   }
 
   /** The physical plan of a [[PartialAggregation]], unless the optimizer has left it something that the operator cannot do. */
-  def physical(node: PartialAggregation, planLater: LogicalPlan => SparkPlan): Option[SparkPlan] =
+  def physical(node: PartialAggregation): Option[SparkPlan] =
     singleGroupSide.filter(_ => query.isSupported && afterwards.isEmpty && spec.groups.forall(isColumn)).map { single =>
       val calls = inOperator.flatMap(callFor)
       val computed = (groups ++ calls.map(_.child)).filterNot(_.isInstanceOf[Attribute]).distinctBy(_.canonicalized)
@@ -61,12 +60,9 @@ private final class AggregateInOperator(query: AggregateOverJoin) {
       def column(value: Expression) =
         early.find(_.child.semanticEquals(value)).fold(value)(_.toAttribute).asInstanceOf[Attribute]
       val needed = join.references ++ AttributeSet((groups ++ calls.map(_.child)).map(column))
-      val inputs = sides.map { side =>
-        ProjectExec(side.plan.output.filter(needed.contains) ++ early.filter(side.computes), planLater(side.plan))
-      }
-      val condition = join.condition.get
-      val operator = EvenJoinExec(joinType, condition, inputs(0), inputs(1))
-      operator.setLogicalLink(join)
+      val reason = JoinPolicy.reasonToAggregateFirst(join).getOrElse("it is aggregated without making its pairs")
+      val operator = EvenJoinExec.of(join, reason, (side, plan) =>
+        ProjectExec(side.output.filter(needed.contains) ++ early.filter(_.references.subsetOf(side.outputSet)), plan))
 
       val grouped = groups.map(group => AttributeReference("grouped", group.dataType)())
       val rows = AttributeReference("rows", LongType)()

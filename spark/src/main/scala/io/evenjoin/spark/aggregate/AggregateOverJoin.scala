@@ -2,6 +2,7 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.batch.Side
 import io.evenjoin.core.spec.JoinType
+import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.operator.{JoinPolicy, JoinTypes}
 import org.apache.spark.sql.catalyst.expressions.{Expression, PredicateHelper}
 import org.apache.spark.sql.catalyst.plans.logical.Join
@@ -12,8 +13,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Join
  *
  * {{{
  *   AggregateInOperator   in our operator, a column at a time. Needs a side on which each key has one group.
- *   PreAggregatedJoin     in Spark's aggregates, a row at a time. For groups on both sides, for a join of joins, and
- *                         for a join that falls back to Spark.
+ *   PreAggregatedJoin     in Spark's aggregates, a row at a time. For groups on both sides, and for a join of joins.
  * }}}
  */
 private final class AggregateOverJoin(val spec: AggregateSpec, val join: Join, val joinType: JoinType, condition: Expression)
@@ -25,16 +25,21 @@ private final class AggregateOverJoin(val spec: AggregateSpec, val join: Join, v
     new JoinSide(side, side.of(join.left, join.right), joinType.keepsUnmatched(side.other), conjuncts, spec)
   }
 
-  def isOurs: Boolean = JoinPolicy.fallbackReason(join).isEmpty
+  /** Whether there is evidence, or the user's word, that the join multiplies rows. */
+  lazy val hasManyPairs: Boolean = JoinPolicy.reasonToAggregateFirst(join).nonEmpty
 
   /** Whether the operator can aggregate this join, however large it is. */
   def isSupported: Boolean = JoinPolicy.unsupported(join).isEmpty && readsEachSideAlone
 
   def partialResult: Option[PartialResult] =
-    if (readsEachSideAlone) inOperator.orElse(PreAggregatedJoin.partialResult(this)) else None
+    if (readsEachSideAlone) inOperator.orElse(preAggregated) else None
+
+  /** Sides that Spark has already shuffled would have to be shuffled again, which adaptive execution refuses. */
+  private def preAggregated: Option[PartialResult] =
+    if (ShuffleSizes.stageOf(join.left).isEmpty) PreAggregatedJoin.partialResult(this) else None
 
   private def inOperator: Option[PartialResult] =
-    if (isOurs && !sides.exists(_.canPushFurther)) new AggregateInOperator(this).partialResult else None
+    if (hasManyPairs && !sides.exists(_.canPushFurther)) new AggregateInOperator(this).partialResult else None
 
   /**
    * Whether each predicate and argument reads only one side. If not, pre-aggregation would seldom

@@ -52,7 +52,7 @@ object PartialAggregationStrategy extends SparkStrategy with AliasHelper {
   private def fused(node: PartialAggregation, spec: AggregateSpec, child: LogicalPlan): Option[SparkPlan] = child match {
     case project: Project if project.projectList.forall(AggregateSpec.canMove) =>
       fused(node, spec.map(replaceAlias(_, getAliasMap(project))), project.child)
-    case join: Join => AggregateOverJoin.of(spec, join).flatMap(new AggregateInOperator(_).physical(node, planLater))
+    case join: Join => AggregateOverJoin.of(spec, join).flatMap(new AggregateInOperator(_).physical(node))
     case _ => None
   }
 }

@@ -21,18 +21,18 @@ import org.apache.spark.sql.catalyst.plans.logical.Join
  */
 private object PreAggregatedJoin {
   def partialResult(query: AggregateOverJoin): Option[PartialResult] =
-    Some(worthPreAggregating(query.sides, query.isOurs))
+    Some(worthPreAggregating(query.sides, query.hasManyPairs))
       .filter(sides => sides.nonEmpty && sides.forall(_.canPreAggregate))
       .map(sides => joinPreAggregated(query.spec, query.join, sides.map(_.preAggregated)))
 
   /**
    * The sides to pre-aggregate. A side in which the aggregate can be pushed into a further join is
-   * always among them. Any other is left alone if the join is Spark's, where the extra aggregate
-   * usually costs more than the join.
+   * always among them. Any other is left alone unless the join has many pairs: the extra aggregate
+   * would cost more than the join.
    */
-  private def worthPreAggregating(sides: Seq[JoinSide], isOurs: Boolean): Seq[JoinSide] = {
+  private def worthPreAggregating(sides: Seq[JoinSide], hasManyPairs: Boolean): Seq[JoinSide] = {
     val (deep, plain) = sides.partition(_.canPushFurther)
-    if (!isOurs || sides.exists(_.hasUniqueKeys) || deep.exists(_.shrinksToItsKeys)) deep
+    if (!hasManyPairs || sides.exists(_.hasUniqueKeys) || deep.exists(_.shrinksToItsKeys)) deep
     else plain.filter(_.shrinksToItsKeys).minByOption(_.plan.stats.sizeInBytes).fold(sides)(deep :+ _)
   }
 

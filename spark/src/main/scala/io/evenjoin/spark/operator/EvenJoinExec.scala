@@ -7,12 +7,15 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.{JoinProgress, JoinReport}
 import io.evenjoin.core.result.{OutputBatches, ResultColumn}
 import io.evenjoin.core.spec.{JoinType, Packing}
+import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.execution.{JoinInput, JoinRun}
 import io.evenjoin.spark.rows.{Expressions, Operands, OutputRows}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
-import org.apache.spark.sql.execution.{BinaryExecNode, SparkPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.execution.{BinaryExecNode, PlanLater, SparkPlan}
 import org.apache.spark.sql.execution.metric.SQLMetric
 
 /**
@@ -105,6 +108,28 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =
     copy(left = newLeft, right = newRight)
+
+  override protected def stringArgs: Iterator[Any] = super.stringArgs ++ getTagValue(EvenJoinExec.Reason).map("because " + _)
+}
+
+object EvenJoinExec {
+
+  /** A tag, since two operators that differ only in their reason have the same result. */
+  private val Reason = TreeNodeTag[String]("evenjoin.reason")
+
+  /**
+   * Plans a join that [[JoinPolicy]] has taken.
+   *
+   * @param prepared may put operators on top of the plan of a side
+   */
+  def of(join: Join, reason: String, prepared: (LogicalPlan, SparkPlan) => SparkPlan = (_, plan) => plan): EvenJoinExec = {
+    def planned(side: LogicalPlan) =
+      prepared(side, if (ShuffleSizes.stageOf(side).isEmpty) PlanLater(side) else MapOutputsExec(PlanLater(side)))
+    val operator = EvenJoinExec(JoinTypes.of(join.joinType).get, join.condition.get, planned(join.left), planned(join.right))
+    operator.setLogicalLink(join)
+    operator.setTagValue(Reason, reason)
+    operator
+  }
 }
 
 object EvenJoinExec {

@@ -1,9 +1,11 @@
 package io.evenjoin.spark.operator
 
 import io.evenjoin.core.batch.Both
+import io.evenjoin.spark.evidence.{Evidence, ShuffleSizes, TableSamples}
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.shim.{CatalystRules, Determinism}
+import io.evenjoin.spark.shim.{CatalystRules, Determinism, ExecutorState}
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
@@ -11,34 +13,56 @@ import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOper
 import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Join, LogicalPlan, MapInArrow, MapInPandas, NO_BROADCAST_AND_REPLICATION}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
 import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
-import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, ShuffleQueryStageExec, TableCacheQueryStageExec}
+import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, TableCacheQueryStageExec}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
-import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
 
 /**
- * Decides whether a join runs on our operator or falls back to Spark. We take the large joins of
- * which Spark would shuffle both sides.
+ * Decides whether a join runs on our operator, and why. Unless a hint or the mode setting says otherwise, it takes a join for
+ * one of two reasons, and leaves Spark's plan for any other exactly as it is:
+ *
+ * {{{
+ *   it feeds our write, and is large ---------------------------------------------+
+ *                                                                                 +--> ours
+ *   before the join starts:      TableSamples --+-- evidence of a skewed key, ----+
+ *   once Spark has shuffled it:  ShuffleSizes --+   or of a large product
+ * }}}
  */
 object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
-  /**
-   * A side that has been joined or aggregated is assumed to be this many times smaller than what it
-   * read.
-   */
+  /** Left: why the join is Spark's. Right: why it is ours. */
+  type Decision = Either[String, String]
+
+  /** A side that has been joined or aggregated is assumed to be this many times smaller than what it read. */
   private val Shrinkage = 16
 
-  /** Why the join falls back to Spark, if it does. */
-  def fallbackReason(join: Join): Option[String] = fallbackReasonUnderOurWrite(join)
+  /** A product is large if it has this many pairs for each input row. */
+  private val LargeProduct = 4
 
-  /** The same, for a join that our write runs. */
-  def fallbackReasonUnderOurWrite(join: Join): Option[String] =
-    unsupported(join).orElse(disabled(join)).orElse(alreadyExchanged(join))
+  /** The same for a join that Spark would broadcast. Taking that costs a shuffle that Spark does not need. */
+  private val LargeProductOfBroadcast = 64
+
+  /** For a join whose rows go to Spark's operators. Only its heavy keys matter, since each pair must be made anyway. */
+  def underSparksOperators(join: Join): Decision = decidedByUser(join).getOrElse {
+    if (TagLimitedPlans.isTagged(join)) Left("a limit above it may need only its first rows")
+    else evidence(join)(heavyKey(join, _)).toRight(broadcast(join).getOrElse("nothing shows a skewed key or a large product"))
+  }
+
+  /** For a join that would feed our write, whatever kind of write that is. */
+  def underOurWrite(join: Join): Decision = decidedByUser(join).orElse(alreadyExchanged(join).map(Left(_))).getOrElse {
+    tooSmallToWrite(join).toLeft("it feeds evenjoin's write and is large").left.flatMap { small =>
+      evidence(join)(found => heavyKey(join, found).orElse(largeProduct(join, found))).toRight(small)
+    }
+  }
+
+  /** Why an aggregate over the join should be computed without its pairs, if it should. That pays only if they are many. */
+  def reasonToAggregateFirst(join: Join): Option[String] =
+    decidedByUser(join).fold(evidence(join)(largeProduct(join, _)))(_.toOption)
 
   /** Why our operator cannot run the join, if it cannot. */
   def unsupported(join: Join): Option[String] = {
     if (join.isStreaming) Some("it is a streaming join")
-    else if (JoinTypes.of(join.joinType).isEmpty) Some("evenjoin has no such type of join")
+    else if (JoinTypes.of(join.joinType).isEmpty) Some("evenjoin has no such type of join, as for an IN or EXISTS under OR")
     else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
     else if (!clauseOf(join).exists(_.hasKeys)) Some("it has no equality between its sides")
     else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
@@ -57,7 +81,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
    * of a UDF.
    */
   private def callsUdfUntilFirstMatch(join: Join): Boolean =
-    JoinTypes.of(join.joinType).exists(!_.emitsPairs) && clauseOf(join).exists(_.callsUdf)
+    !emitsPairs(join) && clauseOf(join).exists(_.callsUdf)
 
   private def hasBarrier(plan: LogicalPlan): Boolean = plan.exists {
     case batches: MapInArrow => batches.isBarrier
@@ -73,18 +97,21 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private def mustKeepMatchesTogether(join: Join): Boolean =
     (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.contains(NO_BROADCAST_AND_REPLICATION))
 
-  /** A hint overrides the mode setting, which overrides our cost rules. */
-  private def disabled(join: Join): Option[String] = hints(join) match {
-    case names if names.contains(EvenJoinHint.Enable.name) => None
-    case name +: _ => Some(s"it has the hint $name")
-    case _ if TagLimitedPlans.isTagged(join) && clauseOf(join).exists(_.canFail) =>
-      Some("its condition may fail on rows that a limit above it does not need")
-    case _ =>
-      Setting.MODE.choice(conf, "auto", "always", "never") match {
-        case "always" => None
-        case "never" => Some(s"${Setting.MODE.key} is never")
-        case _ => sparkDoesBetter(join)
-      }
+  /** None under the mode auto, for a join that we could run. A hint overrides the mode. */
+  private def decidedByUser(join: Join): Option[Decision] = unsupported(join).map(Left(_)).orElse {
+    def forced(why: String) = Some(alreadyExchanged(join).toLeft(why))
+    hints(join) match {
+      case names if names.contains(EvenJoinHint.Enable.name) => forced(s"it has the hint ${EvenJoinHint.Enable.name}")
+      case name +: _ => Some(Left(s"it has the hint $name"))
+      case _ if TagLimitedPlans.isTagged(join) && clauseOf(join).exists(_.canFail) =>
+        Some(Left("its condition may fail on rows that a limit above it does not need"))
+      case _ =>
+        Setting.MODE.choice(conf, "auto", "always", "never") match {
+          case "always" => forced(s"${Setting.MODE.key} is always")
+          case "never" => Some(Left(s"${Setting.MODE.key} is never"))
+          case _ => None
+        }
+    }
   }
 
   /**
@@ -96,16 +123,39 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     case other => other.strategy.filter(_.hintAliases.nonEmpty).map(_.displayName)
   }
 
-  private def sparkDoesBetter(join: Join): Option[String] = {
+  /** What `finding` makes of the best evidence that there is now. */
+  private def evidence(join: Join)(finding: Evidence => Option[String]): Option[String] = {
+    // Under adaptive execution, the shuffle will show a key that is hot in one side alone at no cost.
+    def sampled = TableSamples.evidence(join, conf.adaptiveExecutionEnabled || broadcast(join).nonEmpty, _.couldReach(minPairs))
+    (if (alreadyExchanged(join).isEmpty) sampled else ShuffleSizes.evidence(join)).flatMap(finding)
+  }
+
+  private def heavyKey(join: Join, evidence: Evidence): Option[String] = {
+    def skewed = evidence.skewedKey(minPairs, ExecutorState.cores(SparkSession.active.sparkContext), triesAllPairs(join))
+    evidence.keyWithLargeProduct(minPairs, productFactor(join)).filter(_ => triesAllPairs(join))
+      .orElse(if (broadcast(join).isEmpty) skewed else None)
+  }
+
+  private def largeProduct(join: Join, evidence: Evidence): Option[String] =
+    evidence.largeProduct(minPairs, productFactor(join)).filter(_ => emitsPairs(join))
+
+  private def minPairs: Long = Setting.MIN_PAIRS.number(conf)
+
+  private def productFactor(join: Join): Int = if (broadcast(join).isEmpty) LargeProduct else LargeProductOfBroadcast
+
+  private def emitsPairs(join: Join): Boolean = JoinTypes.of(join.joinType).exists(_.emitsPairs)
+
+  /** A semi or anti join on keys alone is done with a row at its first partner. */
+  private def triesAllPairs(join: Join): Boolean = emitsPairs(join) || clauseOf(join).exists(_.hasPredicates)
+
+  private def broadcast(join: Join): Option[String] =
+    if (canBuildBroadcastRight(join.joinType) && canBroadcastBySize(join.right, conf)) Some("its right side is small enough to broadcast")
+    else Option.when(canBuildBroadcastLeft(join.joinType) && canBroadcastBySize(join.left, conf))("its left side is small enough to broadcast")
+
+  private def tooSmallToWrite(join: Join): Option[String] = broadcast(join).orElse {
     val minBytes = Setting.MIN_JOIN_BYTES.number(conf)
-    if (canBuildBroadcastRight(join.joinType) && canBroadcastBySize(join.right, conf))
-      Some("its right side is small enough to broadcast")
-    else if (canBuildBroadcastLeft(join.joinType) && canBroadcastBySize(join.left, conf))
-      Some("its left side is small enough to broadcast")
-    else if (join.children.map(likelyBytes).sum < minBytes)
-      Some(s"its sides have under $minBytes bytes (${Setting.MIN_JOIN_BYTES.key})")
-    else if (hasBucketedSide(join)) Some("a side is already bucketed by the key")
-    else None
+    if (join.children.map(likelyBytes).sum < minBytes) Some(s"its sides have under $minBytes bytes (${Setting.MIN_JOIN_BYTES.key})")
+    else Option.when(hasBucketedSide(join))("a side is already bucketed by the key")
   }
 
   private def likelyBytes(side: LogicalPlan): BigInt =
@@ -133,7 +183,6 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   /** Adaptive execution plans a join again after Spark has begun to exchange its sides. */
   private def alreadyExchanged(join: Join): Option[String] = join.children.collectFirst {
     case LogicalQueryStage(_, _: BroadcastQueryStageExec) => "Spark has already broadcast a side"
-    case LogicalQueryStage(_, stage: ShuffleQueryStageExec) if stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS =>
-      "Spark has already shuffled a side"
+    case side if ShuffleSizes.stageOf(side).nonEmpty => "Spark has already shuffled a side"
   }
 }

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy, JoinTypes}
+import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
@@ -13,7 +13,7 @@ object EvenJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case join: Join =>
       SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
-      if (JoinPolicy.fallbackReason(join).nonEmpty) Nil else Seq(operator(join))
+      JoinPolicy.underSparksOperators(join).map(EvenJoinExec.of(join, _)).toSeq
     case other =>
       WritePolicy.plan(other) match {
         case Some(Right(direct)) => Seq(EvenJoinWriteExec(direct, direct.source.plan))
@@ -21,12 +21,5 @@ object EvenJoinStrategy extends SparkStrategy {
           WriteFallbackReasons.noteIfWrite(other, refused.flatMap(_.left.toOption))
           Nil
       }
-  }
-
-  private[sql] def operator(join: Join): SparkPlan = {
-    val joinType = JoinTypes.of(join.joinType).get
-    val plan = EvenJoinExec(joinType, join.condition.get, planLater(join.left), planLater(join.right))
-    plan.setLogicalLink(join)
-    plan
   }
 }

@@ -2,6 +2,8 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.operator.JoinPolicy
 import org.apache.spark.sql.{ExtendedExplainGenerator, SparkSession}
+import org.apache.spark.sql.catalyst.expressions.{Expression, TaggingExpression}
+import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero
 import org.apache.spark.sql.catalyst.plans.logical.Join
 import org.apache.spark.sql.execution.{CommandResultExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
@@ -17,12 +19,17 @@ final class FallbackReasons extends ExtendedExplainGenerator with AdaptiveSparkP
   private def reasons(plan: SparkPlan): Seq[String] = collectWithSubqueries(plan) {
     case operator: BaseJoinExec =>
       operator.logicalLink.flatMap(_.collectFirst { case join: Join => join }).flatMap { join =>
-        val on = join.condition.fold("")(" on " + _.sql)
-        JoinPolicy.fallbackReason(join).map(why => s"${operator.nodeName}$on falls back to Spark: $why.")
+        val on = join.condition.fold("")(" on " + asWritten(_).sql)
+        JoinPolicy.underSparksOperators(join).left.toOption.map(why => s"${operator.nodeName}$on falls back to Spark: $why.")
       }
     case finished: CommandResultExec => reasons(finished.commandPhysicalPlan)
     case operator => WriteFallbackReasons.of(operator)
   }.flatten.distinct
+
+  /** Without what the optimizer has wrapped around floating-point keys. */
+  private def asWritten(condition: Expression): Expression = condition.transformUp {
+    case wrapper @ (_: TaggingExpression | _: NormalizeNaNAndZero) => wrapper.children.head
+  }
 }
 
 object FallbackReasons {

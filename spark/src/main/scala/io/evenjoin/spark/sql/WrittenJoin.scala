@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.JoinPolicy
+import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide, JoinSelectionHelper}
@@ -17,14 +17,14 @@ import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, HashJoin}
  * @param query has the written columns as its output
  * @param planned plans the query, given the plan of the join
  */
-final class WrittenJoin private (val join: Join, val query: LogicalPlan, planned: SparkPlan => SparkPlan) {
+final class WrittenJoin private (val join: Join, reason: String, val query: LogicalPlan, planned: SparkPlan => SparkPlan) {
 
   /** The child of the write's operator, which runs it as a [[io.evenjoin.spark.operator.ProjectedJoin]]. */
-  def plan: SparkPlan = planned(EvenJoinStrategy.operator(join))
+  def plan: SparkPlan = planned(EvenJoinExec.of(join, reason))
 
   def text: String = s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}"
 
-  private def under(node: LogicalPlan)(physical: SparkPlan => SparkPlan) = new WrittenJoin(join, node, planned.andThen(physical))
+  private def under(node: LogicalPlan)(physical: SparkPlan => SparkPlan) = new WrittenJoin(join, reason, node, planned.andThen(physical))
 }
 
 object WrittenJoin extends JoinSelectionHelper with SQLConfHelper {
@@ -36,8 +36,10 @@ object WrittenJoin extends JoinSelectionHelper with SQLConfHelper {
   private def of(query: LogicalPlan): Either[String, WrittenJoin] = query match {
     case Project(list, child) => of(child).map(_.under(query)(ProjectExec(list, _)))
     case Filter(condition, child) => of(child).map(_.under(query)(FilterExec(condition, _)))
-    case join: Join if JoinPolicy.fallbackReasonUnderOurWrite(join).isEmpty => Right(new WrittenJoin(join, join, identity))
-    case join: Join => lookup(join).toRight("the join directly under it runs on Spark's operator")
+    case join: Join =>
+      JoinPolicy.underOurWrite(join).map(new WrittenJoin(join, _, join, identity)).left.flatMap { why =>
+        lookup(join).toRight(s"the join directly under it is not evenjoin's to write, as $why")
+      }
     case _ => Left("it is not directly over the join")
   }
 

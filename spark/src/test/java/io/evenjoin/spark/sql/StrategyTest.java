@@ -67,7 +67,8 @@ class StrategyTest {
             1 | SELECT /*+ EVENJOIN(t) */ * FROM l JOIN range(3) s ON k = s.id JOIN range(3) t ON day = t.id
             1 | SELECT * FROM l WHERE k IN (SELECT /*+ EVENJOIN */ id FROM range(3))
             """)
-    void largeEquiJoinsAreOursWithAdaptiveExecutionOnOrOff(int joins, String query) {
+    void equiJoinsCanBeOursWithAdaptiveExecutionOnOrOff(int joins, String query) {
+        spark.conf().set(Setting.MODE.key(), query.contains("EVENJOIN") ? "auto" : "always");
         for (boolean adaptive : List.of(true, false)) {
             spark.conf().set("spark.sql.adaptive.enabled", adaptive);
 
@@ -83,8 +84,9 @@ class StrategyTest {
     @CsvSource(delimiter = '|', textBlock = """
             right side is small enough   | SELECT * FROM l JOIN range(3) ON k = id
             left side is small enough    | SELECT * FROM range(3) RIGHT JOIN l ON k = id
-            under 500 bytes              | SELECT * FROM range(3) FULL JOIN range(5) USING (id)
-            bucketed by the key          | SELECT * FROM l JOIN bucketed USING (k)
+            nothing shows a skewed key   | SELECT * FROM l JOIN r ON a = b
+            on (l.a = CAST(r.b AS DOUBLE | SELECT * FROM (SELECT double(a) a FROM l) l JOIN r ON a = b
+            a limit above it             | SELECT * FROM l JOIN r USING (k) LIMIT 5
             the hint merge               | SELECT /*+ MERGE(l) */ * FROM l JOIN r USING (k)
             the hint no_evenjoin         | SELECT /*+ NO_EVENJOIN */ * FROM l JOIN r USING (k)
             no equality                  | SELECT * FROM l JOIN r ON a < b
@@ -92,6 +94,24 @@ class StrategyTest {
             """)
     void explainSaysWhyAJoinFallsBack(String reason, String query) {
         assertThat(explain(spark, query)).doesNotContain("EvenJoin ").contains("falls back to Spark", reason);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Right(it feeds evenjoin's write | FROM l JOIN r ON a = b
+            Right(a sample shows            | FROM l JOIN bucketed USING (k)
+            Left(its right side is small    | FROM l JOIN range(3) ON k = id
+            Left(its sides have under 500   | FROM range(3) FULL JOIN range(5) USING (id)
+            Left(a side is already bucketed | FROM l JOIN bucketed ON a = bucketed.k
+            """)
+    void aJoinThatFeedsOurWriteIsOursIfItIsLargeOrSkewed(String decision, String query) {
+        Join join = (Join) spark.sql(query)
+                .queryExecution()
+                .optimizedPlan()
+                .find(Join.class::isInstance)
+                .get();
+
+        assertThat(JoinPolicy.underOurWrite(join).toString()).startsWith(decision);
     }
 
     @Test
@@ -131,8 +151,8 @@ class StrategyTest {
                 Option.apply(new HintInfo(Option.apply(NO_BROADCAST_AND_REPLICATION$.MODULE$))), Option.empty());
         Join merge = new Join(join.left(), join.right(), join.joinType(), join.condition(), ofMerge);
 
-        assertThat(JoinPolicy.fallbackReason(join).isEmpty()).isTrue();
-        assertThat(JoinPolicy.fallbackReason(merge).get()).contains("must stay in one task");
+        assertThat(JoinPolicy.unsupported(join).isEmpty()).isTrue();
+        assertThat(JoinPolicy.underSparksOperators(merge).swap().toOption().get()).contains("must stay in one task");
     }
 
     @Test
@@ -146,7 +166,8 @@ class StrategyTest {
 
     @Test
     void aSideThatProvesTinyAtRunTimeGoesToSparksBroadcast() {
-        String query = "SELECT * FROM l JOIN (SELECT b % 2 AS k, max(b) FROM r GROUP BY 1) USING (k)";
+        String query = "SELECT * FROM l JOIN (SELECT DISTINCT * FROM r WHERE k = 0 AND b < 1200) USING (k)";
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", 2000);
         Dataset<Row> joined = spark.sql(query);
 
         assertThat(sorted(joined)).isEqualTo(sessions.sparksRows(query));

@@ -25,6 +25,7 @@ final class TestSessions implements AutoCloseable {
                 .config("spark.sql.shuffle.partitions", "3")
                 .config("spark.sql.autoBroadcastJoinThreshold", "1000")
                 .config(Setting.MIN_JOIN_BYTES.key(), "500")
+                .config(Setting.MIN_PAIRS.key(), "10000")
                 .config(Setting.MIN_TASK_ROWS.key(), "16")
                 .getOrCreate();
         write("l", "id AS a", "IF(id % 10 = 0, 0, nullif(id % 700, 3)) AS k", "id % 3 AS day", "string(id) AS text");

@@ -1,0 +1,111 @@
+package io.evenjoin.spark.evidence
+
+import scala.collection.mutable
+
+/**
+ * The hashed keys of a sample of one side of a join. A table is read in evenly spaced slices, and some rows of each are kept:
+ *
+ * {{{
+ *   table     [=====..............=====..............=====..............]       = is read
+ *   sample     x  x                x x                x  x                      x is kept
+ * }}}
+ *
+ * In a sorted table, a key can fill one slice and yet be rare. So what is seen in only one slice counts for the rows that were
+ * read, and only the rest is scaled up to the table.
+ *
+ * @param entries sorted; each is a key's hash, with the number of its slice in the lowest bits
+ * @param readScale the rows that were read, for each row that was kept
+ * @param tableScale the table's rows, for each row that was kept
+ */
+private final class KeySample private (private val entries: Array[Long], readScale: Double, private val tableScale: Double) {
+  import KeySample._
+
+  private val isWholeTable = tableScale <= 1
+
+  /** The estimated rows of each key that was seen often enough for an estimate. */
+  private val frequent: Map[Long, Double] = keys.filter(key => key.slices.length >= MinHits).map { key =>
+    val inOneSlice = key.slices.groupBy(identity).values.map(_.length).max
+    key.hash -> (inOneSlice * readScale + (key.slices.length - inOneSlice) * tableScale)
+  }.toMap
+
+  val hasRepeatedKey: Boolean = keys.exists(key => key.slices.length > 1 && key.hash != NullKey)
+
+  def rows: Double = entries.length * tableScale
+
+  def joinedWith(right: KeySample): Evidence = {
+    val heavy = (frequent.keySet ++ right.frequent.keySet).toSeq.map {
+      case NullKey => KeyRows(rowsOf(NullKey) + right.rowsOf(NullKey), 1)
+      case hash => KeyRows(rowsOf(hash), right.rowsOf(hash))
+    }
+    Evidence("a sample", rows + right.rows, heavy.map(_.pairs).sum.max(pairsWith(right)), heavy)
+  }
+
+  /** A key that is not frequent counts only as often as it was seen, and at least once. */
+  private def rowsOf(hash: Long): Double = frequent.getOrElse(hash, slicesOf(hash).length.max(1).toDouble)
+
+  /**
+   * Scales up the pairs between the two samples, which also shows a large product of many small keys. Each slice's pairs with its
+   * most similar slice are left out: sorted tables, or the two sides of a self-join, meet there more often than by chance.
+   */
+  private def pairsWith(right: KeySample): Double = {
+    val met = Array.ofDim[Long](MaxSlices, MaxSlices)
+    for (key <- keys if key.hash != NullKey) {
+      val partners = right.slicesOf(key.hash)
+      if (partners.nonEmpty) for ((l, lefts) <- counted(key.slices); (r, rights) <- counted(partners)) met(l)(r) += lefts * rights
+    }
+    val pairs = met.map(slice => if (isWholeTable || right.isWholeTable) slice.sum else slice.sum - slice.max).sum
+    if (pairs < MinHits * MinHits) 0 else pairs * tableScale * right.tableScale
+  }
+
+  private def keys: Iterator[Key] = Iterator.unfold(0) { first =>
+    Option.when(first < entries.length) {
+      val key = Key(entries(first) & ~SliceMask, slicesFrom(first))
+      (key, first + key.slices.length)
+    }
+  }
+
+  private def slicesOf(hash: Long): Array[Int] = {
+    var (low, high) = (0, entries.length)
+    while (low < high) {
+      val middle = (low + high) >>> 1
+      if (entries(middle) < hash) low = middle + 1 else high = middle
+    }
+    if (low < entries.length && (entries(low) & ~SliceMask) == hash) slicesFrom(low) else Array.emptyIntArray
+  }
+
+  private def slicesFrom(first: Int): Array[Int] = {
+    var end = first + 1
+    while (end < entries.length && (entries(end) & ~SliceMask) == (entries(first) & ~SliceMask)) end += 1
+    Array.tabulate(end - first)(index => (entries(first + index) & SliceMask).toInt)
+  }
+}
+
+private object KeySample {
+  val MaxSlices = 32
+  private val SliceMask: Long = MaxSlices - 1
+
+  /** Stands for every key that has a null, and so matches nothing. */
+  val NullKey = 0L
+
+  /** With fewer sampled rows, a key's estimate could well be three times too high. */
+  private val MinHits = 8
+
+  /** A kept row: the hash of its key, and that of the columns by which the side is deduplicated, if it is. */
+  final case class Row(key: Long, group: Option[Long])
+
+  /** A key, and the slice of each of its kept rows. */
+  private final case class Key(hash: Long, slices: Array[Int])
+
+  def of(slices: Seq[Seq[Row]], readScale: Double, tableScale: Double): KeySample = {
+    val seen = mutable.LongMap.empty[Int]
+    for (slice <- slices; row <- slice; group <- row.group) seen(group) = seen.getOrElse(group, 0) + 1
+    // A group that the sample met twice has so many rows that few others like it can have been missed. Only those
+    // that it met once stand for more groups (Good and Turing). If the sample is the whole table, each group counts once.
+    def counts(group: Long) = if (tableScale > 1) seen(group) == 1 else seen.remove(group).nonEmpty
+    val entries = mutable.ArrayBuilder.make[Long]
+    for ((slice, number) <- slices.zipWithIndex; row <- slice if row.group.forall(counts)) entries += row.key & ~SliceMask | number
+    new KeySample(entries.result().sorted, readScale, tableScale)
+  }
+
+  private def counted(slices: Array[Int]): Map[Int, Long] = slices.groupMapReduce(identity)(_ => 1L)(_ + _)
+}

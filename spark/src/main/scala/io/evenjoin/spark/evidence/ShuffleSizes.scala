@@ -1,0 +1,52 @@
+package io.evenjoin.spark.evidence
+
+import io.evenjoin.spark.shim.ShuffleStatistics
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.execution.adaptive.{LogicalQueryStage, ShuffleQueryStageExec}
+import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExchangeExec}
+
+/**
+ * Evidence from Spark's own shuffle of a join's sides. Adaptive execution plans the join again once that has finished, and
+ * knows each partition's bytes. They cost nothing, and hold for any side, however it was computed.
+ *
+ * Hashing makes partitions even, so what one has over the median is taken for one key. Bytes alone would not show a large
+ * product, but the two sides' excess rows in the same partition do:
+ *
+ * {{{
+ *   partition     0       1       2       3
+ *   left rows     5,000   5,100   25,000  4,900      excess in 2:  20,000
+ *   right rows    4,800   5,000   25,000  5,200                    20,000      400 million pairs
+ * }}}
+ */
+object ShuffleSizes {
+
+  /** A smaller excess may be chance, or the rounding of the sizes that map tasks report. */
+  private val MinExcess = 0.25
+
+  /** The shuffle by the join's key that Spark has begun for this side, if any. */
+  def stageOf(side: LogicalPlan): Option[ShuffleQueryStageExec] = Some(side).collect {
+    case LogicalQueryStage(_, stage: ShuffleQueryStageExec) if stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS => stage
+  }
+
+  /** None until both sides are shuffled. */
+  def evidence(join: Join): Option[Evidence] = for {
+    left <- rowsByPartition(join.left)
+    right <- rowsByPartition(join.right)
+    if left.length == right.length
+  } yield {
+    val keys = excess(left).zip(excess(right)).collect { case (l, r) if l + r > 0 => KeyRows(l.max(1), r.max(1)) }
+    Evidence("Spark's shuffle", left.sum + right.sum, keys.map(_.pairs).sum, keys)
+  }
+
+  private def rowsByPartition(side: LogicalPlan): Option[Seq[Double]] = for {
+    stage <- stageOf(side) if stage.isMaterialized && stage.shuffle.isInstanceOf[ShuffleExchangeExec]
+    rows <- stage.getRuntimeStatistics.rowCount
+    bytes = ShuffleStatistics.bytesByPartition(stage).toSeq
+    total = bytes.sum if total > 0
+  } yield bytes.map(_ * rows.toDouble / total)
+
+  private def excess(rows: Seq[Double]): Seq[Double] = {
+    val median = rows.sorted.apply((rows.length - 1) / 2)
+    rows.map(each => if (each > median * (1 + MinExcess)) each - median else 0)
+  }
+}

@@ -1,0 +1,153 @@
+package io.evenjoin.spark.evidence
+
+import java.lang.ref.SoftReference
+import scala.collection.concurrent.TrieMap
+import scala.util.control.NonFatal
+
+import org.apache.commons.collections4.map.LRUMap
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate._
+import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
+import org.apache.spark.sql.execution.datasources.{DataSourceUtils, HadoopFsRelation, LogicalRelation}
+import org.slf4j.LoggerFactory
+
+/**
+ * Evidence from a small sample of the tables under a join. It is known before the join starts, so it also covers the small
+ * joins that Spark would broadcast and never shuffle.
+ *
+ * Each step reads more than the one before, and most joins stop early. Samples are remembered for each version of a table, and
+ * the first two steps ignore the query's filters, so a new query on the same tables usually reads nothing.
+ *
+ * {{{
+ *   the keys of the smaller table ------ none is repeated: there can be no product
+ *     |
+ *   the keys of both tables ------------ nothing is heavy enough to matter
+ *     |
+ *   both, as the query filters and deduplicates them
+ * }}}
+ */
+object TableSamples extends PredicateHelper {
+  private val MaxRemembered = 256
+  private val remembered = java.util.Collections.synchronizedMap(new LRUMap[Any, SoftReference[Option[KeySample]]](MaxRemembered))
+
+  /**
+   * None if a side cannot be traced to a table, or if a step shows that there is nothing to find.
+   *
+   * @param onlyProducts whether a key that is hot in one side alone is of no interest
+   * @param matters whether the tables, before any filter, are worth a closer look
+   */
+  def evidence(join: Join, onlyProducts: Boolean, matters: Evidence => Boolean): Option[Evidence] = join match {
+    case ExtractEquiJoinKeys(_, leftKeys, rightKeys, _, _, _, _, _) =>
+      def joined(left: Side, right: Side) = left.sample.flatMap(lefts => right.sample.map(lefts.joinedWith))
+      for {
+        left <- traced(Side(join.left, leftKeys))
+        right <- traced(Side(join.right, rightKeys))
+        if !onlyProducts || Seq(left, right).sortBy(_.plan.stats.sizeInBytes).forall(_.mayRepeatKeys)
+        if joined(left.wholeTable, right.wholeTable).exists(matters)
+        found <- joined(left, right)
+      } yield found
+    case _ => None
+  }
+
+  /**
+   * A side of a join in terms of a plan below it.
+   *
+   * @param distinctBy the side has only one row, or a few, for each value of these
+   */
+  private final case class Side(plan: LogicalPlan, keys: Seq[Expression], filters: Seq[Expression] = Nil, distinctBy: Option[Seq[Expression]] = None) {
+    def expressions: Seq[Expression] = keys ++ filters ++ distinctBy.toSeq.flatten
+
+    def below(child: LogicalPlan, change: Expression => Expression = identity): Side =
+      Side(child, keys.map(change), filters.map(change), distinctBy.map(_.map(change)))
+
+    def mayRepeatKeys: Boolean =
+      !distinctBy.exists(ExpressionSet(_).subsetOf(ExpressionSet(keys))) && wholeTable.sample.exists(_.hasRepeatedKey)
+
+    def wholeTable: Side = Side(plan, keys, partitionAndDataFilters._1)
+
+    /** Planning asks again after each stage of a query, and even a listing of the files is too much for that. */
+    def sample: Option[KeySample] = {
+      val ofThisQuery = plan.getTagValue(Samples).getOrElse(new SamplesOfQuery)
+      plan.setTagValue(Samples, ofThisQuery)
+      ofThisQuery.bySide.getOrElseUpdate((keys, filters, distinctBy), unlessFailed(read(this)))
+    }
+
+    def partitionAndDataFilters: (Seq[Expression], Seq[Expression]) = Some(plan).collect { case table: LogicalRelation => table.relation } match {
+      case Some(files: HadoopFsRelation) => DataSourceUtils.getPartitionFiltersAndDataFilters(files.partitionSchema, filters)
+      case _ => (Nil, filters)
+    }
+  }
+
+  private final class SamplesOfQuery extends Serializable {
+    @transient lazy val bySide: TrieMap[Any, Option[KeySample]] = TrieMap.empty
+  }
+
+  private val Samples = TreeNodeTag[SamplesOfQuery]("evenjoin.samples")
+
+  /** Follows the side down to its one table. A join or a union below it ends the search. */
+  private def traced(side: Side): Option[Side] = side.plan match {
+    case stage: LogicalQueryStage => traced(side.below(stage.logicalPlan))
+    case project: Project => traced(side.below(project.child, replaceAlias(_, getAliasMap(project))))
+    case Filter(condition, child) => traced(side.copy(child, filters = splitConjunctivePredicates(condition) ++ side.filters))
+    case aggregate: Aggregate =>
+      val below = side.below(aggregate.child, replaceAlias(_, getAliasMap(aggregate.aggregateExpressions)).transform(valueOfSomeRow))
+      traced(below.copy(distinctBy = below.distinctBy.orElse(Some(aggregate.groupingExpressions))))
+    case window: Window =>
+      // A filter on a window function, such as row_number() = 1, is taken to keep one row of each of its partitions.
+      val (onFunctions, others) = side.filters.partition(_.references.intersect(window.windowOutputSet).nonEmpty)
+      traced(Side(window.child, side.keys, others, side.distinctBy.orElse(Option.when(onFunctions.nonEmpty)(window.partitionSpec))))
+    case _: WindowGroupLimit | _: Sort | _: RepartitionOperation | _: RebalancePartitions => traced(side.below(side.plan.children.head))
+    case table @ (_: LogicalRelation | _: Range | _: LocalRelation) =>
+      // A table knows its columns by their stored names, which a query may spell in another case.
+      val stored = AttributeMap(table.output.map(column => column -> column))
+      Option.when(side.expressions.forall(isSafeOnDriver(_, table)))(side.below(table, _.transform { case column: Attribute => stored(column) }))
+    case _ => None
+  }
+
+  private val valueOfSomeRow: PartialFunction[Expression, Expression] = {
+    case AggregateExpression(function @ (_: First | _: Last | _: Min | _: Max | _: MaxMinBy), _, _, None, _) => function.children.head
+  }
+
+  /** The driver runs no code of the user's, and no subquery. */
+  private def isSafeOnDriver(expression: Expression, table: LogicalPlan): Boolean =
+    expression.deterministic && expression.references.subsetOf(table.outputSet) && !expression.exists {
+      case _: UserDefinedExpression | _: objects.Invoke | _: PlanExpression[_] | _: AggregateExpression => true
+      case _ => false
+    }
+
+  private def read(side: Side): Option[KeySample] = {
+    val (partitionFilters, dataFilters) = side.partitionAndDataFilters
+    val wanted = AttributeSet(side.copy(filters = dataFilters).expressions)
+    SampledTable.of(side.plan, wanted, partitionFilters).flatMap { table =>
+      val bound = side.copy(filters = dataFilters).below(side.plan, BindReferences.bindReference(_, table.columns))
+      val key = (table.version, table.columns.map(_.name), bound.keys, bound.filters, bound.distinctBy)
+      Option(remembered.get(key)).flatMap(found => Option(found.get)).getOrElse {
+        val sample = unlessFailed(Some(table.sample(() => hasher(bound))))
+        remembered.put(key, new SoftReference(sample))
+        sample
+      }
+    }
+  }
+
+  private def hasher(bound: Side): InternalRow => Option[KeySample.Row] = {
+    val side = bound.below(bound.plan, _.freshCopyIfContainsStatefulExpression())
+    val (key, group) = (new XxHash64(side.keys), side.distinctBy.map(new XxHash64(_)))
+    def hash(of: Expression, row: InternalRow) = of.eval(row).asInstanceOf[Long]
+    row => Option.when(side.filters.forall(_.eval(row) == true)) {
+      KeySample.Row(if (side.keys.exists(_.eval(row) == null)) KeySample.NullKey else hash(key, row), group.map(hash(_, row)))
+    }
+  }
+
+  /** Without a sample the join is Spark's, which reports any real fault of the table or the query in its own words. */
+  private def unlessFailed(sample: => Option[KeySample]): Option[KeySample] =
+    try sample
+    catch {
+      case NonFatal(failure) =>
+        LoggerFactory.getLogger(getClass).debug("Could not sample a side of a join", failure)
+        None
+    }
+}

@@ -1,0 +1,28 @@
+package io.evenjoin.spark.operator
+
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.execution.{PartialMapperPartitionSpec, ShufflePartitionSpec, SparkPlan, UnaryExecNode}
+import org.apache.spark.sql.execution.adaptive.ShuffleQueryStageExec
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * Reads a side that Spark has already shuffled for a join that we then take over. Each task reads what one map task wrote,
+ * on the executor that has it. Reading by partition would bring all the rows of a hot key to one task.
+ */
+final case class MapOutputsExec(child: SparkPlan) extends UnaryExecNode {
+  override def output: Seq[Attribute] = child.output
+
+  override protected def doExecute(): RDD[InternalRow] =
+    // Sites turn local reads off where a remote shuffle service makes them slow.
+    if (conf.getConf(SQLConf.LOCAL_SHUFFLE_READER_ENABLED)) byMapTask else child.execute()
+
+  private def byMapTask: RDD[InternalRow] = {
+    val shuffle = child.collectFirst { case stage: ShuffleQueryStageExec => stage.shuffle }.get
+    val tasks = Array.tabulate[ShufflePartitionSpec](shuffle.numMappers)(PartialMapperPartitionSpec(_, 0, shuffle.numPartitions))
+    shuffle.getShuffleRDD(tasks).asInstanceOf[RDD[InternalRow]]
+  }
+
+  override protected def withNewChildInternal(newChild: SparkPlan): MapOutputsExec = copy(child = newChild)
+}

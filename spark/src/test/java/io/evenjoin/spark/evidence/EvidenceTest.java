@@ -1,0 +1,226 @@
+package io.evenjoin.spark.evidence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which joins the mode auto takes, with its default thresholds, and that it leaves the plan of any other as it is. */
+class EvidenceTest {
+    private static final AtomicInteger UDF_CALLS = new AtomicInteger();
+
+    @TempDir
+    static Path folder;
+
+    private static SparkSession context;
+
+    private final SparkSession stock = withTables(builder().create());
+    private final SparkSession spark =
+            withTables(builder().withExtensions(new EvenJoinExtensions()).create());
+
+    /**
+     * In {@code t}, {@code hot} has one value on the last 20,000 rows, and {@code warm} on 6,000 scattered rows. {@code many} has
+     * 3,000 values on 100 scattered rows each, and {@code few} is sorted, with 3 rows for each value.
+     */
+    @BeforeAll
+    static void start() {
+        context = builder()
+                .master("local[4]")
+                .config("spark.default.parallelism", 200)
+                .getOrCreate();
+        context.range(0, 300_000, 1, 3)
+                .selectExpr(
+                        "id",
+                        "IF(id >= 280000, -1, id) AS hot",
+                        "string(IF(id % 50 = 0, -1, id)) AS warm",
+                        "id % 3000 AS many",
+                        "id div 3 AS few",
+                        "int(id div 100000) AS day")
+                .write()
+                .partitionBy("day")
+                .parquet(folder.resolve("t").toString());
+    }
+
+    @AfterAll
+    static void stop() {
+        context.stop();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM t a JOIN t b USING (hot)",
+                "FROM t a FULL JOIN t b USING (warm)",
+                "SELECT * FROM t a JOIN t b ON a.HOT + 1 = b.hot + 1 WHERE a.day = 2 AND b.id % 2 = 0",
+                "FROM t a ANTI JOIN t b ON a.hot = b.hot AND a.id < b.id",
+                "FROM range(20000) a JOIN range(20000) b ON a.id div 20000 = b.id div 20000",
+                "FROM (SELECT DISTINCT * FROM t) JOIN t USING (hot)",
+                "FROM (SELECT id, max_by(hot, few) hot FROM t GROUP BY id) JOIN t USING (hot)",
+                "FROM (SELECT id, first(hot) hot FROM t GROUP BY id) JOIN t USING (hot)",
+                "FROM (SELECT *, lag(id) OVER (PARTITION BY many ORDER BY id) FROM t) JOIN t USING (hot)",
+                "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY few) n FROM t) JOIN t USING (hot) WHERE n = 1"
+            })
+    void aSampleShowsAKeyWithALargeProductEvenIfSparkWouldBroadcast(String query) {
+        assertThat(plan(spark, query)).containsPattern("EvenJoin .* because a sample shows a key with about");
+    }
+
+    @Test
+    void theEstimateIsClose() {
+        assertThat(plan(spark, "FROM t a JOIN t b USING (hot)")).contains("about 20,000 x 20,000 rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM t a JOIN t b USING (id)",
+                "FROM t a JOIN t b USING (many)",
+                "FROM t a JOIN t b ON a.hot = b.id",
+                "FROM t a SEMI JOIN t b USING (hot)",
+                "SELECT * FROM t a JOIN t b USING (hot) WHERE a.day < 2",
+                "SELECT * FROM t a JOIN t b USING (hot) WHERE a.id % 1000 = 0",
+                "FROM t a JOIN t b USING (hot) LIMIT 20",
+                "FROM (SELECT hot, max(id) FROM t GROUP BY hot) JOIN t USING (hot)",
+                "FROM (SELECT DISTINCT hot, id % 7 FROM t) JOIN t USING (hot)",
+                "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY hot ORDER BY id) n FROM t) JOIN t USING (hot) WHERE n = 1",
+                "SELECT a.day, sum(b.id) FROM t a JOIN t b USING (few) GROUP BY ALL",
+                "SELECT c.day, sum(a.id) FROM t a JOIN t b USING (id) JOIN t c ON a.many = c.id GROUP BY ALL"
+            })
+    void withoutEvidenceThePlanIsSparks(String query) {
+        for (String broadcastBytes : List.of("-1", "10MB")) {
+            Stream.of(stock, spark)
+                    .forEach(session -> session.conf().set("spark.sql.autoBroadcastJoinThreshold", broadcastBytes));
+            assertThat(plan(spark, query)).isEqualTo(plan(stock, query));
+        }
+    }
+
+    @Test
+    void aLargeProductOfManyKeysIsAggregatedWithoutItsPairs() {
+        Dataset<Row> report = spark.sql("SELECT count(*) FROM t a JOIN t b USING (many)");
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+
+        assertThat(report.collectAsList().get(0).getLong(0)).isEqualTo(3000L * 100 * 100);
+        assertThat(report.queryExecution().simpleString()).contains("EvenJoinAggregate", "pairs from 600,000 rows");
+    }
+
+    @Test
+    void aLargeJoinThatFeedsOurWriteNeedsNoEvidence() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        for (boolean isLarge : List.of(true, false)) {
+            spark.conf().set(Setting.MIN_JOIN_BYTES.key(), isLarge ? 1 << 20 : 1 << 30);
+            Path out = folder.resolve("large-" + isLarge);
+
+            spark.sql("SELECT a.id FROM t a JOIN t b USING (id)").write().parquet(out.toString());
+
+            assertThat(Files.exists(out.resolve("_manifest.json"))).isEqualTo(isLarge);
+        }
+    }
+
+    /** No sample can follow a side through a union. The counts are 6,000 x 6,000 and 294,000 x 1, with or without equal ids. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            count(*)                   | 36294000 | EvenJoinAggregate
+            count_if(a.id <> b.id)     | 35994000 | EvenJoin INNER
+            """)
+    void sparksShuffleShowsAProductThatNoSampleCan(String value, long expected, String operator) {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        Dataset<Row> report = spark.sql("SELECT " + value
+                + " FROM (SELECT * FROM t WHERE day = 0 UNION ALL SELECT * FROM t WHERE day > 0) a JOIN t b USING (warm)");
+
+        assertThat(report.collectAsList().get(0).getLong(0)).isEqualTo(expected);
+        assertThat(report.queryExecution().simpleString())
+                .containsSubsequence("Final Plan", operator, "because Spark's shuffle shows", "MapOutputs", "Initial Plan");
+    }
+
+    /** Two million rows of one key, or none. */
+    @ParameterizedTest
+    @CsvSource({"2000000, true", "0, false"})
+    void sparksShuffleShowsAKeyThatIsHotInOneSide(int hotRows, boolean isOurs) {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        Dataset<Row> report = spark.sql("""
+                SELECT count_if(a.id >= b.id) FROM range(0, 2300000, 1, 4) a
+                LEFT JOIN t b ON IF(a.id < %d, 0, a.id %% 300000) = b.id""".formatted(hotRows));
+
+        assertThat(report.collectAsList().get(0).getLong(0)).isEqualTo(2_300_000);
+        assertThat(report.queryExecution().simpleString().contains("EvenJoin ")).isEqualTo(isOurs);
+    }
+
+    /** The files are spoilt behind Spark's back, with the same size and time, so only a remembered sample can show the key. */
+    @Test
+    void aSampleIsRememberedUntilItsTableChanges() throws IOException {
+        Path table = folder.resolve("changing");
+        String query = "FROM parquet.`%1$s` a JOIN parquet.`%1$s` b USING (hot)".formatted(table);
+        spark.table("t").select("id", "hot").coalesce(1).write().parquet(table.toString());
+        Dataset<Row> later = spark.sql(query);
+        assertThat(plan(spark, query)).contains("EvenJoin ");
+
+        try (Stream<Path> files = Files.list(table)) {
+            for (Path file : files.filter(file -> file.toString().endsWith(".parquet")).toList()) {
+                FileTime time = Files.getLastModifiedTime(file);
+                Files.write(file, new byte[(int) Files.size(file)]);
+                Files.setLastModifiedTime(file, time);
+            }
+        }
+        assertThat(later.queryExecution().simpleString()).contains("EvenJoin ");
+
+        spark.range(300_000).selectExpr("id", "id AS hot").write().mode("overwrite").parquet(table.toString());
+        assertThat(plan(spark, query)).doesNotContain("EvenJoin ");
+    }
+
+    @Test
+    void samplingRunsNoJobAndNoUdfAndRaisesNoError() {
+        UDF1<Long, Long> counted = value -> value + 0 * UDF_CALLS.incrementAndGet();
+        spark.udf().register("counted", counted, DataTypes.LongType);
+        spark.sparkContext().setJobGroup("planning", "", false);
+
+        assertThat(plan(spark, "FROM t a JOIN t b ON a.hot * 2 = b.hot * 2")).contains("EvenJoin ");
+        assertThat(plan(spark, "FROM t a JOIN t b ON counted(a.hot) = b.hot")).doesNotContain("EvenJoin ");
+        assertThat(plan(spark, "FROM t a JOIN t b ON 1 div (a.hot + 1) = b.hot")).doesNotContain("EvenJoin ");
+
+        spark.sparkContext().clearJobGroup();
+        assertThat(UDF_CALLS).hasValue(0);
+        assertThat(spark.sparkContext().statusTracker().getJobIdsForGroup("planning")).isEmpty();
+    }
+
+    @Test
+    void theDefaultParallelismIsNotTakenForTheCores() {
+        spark.conf().set(Setting.MODE.key(), "always");
+
+        assertThat(spark.sql("FROM t a JOIN t b USING (id)").rdd().getNumPartitions()).isLessThan(40);
+    }
+
+    /** The operators, without the numbers that differ between two plans of one query. */
+    private static String plan(SparkSession session, String query) {
+        return session.sql(query).queryExecution().executedPlan().toString().replaceAll("(#|plan_id=)\\d+", "");
+    }
+
+    private static SparkSession withTables(SparkSession session) {
+        session.read().parquet(folder.resolve("t").toString()).createOrReplaceTempView("t");
+        // Spark shortens a scan's description to a length that the numbers count towards.
+        session.conf().set("spark.sql.maxMetadataStringLength", 1000);
+        session.conf().set("spark.sql.shuffle.partitions", 50);
+        return session;
+    }
+
+    private static org.apache.spark.sql.classic.SparkSession.Builder builder() {
+        return org.apache.spark.sql.classic.SparkSession.builder().config("spark.log.level", "OFF");
+    }
+}
