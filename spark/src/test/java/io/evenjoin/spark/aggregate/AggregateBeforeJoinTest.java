@@ -161,17 +161,19 @@ class AggregateBeforeJoinTest {
 
     @ParameterizedTest
     @CsvSource({
-        "6000000, '', true",
-        "600000, /*+ EVENJOIN */, true",
-        "600000, '', false",
-        "6000000, /*+ BROADCAST(b) */, false",
-        "1000, '', false"
+        "6000000, 7, '', true",
+        "1000, 7, '', true",
+        "6000000, 7, /*+ BROADCAST(b) */, false",
+        "6000000, 6000000, '', false",
+        "600000, 600000, '', false",
+        "600000, 600000, /*+ EVENJOIN */, true",
+        "70, 7, '', false"
     })
-    void byDefaultOnlyAJoinThatWeTakeIsRewritten(int rows, String hint, boolean rewritten) {
+    void byDefaultOnlyAJoinWithALargeProductIsRewritten(int rows, int keys, String hint, boolean rewritten) {
         SparkSession session = session(true);
         session.conf().unset(Setting.MODE.key());
-        String query = "SELECT %s count(*) FROM range(7000000) a JOIN range(%d) b ON a.id %% 9 = b.id %% 7";
-        assertThat(isRewritten(session, query.formatted(hint, rows))).isEqualTo(rewritten);
+        String query = "SELECT %s count(*) FROM range(7000000) a JOIN range(%d) b ON a.id %% 9 = b.id %% %d";
+        assertThat(isRewritten(session, query.formatted(hint, rows, keys))).isEqualTo(rewritten);
     }
 
     /** Aggregating in the operator needs a side whose rows of one key all fall into one group. */

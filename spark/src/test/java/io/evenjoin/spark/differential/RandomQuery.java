@@ -132,7 +132,13 @@ final class RandomQuery {
                 lateral + "(SELECT " + value + " AS x " + inner + ")",
                 lateral + "(SELECT " + value + " AS x " + inner + " GROUP BY r.kind)",
                 lateral + "(SELECT r.n AS x " + inner + ")");
-        return "SELECT l.id, l.k, " + rest.replace("$", side(0));
+        return "SELECT l.id, l.k, " + rest.replace("$", outerSide());
+    }
+
+    /** Spark 4.3 itself loses the ORDER BY of a limit between a scalar subquery and an aggregate, and then has no one answer. */
+    private String outerSide() {
+        String side = side(0);
+        return side.endsWith("LIMIT 25)") ? "t0" : side;
     }
 
     private String selfJoin() {

@@ -29,6 +29,7 @@ final class Sessions {
         LATER_ROUND,
         SPILLED,
         AGGREGATED,
+        AFTER_SPARKS_SHUFFLE,
         COMMITTED
     }
 
@@ -42,6 +43,8 @@ final class Sessions {
         stock = builder().create();
         ours = builder().withExtensions(new EvenJoinExtensions()).create();
         set(Setting.MODE.key(), "always");
+        set(Setting.MIN_PAIRS.key(), "0");
+        set(Setting.MIN_JOIN_BYTES.key(), "0");
         set("spark.sql.autoBroadcastJoinThreshold", "-1");
         set("spark.sql.planChangeValidation", "true");
         set("spark.sql.shuffle.partitions", "3");
@@ -96,6 +99,7 @@ final class Sessions {
         note(Event.LATER_ROUND, Suites.total("rounds", plan) > 2);
         note(Event.SPILLED, Suites.total("spilledBytes", plan) > 0);
         note(Event.AGGREGATED, plan.toString().contains("EvenJoinAggregate "));
+        note(Event.AFTER_SPARKS_SHUFFLE, plan.toString().contains("MapOutputs"));
         return rows;
     }
 

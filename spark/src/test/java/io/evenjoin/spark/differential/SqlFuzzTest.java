@@ -115,6 +115,7 @@ class SqlFuzzTest {
         settings.put("spark.sql.ansi.enabled", !dice.oneIn(4));
         settings.put("spark.sql.adaptive.enabled", dice.oneIn(2));
         settings.put("spark.sql.codegen.factoryMode", dice.oneIn(10) ? "NO_CODEGEN" : "FALLBACK");
+        settings.put(Setting.MODE.key(), dice.oneIn(4) ? "auto" : "always");
         settings.put(Setting.SEED.key(), dice.number());
         settings.put(Setting.CORES.key(), dice.pick(1, 2, 4));
         settings.put(Setting.BATCH_ROWS.key(), dice.pick(1, 7, 4096));

@@ -137,8 +137,8 @@ class EvidenceTest {
     /** No sample can follow a side through a union. The counts are 6,000 x 6,000 and 294,000 x 1, with or without equal ids. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            count(*)                   | 36294000 | EvenJoinAggregate
-            count_if(a.id <> b.id)     | 35994000 | EvenJoin INNER
+            count(*) + min(a.id) + min(b.id) | 36294000 | EvenJoinAggregate
+            count_if(a.id <> b.id)           | 35994000 | EvenJoin INNER
             """)
     void sparksShuffleShowsAProductThatNoSampleCan(String value, long expected, String operator) {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);

@@ -234,6 +234,7 @@ class StrategyTest {
 
     @Test
     void aJoinUnderARandomSplitFallsBack() {
+        spark.conf().set(Setting.MODE.key(), "always");
         Dataset<Row> joined = spark.sql("SELECT * FROM l JOIN r USING (k)");
         Dataset<Row> half = joined.randomSplit(new double[] {1, 1})[0];
 
