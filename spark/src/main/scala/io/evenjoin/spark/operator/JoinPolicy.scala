@@ -3,6 +3,7 @@ package io.evenjoin.spark.operator
 import io.evenjoin.core.batch.Both
 import io.evenjoin.spark.evidence.{Evidence, ShuffleSizes, TableSamples}
 import io.evenjoin.spark.rows.Expressions
+import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.{CatalystRules, Determinism, ExecutorState}
 import org.apache.spark.sql.SparkSession
@@ -10,7 +11,7 @@ import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
-import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Join, LogicalPlan, MapInArrow, MapInPandas, NO_BROADCAST_AND_REPLICATION}
+import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Filter, Join, LogicalPlan, MapInArrow, MapInPandas, NO_BROADCAST_AND_REPLICATION}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
 import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, TableCacheQueryStageExec}
@@ -162,8 +163,17 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     if (side.containsAnyPattern(JOIN, AGGREGATE)) bytesRead(side) / Shrinkage else bytesRead(side)
 
   /** Caps Spark's estimate, which without column statistics is the product of a join's sides. */
-  private def bytesRead(plan: LogicalPlan): BigInt =
-    if (plan.children.isEmpty) plan.stats.sizeInBytes else plan.stats.sizeInBytes.min(plan.children.map(bytesRead).sum)
+  private def bytesRead(plan: LogicalPlan): BigInt = plan match {
+    // Spark has no size for a partitioned table that was never analysed.
+    case Filter(condition, table: LogicalRelation) if hasNoSize(table) => listedBytes(table, Some(condition))
+    case table: LogicalRelation if hasNoSize(table) => listedBytes(table, None)
+    case _ => if (plan.children.isEmpty) plan.stats.sizeInBytes else plan.stats.sizeInBytes.min(plan.children.map(bytesRead).sum)
+  }
+
+  private def hasNoSize(table: LogicalRelation): Boolean = table.stats.sizeInBytes >= conf.defaultSizeInBytes
+
+  private def listedBytes(table: LogicalRelation, condition: Option[Expression]): BigInt =
+    ScannedFiles.bytesOf(table, condition).fold(table.stats.sizeInBytes)(BigInt(_))
 
   private def hasBucketedSide(join: Join): Boolean = join match {
     case ExtractEquiJoinKeys(_, leftKeys, rightKeys, _, _, left, right, _) =>

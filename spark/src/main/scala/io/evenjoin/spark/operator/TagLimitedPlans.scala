@@ -3,6 +3,7 @@ package io.evenjoin.spark.operator
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 
 /**
  * Tags the operators that a `LIMIT` or `show()` may stop early. Spark's join then never evaluates
@@ -37,6 +38,7 @@ object TagLimitedPlans extends Rule[LogicalPlan] {
    */
   private def streamedChildren(plan: LogicalPlan): Seq[LogicalPlan] = plan match {
     case _: Project | _: Filter | _: Join | _: Union | _: Generate | _: Offset | _: Sample => plan.children
+    case stage: LogicalQueryStage => Seq(stage.logicalPlan)
     case _ => Nil
   }
 }

@@ -3,6 +3,7 @@ package io.evenjoin.spark.operator
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, Sample, Sort}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 
 /**
  * Tags the tables under a `randomSplit`, which runs its input once for each split and needs the
@@ -21,8 +22,11 @@ object TagRandomSplits extends Rule[LogicalPlan] {
     plan
   }
 
-  def isTagged(plan: LogicalPlan): Boolean =
-    !plan.isInstanceOf[Sample] && (plan.getTagValue(Split).nonEmpty || plan.children.exists(isTagged))
+  def isTagged(plan: LogicalPlan): Boolean = plan match {
+    case _: Sample => false
+    case stage: LogicalQueryStage => isTagged(stage.logicalPlan)
+    case _ => plan.getTagValue(Split).nonEmpty || plan.children.exists(isTagged)
+  }
 
   private def isSortedToSplit(plan: LogicalPlan): Boolean = plan match {
     case project: Project => isSortedToSplit(project.child)

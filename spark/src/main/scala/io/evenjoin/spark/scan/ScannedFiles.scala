@@ -73,6 +73,11 @@ object ScannedFiles extends PredicateHelper {
   /** The plan as it was before adaptive execution ran parts of it. */
   def withoutStages(plan: LogicalPlan): LogicalPlan = plan.transformDownWithSubqueries { case stage: LogicalQueryStage => withoutStages(stage.logicalPlan) }
 
+  /** The size of the files that a scan under the given filter reads. None if the table is not one of files. */
+  def bytesOf(table: LogicalRelation, condition: Option[Expression]): Option[Long] = Some(table.relation).collect {
+    case source: HadoopFsRelation => list(source.location, partitionFilters(table, source, condition)).map(_.getLen).sum
+  }
+
   private def withVersions(table: LogicalRelation, condition: Option[Expression]): LogicalRelation = table.relation match {
     case source: HadoopFsRelation if source.fileFormat.getClass == classOf[ParquetFileFormat] && mayChange(source.location) =>
       val files = list(source.location, partitionFilters(table, source, condition))

@@ -150,6 +150,19 @@ class EvidenceTest {
                 .containsSubsequence("Final Plan", operator, "because Spark's shuffle shows", "MapOutputs", "Initial Plan");
     }
 
+    @Test
+    void whatMustStaySparksIsNotTakenAfterTheShuffleEither() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        spark.conf().set(Setting.MIN_PAIRS.key(), 1000);
+        Dataset<Row> joined = spark.sql("SELECT a.id FROM t a JOIN t b ON IF(a.id < 200000, 0, a.id) = b.id");
+        Dataset<Row> all = joined.select("id");
+
+        for (Dataset<Row> rows : List.of(all, joined.randomSplit(new double[] {1, 99})[0], joined.limit(5))) {
+            rows.collectAsList();
+            assertThat(rows.queryExecution().simpleString().contains("EvenJoin ")).isEqualTo(rows == all);
+        }
+    }
+
     /** Two million rows of one key, or none. */
     @ParameterizedTest
     @CsvSource({"2000000, true", "0, false"})

@@ -42,6 +42,7 @@ class StrategyTest {
     static void start(@TempDir Path folder) {
         sessions = new TestSessions(folder);
         sessions.newSession().table("r").write().bucketBy(3, "k").saveAsTable("bucketed");
+        sessions.newSession().table("l").write().partitionBy("day").saveAsTable("unanalysed");
     }
 
     @AfterAll
@@ -112,6 +113,16 @@ class StrategyTest {
                 .get();
 
         assertThat(JoinPolicy.underOurWrite(join).toString()).startsWith(decision);
+    }
+
+    @Test
+    void aTableWithoutStatisticsCountsWithItsFiles() {
+        spark.conf().set(Setting.MIN_JOIN_BYTES.key(), 1 << 20);
+        Join join = (Join) spark.sql("FROM unanalysed FULL JOIN r ON a = b")
+                .queryExecution()
+                .optimizedPlan();
+
+        assertThat(JoinPolicy.underOurWrite(join).toString()).startsWith("Left(its sides have under");
     }
 
     @Test

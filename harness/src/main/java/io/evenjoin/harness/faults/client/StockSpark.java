@@ -27,7 +27,7 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
 
     /** The tables are small. These make each engine choose the join that it would for large ones, and do nothing else. */
     static final Map<String, String> AS_IF_LARGE =
-            Map.of("spark.sql.autoBroadcastJoinThreshold", "-1", "spark.evenjoin.minJoinBytes", "0");
+            Map.of("spark.sql.autoBroadcastJoinThreshold", "-1", "spark.evenjoin.mode", "always");
 
     private static final String URL = "spark://" + MASTER + ":7077";
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
