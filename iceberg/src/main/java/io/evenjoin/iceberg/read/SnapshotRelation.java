@@ -88,8 +88,7 @@ final class SnapshotRelation extends BaseRelation implements PrunedScan, Version
     }
 
     private List<CombinedScanTask> splits() {
-        long share =
-                table.bytes() / ((long) SPLITS_PER_CORE * ExecutorState.cores(spark.sparkContext()));
+        long share = table.bytes() / ((long) SPLITS_PER_CORE * ExecutorState.cores(spark.sparkContext()));
         long splitBytes = Math.max(MIN_SPLIT_BYTES, Math.min(MAX_SPLIT_BYTES, share));
         CloseableIterable<FileScanTask> parts =
                 TableScanUtil.splitFiles(CloseableIterable.withNoopClose(table.files()), splitBytes);

@@ -11,9 +11,18 @@ import org.apache.spark.sql.internal.SQLConf;
 
 /** Every session setting, declared once. */
 public enum Setting {
-    MODE("mode", "auto", "Which equi-joins of plain SQL are ours: auto for those that we expect to win, always or never."),
-    MIN_JOIN_BYTES("minJoinBytes", "33554432", "Under auto, a join that feeds our write is ours if its sides have this many bytes together."),
-    MIN_PAIRS("minPairs", "20000000", "Under auto, no skewed key or product with fewer pairs makes a join ours. An input row counts as 16 pairs."),
+    MODE(
+            "mode",
+            "auto",
+            "Which equi-joins of plain SQL are ours: auto for those that we expect to win, always or never."),
+    MIN_JOIN_BYTES(
+            "minJoinBytes",
+            "33554432",
+            "Under auto, a join that feeds our write is ours if its sides have this many bytes together."),
+    MIN_PAIRS(
+            "minPairs",
+            "20000000",
+            "Under auto, no skewed key or product with fewer pairs makes a join ours. An input row counts as 16 pairs."),
     SHOWN_KEYS(
             "shownKeys",
             "5",

@@ -30,7 +30,7 @@ final case class Evidence(source: String, inputRows: Double, pairs: Double, heav
    *
    * @param triesAllPairs false for a join that is done with a row at its first partner
    */
-  def skewedKey(minPairs: Long, cores: Int, triesAllPairs: Boolean): Option[String] = {
+  def skewedKey(minPairs: Long, cores: Long, triesAllPairs: Boolean): Option[String] = {
     def tried(pairs: Double) = if (triesAllPairs) pairs else 0
     def workOf(key: KeyRows) = work(key.left + key.right, tried(key.pairs))
     val limit = math.max(minPairs.toDouble, 2 * work(inputRows, tried(pairs)) / cores)

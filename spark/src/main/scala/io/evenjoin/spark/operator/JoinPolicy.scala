@@ -132,13 +132,15 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   }
 
   private def heavyKey(join: Join, evidence: Evidence): Option[String] = {
-    def skewed = evidence.skewedKey(minPairs, ExecutorState.cores(SparkSession.active.sparkContext), triesAllPairs(join))
+    def skewed = evidence.skewedKey(minPairs, cores, triesAllPairs(join))
     evidence.keyWithLargeProduct(minPairs, productFactor(join)).filter(_ => triesAllPairs(join))
       .orElse(if (broadcast(join).isEmpty) skewed else None)
   }
 
   private def largeProduct(join: Join, evidence: Evidence): Option[String] =
     evidence.largeProduct(minPairs, productFactor(join)).filter(_ => emitsPairs(join))
+
+  private def cores: Long = Some(Setting.CORES.number(conf)).filter(_ > 0).getOrElse(ExecutorState.cores(SparkSession.active.sparkContext).toLong)
 
   private def minPairs: Long = Setting.MIN_PAIRS.number(conf)
 

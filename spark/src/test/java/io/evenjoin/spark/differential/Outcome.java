@@ -44,8 +44,16 @@ record Outcome(List<String> lines, Throwable failure) {
     private static String line(Row row) {
         return IntStream.range(0, row.size())
                 .mapToObj(row::get)
-                .map(value -> value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : value)
-                .map(value -> value == null ? "NULL" : value.toString())
+                .map(value -> value == null ? "NULL" : text(value))
                 .collect(Collectors.joining(" | "));
+    }
+
+    private static String text(Object value) {
+        if (value instanceof Row struct) {
+            return IntStream.range(0, struct.size())
+                    .mapToObj(field -> text(struct.get(field)))
+                    .collect(Collectors.joining(",", "[", "]"));
+        }
+        return value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : String.valueOf(value);
     }
 }

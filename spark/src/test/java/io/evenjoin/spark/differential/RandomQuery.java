@@ -97,7 +97,12 @@ final class RandomQuery {
      */
     private String rewritten() {
         String rows = dice.<Supplier<String>>pick(
-                        this::subquery, this::subquery, this::subquery, this::selfJoin, this::reusedCte, this::setOperation)
+                        this::subquery,
+                        this::subquery,
+                        this::subquery,
+                        this::selfJoin,
+                        this::reusedCte,
+                        this::setOperation)
                 .get();
         return dice.pick(
                         "SELECT id, x FROM (@)",
@@ -179,7 +184,10 @@ final class RandomQuery {
                         .replace("@", join(pairType()));
         return "(%s) %s %s (%s)"
                 .formatted(
-                        operand.get(), dice.pick("UNION", "INTERSECT", "EXCEPT"), dice.pick("ALL", "DISTINCT"), operand.get());
+                        operand.get(),
+                        dice.pick("UNION", "INTERSECT", "EXCEPT"),
+                        dice.pick("ALL", "DISTINCT"),
+                        operand.get());
     }
 
     private String operatorAbove() {

@@ -56,6 +56,9 @@ class SqlFuzzTest {
     private void runCase(Dice dice) {
         Sessions sessions = new Sessions(folder);
         List<String> tables = new ArrayList<>();
+        Map<String, String> mode = dice.seed() % 4 > 0 ? Map.of() : auto(dice.seed() % 16 == 0);
+        mode.forEach(sessions::set);
+        mode.entrySet().forEach(setting -> tables.add("set " + setting));
         for (int number = 0; number < 2; number++) {
             String query = RandomTable.query(dice, 100 + number);
             sessions.table("t" + number, query);
@@ -63,6 +66,17 @@ class SqlFuzzTest {
         }
         assertAll(IntStream.range(0, QUERIES_PER_CASE)
                 .mapToObj(number -> () -> runQuery(dice.seed() + "-" + number, tables, sessions, dice)));
+    }
+
+    /** A table is sampled only if it is a source of the older kind. Otherwise all evidence comes from Spark's shuffle. */
+    private static Map<String, String> auto(boolean sampled) {
+        return Map.of(
+                Setting.MODE.key(),
+                "auto",
+                "spark.sql.shuffle.partitions",
+                "16",
+                "spark.sql.sources.useV1SourceList",
+                sampled ? "parquet" : "csv");
     }
 
     private void runQuery(String name, List<String> tables, Sessions sessions, Dice dice) throws IOException {
@@ -113,9 +127,8 @@ class SqlFuzzTest {
     static List<String> applySettings(Sessions sessions, Dice dice) {
         Map<String, Object> settings = new TreeMap<>();
         settings.put("spark.sql.ansi.enabled", !dice.oneIn(4));
-        settings.put("spark.sql.adaptive.enabled", dice.oneIn(2));
+        settings.put("spark.sql.adaptive.enabled", dice.oneIn(2) || dice.seed() % 4 == 0);
         settings.put("spark.sql.codegen.factoryMode", dice.oneIn(10) ? "NO_CODEGEN" : "FALLBACK");
-        settings.put(Setting.MODE.key(), dice.oneIn(4) ? "auto" : "always");
         settings.put(Setting.SEED.key(), dice.number());
         settings.put(Setting.CORES.key(), dice.pick(1, 2, 4));
         settings.put(Setting.BATCH_ROWS.key(), dice.pick(1, 7, 4096));

@@ -142,24 +142,28 @@ class EvidenceTest {
             """)
     void sparksShuffleShowsAProductThatNoSampleCan(String value, long expected, String operator) {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
-        Dataset<Row> report = spark.sql("SELECT " + value
-                + " FROM (SELECT * FROM t WHERE day = 0 UNION ALL SELECT * FROM t WHERE day > 0) a JOIN t b USING (warm)");
+        Dataset<Row> report = spark.sql(
+                "SELECT " + value
+                        + " FROM (SELECT * FROM t WHERE day = 0 UNION ALL SELECT * FROM t WHERE day > 0) a JOIN t b USING (warm)");
 
         assertThat(report.collectAsList().get(0).getLong(0)).isEqualTo(expected);
         assertThat(report.queryExecution().simpleString())
-                .containsSubsequence("Final Plan", operator, "because Spark's shuffle shows", "MapOutputs", "Initial Plan");
+                .containsSubsequence(
+                        "Final Plan", operator, "because Spark's shuffle shows", "MapOutputs", "Initial Plan");
     }
 
     @Test
     void whatMustStaySparksIsNotTakenAfterTheShuffleEither() {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
         spark.conf().set(Setting.MIN_PAIRS.key(), 1000);
-        Dataset<Row> joined = spark.sql("SELECT a.id FROM t a JOIN t b ON IF(a.id < 200000, 0, a.id) = b.id");
+        Dataset<Row> joined =
+                spark.sql("SELECT a.id FROM t a JOIN range(1000) b ON IF(a.id < 250000, 0, a.id % 1000) = b.id");
         Dataset<Row> all = joined.select("id");
 
         for (Dataset<Row> rows : List.of(all, joined.randomSplit(new double[] {1, 99})[0], joined.limit(5))) {
             rows.collectAsList();
-            assertThat(rows.queryExecution().simpleString().contains("EvenJoin ")).isEqualTo(rows == all);
+            assertThat(rows.queryExecution().simpleString().contains("EvenJoin "))
+                    .isEqualTo(rows == all);
         }
     }
 
@@ -186,7 +190,8 @@ class EvidenceTest {
         assertThat(plan(spark, query)).contains("EvenJoin ");
 
         try (Stream<Path> files = Files.list(table)) {
-            for (Path file : files.filter(file -> file.toString().endsWith(".parquet")).toList()) {
+            for (Path file :
+                    files.filter(file -> file.toString().endsWith(".parquet")).toList()) {
                 FileTime time = Files.getLastModifiedTime(file);
                 Files.write(file, new byte[(int) Files.size(file)]);
                 Files.setLastModifiedTime(file, time);
@@ -194,30 +199,37 @@ class EvidenceTest {
         }
         assertThat(later.queryExecution().simpleString()).contains("EvenJoin ");
 
-        spark.range(300_000).selectExpr("id", "id AS hot").write().mode("overwrite").parquet(table.toString());
+        spark.range(300_000)
+                .selectExpr("id", "id AS hot")
+                .write()
+                .mode("overwrite")
+                .parquet(table.toString());
         assertThat(plan(spark, query)).doesNotContain("EvenJoin ");
     }
 
     @Test
     void samplingRunsNoJobAndNoUdfAndRaisesNoError() {
-        UDF1<Long, Long> counted = value -> value + 0 * UDF_CALLS.incrementAndGet();
+        UDF1<Long, Long> counted = value -> value + UDF_CALLS.incrementAndGet();
         spark.udf().register("counted", counted, DataTypes.LongType);
         spark.sparkContext().setJobGroup("planning", "", false);
 
         assertThat(plan(spark, "FROM t a JOIN t b ON a.hot * 2 = b.hot * 2")).contains("EvenJoin ");
         assertThat(plan(spark, "FROM t a JOIN t b ON counted(a.hot) = b.hot")).doesNotContain("EvenJoin ");
-        assertThat(plan(spark, "FROM t a JOIN t b ON 1 div (a.hot + 1) = b.hot")).doesNotContain("EvenJoin ");
+        assertThat(plan(spark, "FROM t a JOIN t b ON 1 div (a.hot + 1) = b.hot"))
+                .doesNotContain("EvenJoin ");
 
         spark.sparkContext().clearJobGroup();
         assertThat(UDF_CALLS).hasValue(0);
-        assertThat(spark.sparkContext().statusTracker().getJobIdsForGroup("planning")).isEmpty();
+        assertThat(spark.sparkContext().statusTracker().getJobIdsForGroup("planning"))
+                .isEmpty();
     }
 
     @Test
     void theDefaultParallelismIsNotTakenForTheCores() {
         spark.conf().set(Setting.MODE.key(), "always");
 
-        assertThat(spark.sql("FROM t a JOIN t b USING (id)").rdd().getNumPartitions()).isLessThan(40);
+        assertThat(spark.sql("FROM t a JOIN t b USING (id)").rdd().getNumPartitions())
+                .isLessThan(40);
     }
 
     /** The operators, without the numbers that differ between two plans of one query. */

@@ -106,23 +106,14 @@ class StrategyTest {
             Left(a side is already bucketed | FROM l JOIN bucketed ON a = bucketed.k
             """)
     void aJoinThatFeedsOurWriteIsOursIfItIsLargeOrSkewed(String decision, String query) {
-        Join join = (Join) spark.sql(query)
-                .queryExecution()
-                .optimizedPlan()
-                .find(Join.class::isInstance)
-                .get();
-
-        assertThat(JoinPolicy.underOurWrite(join).toString()).startsWith(decision);
+        assertThat(underOurWrite(query)).startsWith(decision);
     }
 
     @Test
     void aTableWithoutStatisticsCountsWithItsFiles() {
         spark.conf().set(Setting.MIN_JOIN_BYTES.key(), 1 << 20);
-        Join join = (Join) spark.sql("FROM unanalysed FULL JOIN r ON a = b")
-                .queryExecution()
-                .optimizedPlan();
 
-        assertThat(JoinPolicy.underOurWrite(join).toString()).startsWith("Left(its sides have under");
+        assertThat(underOurWrite("FROM unanalysed FULL JOIN r ON a = b")).startsWith("Left(its sides have under");
     }
 
     @Test
@@ -163,7 +154,8 @@ class StrategyTest {
         Join merge = new Join(join.left(), join.right(), join.joinType(), join.condition(), ofMerge);
 
         assertThat(JoinPolicy.unsupported(join).isEmpty()).isTrue();
-        assertThat(JoinPolicy.underSparksOperators(merge).swap().toOption().get()).contains("must stay in one task");
+        assertThat(JoinPolicy.underSparksOperators(merge).swap().toOption().get())
+                .contains("must stay in one task");
     }
 
     @Test
@@ -255,6 +247,15 @@ class StrategyTest {
         assertThat(half.join(spark.table("r"), "b").queryExecution().simpleString())
                 .containsOnlyOnce("EvenJoin ");
         assertThat(joined.queryExecution().simpleString()).contains("EvenJoin ");
+    }
+
+    private String underOurWrite(String query) {
+        Join join = (Join) spark.sql(query)
+                .queryExecution()
+                .optimizedPlan()
+                .find(Join.class::isInstance)
+                .get();
+        return spark.withActive(() -> JoinPolicy.underOurWrite(join).toString());
     }
 
     private Map<String, String> shownOnOurNode() throws TimeoutException {
