@@ -33,6 +33,11 @@ final class Sessions {
         COMMITTED
     }
 
+    /** A session without a parent would add a listener of its own, which records every later query and fills the heap. */
+    private static SparkSession stockParent;
+
+    private static SparkSession ourParent;
+
     private final SparkSession stock;
     private final SparkSession ours;
     private final Path folder;
@@ -40,8 +45,8 @@ final class Sessions {
 
     Sessions(Path folder) {
         this.folder = folder;
-        stock = builder().create();
-        ours = builder().withExtensions(new EvenJoinExtensions()).create();
+        stock = stockParent.newSession();
+        ours = ourParent.newSession();
         set(Setting.MODE.key(), "always");
         set(Setting.MIN_PAIRS.key(), "0");
         set(Setting.MIN_JOIN_BYTES.key(), "0");
@@ -60,7 +65,9 @@ final class Sessions {
 
     /** Starts the context that all sessions share. */
     static SparkSession start() {
-        return builder().master("local[" + THREADS + "]").getOrCreate();
+        stockParent = builder().master("local[" + THREADS + "]").create();
+        ourParent = builder().withExtensions(new EvenJoinExtensions()).create();
+        return stockParent;
     }
 
     void set(String key, String value) {
