@@ -130,9 +130,7 @@ object EvenJoinExec {
     operator.setTagValue(Reason, reason)
     operator
   }
-}
 
-object EvenJoinExec {
   private[operator] def rows(tasks: RDD[OutputBatches], operands: Operands, output: Seq[Attribute]): RDD[InternalRow] = {
     val (layouts, columns) = (operands.layouts, Expressions.list(output))
     tasks.flatMap(new OutputRows(_, layouts, columns).asScala)
