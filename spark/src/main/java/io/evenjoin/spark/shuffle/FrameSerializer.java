@@ -1,7 +1,6 @@
 package io.evenjoin.spark.shuffle;
 
 import io.evenjoin.core.shuffle.Frame;
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -43,7 +42,7 @@ final class FrameSerializer extends Serializer implements Serializable {
 
         @Override
         public DeserializationStream deserializeStream(InputStream input) {
-            return new Reader(new DataInputStream(new BufferedInputStream(input)));
+            return new Reader(new DataInputStream(input));
         }
 
         @Override

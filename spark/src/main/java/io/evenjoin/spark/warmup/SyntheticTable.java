@@ -16,12 +16,14 @@ import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.schema.MessageTypeParser;
 
 /** Rows that take the usual branches: hot and cold keys, numbers of small and large ranges, long and short text, and nulls. */
@@ -34,17 +36,23 @@ final class SyntheticTable {
             new ScanColumn("LEFT_noise", Kind.BIGINT),
             new ScanColumn("LEFT_small", Kind.INT),
             new ScanColumn("LEFT_real", Kind.DOUBLE),
-            new ScanColumn("LEFT_label", Kind.STRING));
+            new ScanColumn("LEFT_label", Kind.STRING),
+            new ScanColumn("LEFT_fixed_key", Kind.STRING));
+
+    /** The column whose values repeat enough for a dictionary. */
+    static final int LABEL = 6;
+
     static final List<ColumnType> COLUMN_TYPES = COLUMNS.stream()
             .map(column -> column.kind() == Kind.STRING ? ColumnType.BYTES : ColumnType.LONG)
             .toList();
-    static final List<Key> KEYS =
-            List.of(new Key(List.of(new Key.Part(0, false))), new Key(List.of(new Key.Part(1, false))));
+    static final List<Key> KEYS = Stream.of(7, 0, 1)
+            .map(column -> new Key(List.of(new Key.Part(column, false))))
+            .toList();
 
     private static final String FIELDS = """
             optional binary SIDE_key (STRING); optional int64 SIDE_number_key; optional int64 SIDE_serial;
             optional int64 SIDE_noise; optional int32 SIDE_small; optional double SIDE_real;
-            optional binary SIDE_label (STRING);""";
+            optional binary SIDE_label (STRING); optional binary SIDE_fixed_key (STRING);""";
 
     private SyntheticTable() {}
 
@@ -70,12 +78,13 @@ final class SyntheticTable {
                         text(row -> keys[row] == 0 ? null : Long.toHexString(Key.mix(keys[row]) >>> keys[row] % 32)),
                         numbers(row -> keys[row]),
                         numbers(row -> row),
-                        numbers(row -> random.nextLong(1L << 40)),
+                        numbers(row -> random.nextLong(1L << 30) * 1000),
                         numbers(row -> random.nextInt(1 + random.nextInt(5000))),
                         numbers(row -> Double.doubleToLongBits(random.nextInt(1000) / 8.0)),
                         text(row -> side == Side.LEFT && row % 19 == 0
                                 ? null
-                                : "label ".repeat(row % 5) + random.nextInt(99))));
+                                : "label ".repeat(row % 5) + random.nextInt(99)),
+                        text(row -> HexFormat.of().toHexDigits(Key.mix(keys[row])))));
     }
 
     /** Keys 1 and 2 are hot in one side each, those from 3 on are hot in both less and less, and 0 stands for null. */

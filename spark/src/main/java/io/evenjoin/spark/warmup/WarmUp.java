@@ -2,6 +2,7 @@ package io.evenjoin.spark.warmup;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
@@ -30,8 +31,10 @@ import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultWriter;
+import io.evenjoin.storage.scan.DictionarySampler;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.RowRange;
+import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.SplitReader;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.io.File;
@@ -41,6 +44,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -68,7 +72,7 @@ public final class WarmUp implements Stages {
     private final Configuration hadoop;
     private final List<Frame> shuffle = new ArrayList<>();
 
-    private WarmUp(Both<InputFile> tables, Key key, Configuration hadoop) {
+    private WarmUp(Both<InputFile> tables, Key key, Map<Integer, Dictionary> dictionaries, Configuration hadoop) {
         this.tables = tables;
         this.spec = new JoinSpec(
                 JoinType.FULL,
@@ -78,7 +82,8 @@ public final class WarmUp implements Stages {
                 false,
                 TUNING,
                 Packing.NONE,
-                KeyHash.of(1));
+                KeyHash.of(1),
+                Both.of(side -> dictionaries));
         this.hadoop = hadoop;
     }
 
@@ -95,9 +100,15 @@ public final class WarmUp implements Stages {
     public static long run(int joins) throws IOException {
         Both<InputFile> tables = new Both<>(write(Side.LEFT), write(Side.RIGHT));
         Configuration hadoop = new Configuration(false);
+        List<ScanColumn> label = List.of(SyntheticTable.COLUMNS.get(SyntheticTable.LABEL));
+        Map<Integer, Dictionary> dictionaries = DictionarySampler.choose(
+                        DictionarySampler.pages(tables.left(), label, hadoop).get(0), Long.MAX_VALUE)
+                .map(dictionary -> Map.of(SyntheticTable.LABEL, dictionary))
+                .orElse(Map.of());
         long rows = 0;
         for (int join = 0; join < joins; join++) {
-            rows += new WarmUp(tables, SyntheticTable.KEYS.get(join % SyntheticTable.KEYS.size()), hadoop).join();
+            Key key = SyntheticTable.KEYS.get(join % SyntheticTable.KEYS.size());
+            rows += new WarmUp(tables, key, join % 2 == 0 ? dictionaries : Map.of(), hadoop).join();
         }
         return rows;
     }
@@ -173,7 +184,11 @@ public final class WarmUp implements Stages {
         RowRange whole = new RowRange(tables.on(side), SyntheticTable.ROWS, 0, SyntheticTable.ROWS);
         return new SplitReader(
                 List.of(whole),
-                SyntheticTable.COLUMNS,
+                IntStream.range(0, SyntheticTable.COLUMNS.size())
+                        .mapToObj(i -> SyntheticTable.COLUMNS
+                                .get(i)
+                                .with(spec.dictionaries().on(side).get(i)))
+                        .toList(),
                 new SplitReader.Limits(TUNING.batchRows(), TUNING.taskMemoryBytes()),
                 hadoop);
     }
