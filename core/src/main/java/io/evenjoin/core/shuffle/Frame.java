@@ -40,13 +40,20 @@ public record Frame(Header header, SerializedRows payload) {
         }
     }
 
+    /** @param bytes the rows' size as a batch */
+    public static Frame of(
+            Side side, int partition, int mapper, long firstRow, int rows, long bytes, SerializedRows payload) {
+        RowStats stats = new RowStats(rows, bytes, checksum(partition, mapper, firstRow, payload));
+        return new Frame(new Header(side, partition, mapper, firstRow, stats), payload);
+    }
+
     /** Returns the end marker of a shuffle block: a frame without rows. If it arrives, so has the whole block. */
     public static Frame endOfBlock(int partition, int mapper) {
         return new Frame(new Header(Side.LEFT, partition, mapper, 0, RowStats.NONE), NO_ROWS);
     }
 
     /** Returns a checksum of every byte of a payload, of its block and of its position there. */
-    static long checksum(int partition, int mapper, long firstRow, SerializedRows payload) {
+    private static long checksum(int partition, int mapper, long firstRow, SerializedRows payload) {
         long block = Key.mix((long) partition << Integer.SIZE | mapper);
         return Key.mix(block + (firstRow << Integer.SIZE ^ crc(payload.bytes(), payload.from(), payload.length())));
     }

@@ -101,10 +101,9 @@ public final class Mapper implements Iterator<Frame> {
             rowsDropped += rows;
             return;
         }
-        long firstRow = sent[partition].rows();
-        RowStats stats = new RowStats(rows, bytes, Frame.checksum(partition, mapper, firstRow, payload));
-        sent[partition] = sent[partition].plus(stats);
-        ready.add(new Frame(new Frame.Header(input.side(), partition, mapper, firstRow, stats), payload));
+        Frame frame = Frame.of(input.side(), partition, mapper, sent[partition].rows(), rows, bytes, payload);
+        sent[partition] = sent[partition].plus(frame.header().stats());
+        ready.add(frame);
     }
 
     private Sent sent() {

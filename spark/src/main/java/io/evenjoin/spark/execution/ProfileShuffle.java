@@ -1,12 +1,16 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.BatchDeserializer;
 import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.key.Key;
 import io.evenjoin.core.profile.KeySample;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
@@ -22,7 +26,6 @@ import io.evenjoin.spark.execution.TaskWork.Rows;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.ShuffleFiles;
 import io.evenjoin.spark.shuffle.ShuffleBlockReader;
@@ -32,10 +35,12 @@ import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -89,7 +94,7 @@ final class ProfileShuffle {
         Both<Boolean> copied = inputs.map(JoinInput::isComputed);
         layouts = Both.of(side -> copied.on(side) ? all.on(side) : all.on(side).keysOnly());
         // A reader that skips pages could skip all the rows of a key.
-        scan = InputScan.of(spark, inputs, layouts, spec.tuning(), spec.isLazy() ? Coverage.ALL : Coverage.SAMPLE);
+        scan = InputScan.of(spark, inputs, layouts, spec, spec.isLazy() ? Coverage.ALL : Coverage.SAMPLE);
         mappers = scan.partitions().getNumPartitions();
         merges = mappers / SAMPLES_PER_MERGE + 1;
         List<Long> knownRows = IntStream.range(0, mappers)
@@ -131,7 +136,8 @@ final class ProfileShuffle {
             Span part = span.next();
             List<KeySample> samples = new ArrayList<>();
             read(handle, part, context)
-                    .forEachRemaining(frame -> samples.add((KeySample) JavaSerialized.deserialize(frame.payload())));
+                    .forEachRemaining(frame -> samples.add((KeySample)
+                            JavaSerialized.deserialize(frame.payload().bytes())));
             samples.sort(Comparator.comparingInt(KeySample::task));
             List<Long> rows = part.partition() == 1
                     ? samples.stream().map(KeySample::rows).toList()
@@ -158,7 +164,6 @@ final class ProfileShuffle {
             int task = context.partitionId();
             KeySampler sampler = new KeySampler(
                     side, layouts.on(side).key(), spec.hash(), spec.tuning().sampleStride(), task);
-            BatchSerializer serializer = new BatchSerializer();
             Supplier<Iterator<Frame>> copy = () -> Iterators.flatMap(rows.batches(), batch -> {
                 sampler.add(batch);
                 if (!copied.on(side) || batch.rows() == 0) {
@@ -167,7 +172,7 @@ final class ProfileShuffle {
                 Batch scanned = new Batch(
                         batch.rows(),
                         batch.columns().subList(0, layouts.on(side).scanned().size()));
-                return List.of(frame(side, COPY, task, batch.rows(), serializer.serialize(scanned, 0, batch.rows())))
+                return List.of(frame(side, COPY, task, batch.rows(), BatchSerializer.serialize(scanned)))
                         .iterator();
             });
             Supplier<Iterator<Frame>> samples = () -> {
@@ -175,7 +180,8 @@ final class ProfileShuffle {
                 List<KeySample> parts =
                         (knownRows.get(task) > 0 ? sample.scaledTo(knownRows.get(task)) : sample).split(merges);
                 return IntStream.range(0, merges)
-                        .mapToObj(part -> frame(side, 1 + part, task, 1, new JavaSerialized<>(parts.get(part)).bytes()))
+                        .mapToObj(part -> frame(
+                                side, 1 + part, task, 1, withSlack(new JavaSerialized<>(parts.get(part)).bytes())))
                         .iterator();
             };
             Iterator<Frame> frames = Iterators.flatMap(List.of(copy, samples).iterator(), Supplier::get);
@@ -183,10 +189,13 @@ final class ProfileShuffle {
                     ShuffleBlockReader.withEndMarkers(frames, task), frame -> Shuffles.record(frame, context));
         }
 
-        /** A block is read whole and in order, and the routing compares its reruns, so these frames need no position or checksum. */
+        /** A block is read whole and in order, so these frames need no position. */
         private static Frame frame(Side side, int partition, int task, int rows, byte[] payload) {
-            return new Frame(
-                    new Frame.Header(side, partition, task, 0, new RowStats(rows, payload.length, 0)), payload);
+            return Frame.of(side, partition, task, 0, rows, payload.length, SerializedRows.of(payload));
+        }
+
+        private static byte[] withSlack(byte[] bytes) {
+            return Arrays.copyOf(bytes, bytes.length + BytesColumn.SLACK_BYTES);
         }
     }
 
@@ -198,7 +207,8 @@ final class ProfileShuffle {
         }
 
         @Override
-        public RDD<Batch> scan(List<Attribute> columns, Tuning tuning, Coverage coverage) {
+        public RDD<Batch> scan(
+                List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage) {
             List<Attribute> stored = layouts.on(side).scanned();
             ShuffleHandle handle = shuffle.shuffleHandle();
             List<Integer> tasks = IntStream.range(side.of(0, scan.leftTasks()), side.of(scan.leftTasks(), mappers))
@@ -212,19 +222,22 @@ final class ProfileShuffle {
                             .toList(),
                     partition -> MapStage.hosts(shuffle, tasks.get(partition)));
             return new MappedRdd<>(spans, (span, context) -> {
-                BatchBuilder builder = new BatchBuilder(ValueEncoding.columnTypes(stored), tuning.batchRows());
+                BatchDeserializer deserializer = new BatchDeserializer(Map.of());
                 int[] wanted = columns.stream()
                         .mapToInt(column -> SideLayout.indexOf(column, stored))
                         .toArray();
                 return Iterators.map(read(handle, span.next(), context), frame -> {
-                    builder.clear();
-                    builder.deserialize(frame.payload(), frame.header().rows());
-                    Batch batch = builder.build();
+                    Batch batch = deserializer.deserialize(frame.payload());
                     return new Batch(
                             batch.rows(),
                             IntStream.of(wanted).<Column>mapToObj(batch::column).toList());
                 });
             });
+        }
+
+        @Override
+        public Map<Integer, Dictionary> dictionaries(List<Attribute> columns, Key key, Tuning tuning) {
+            return Map.of();
         }
 
         @Override
