@@ -32,6 +32,7 @@ final class TileEmitter {
     private List<KeyCount> deferred = List.of();
     private Remainder remainder = Remainder.NONE;
     private long pairs;
+    private long bytesScanned;
     private double bytesEmitted;
     private PackedRowCounts packed = PackedRowCounts.NONE;
 
@@ -76,6 +77,7 @@ final class TileEmitter {
                 deferred,
                 spilledBytes,
                 packed,
+                bytesScanned,
                 bytesEmitted,
                 remainder);
     }
@@ -86,16 +88,33 @@ final class TileEmitter {
         }
     }
 
+    void scanned(Side side, Batch batch) {
+        counters.on(side).received += batch.rows();
+        bytesScanned += batch.sizeBytes(0, batch.rows());
+    }
+
     OutputBatches emit(BufferJoin join, Both<SpillableBuffer> buffers) {
         for (Side side : Side.values()) {
             counters.on(side).joined += buffers.on(side).rows();
         }
-        OutputBatches matching = join.pairs();
-        OutputBatches stored = () -> packOrCount(matching.next());
-        return stored.then(() -> padOrReportMatches(join, Side.LEFT))
+        return pairsAndPadding(join, Side.LEFT)
                 .then(() -> padOrReportMatches(join, Side.RIGHT))
                 .thenRun(buffers.left()::discard)
                 .thenRun(buffers.right()::discard);
+    }
+
+    /** Returns the pairs, and then one side's padding. */
+    OutputBatches pairsAndPadding(BufferJoin join, Side side) {
+        OutputBatches matching = join.pairs();
+        OutputBatches stored = () -> packOrCount(matching.next());
+        return stored.then(() -> padOrReportMatches(join, side));
+    }
+
+    /** Records the matched rows of a side that is in other tiles too, from which the driver plans its padding. */
+    void report(Side side, MatchedRows rows) {
+        if (spec.type().tracksMatches(side)) {
+            matched.putAll(rows.byBlock());
+        }
     }
 
     private OutputBatch packOrCount(OutputBatch output) {
@@ -117,16 +136,13 @@ final class TileEmitter {
         });
     }
 
-    /**
-     * Pads a side that this tile owns. For a side that is in other tiles too, it only records the matched rows, from
-     * which the driver's {@code PaddingPlanner} plans the padding.
-     */
+    /** Pads a side that this tile owns, and only reports the matches of any other. */
     private OutputBatches padOrReportMatches(BufferJoin join, Side side) {
         if (!spec.type().tracksMatches(side)) {
             return OutputBatches.NONE;
         }
         if (!tile.owns(side)) {
-            matched.putAll(join.matches(side).byBlock());
+            report(side, join.matches(side));
             return OutputBatches.NONE;
         }
         counters.on(side).omitted += join.omittedRows(side);

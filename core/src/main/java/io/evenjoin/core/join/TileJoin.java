@@ -1,5 +1,6 @@
 package io.evenjoin.core.join;
 
+import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
@@ -22,6 +23,7 @@ import java.util.Optional;
  *   Chunks    all, or none if they exceed the budget    padded here, unless other tiles have the same rows;
  *                                                       then the matches are reported to the driver
  *   Padding   none                                      padded here, from the matches that tiles reported
+ *   Scan      all                                       the split's are padded here, and the small side's reported
  *   Packed    none: each row is stored once             there are none
  * </pre>
  */
@@ -45,6 +47,18 @@ public final class TileJoin {
                 tile instanceof WorkUnit.Bucket bucket
                         ? new BucketJoin(spec, filter, bucket, resources, emitter).join(frames)
                         : join(SpillableBuffer.receive(spec, tile.fetch(), frames, resources)));
+    }
+
+    /**
+     * Runs a {@link WorkUnit.Scan}.
+     *
+     * @param scanned the rows of its split; each batch need only be valid until the next is asked for
+     */
+    public OutputBatches join(Iterator<Frame> frames, Iterator<Batch> scanned) {
+        Both<SpillableBuffer> fetched = SpillableBuffer.receive(spec, tile.fetch(), frames, resources);
+        emitter.received(fetched);
+        return emitter.measuring(
+                new SplitJoin(spec, filter, (WorkUnit.Scan) tile, fetched, resources, emitter).join(scanned));
     }
 
     /** Returns the tile's counts and matches. Call it once the output is exhausted. */

@@ -17,6 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param pairs the pairs emitted, apart from packed ones
  * @param matched for a side that this tile does not own, the rows that found a match here
  * @param deferred the hot keys that a bucket found and left for the next round
+ * @param bytesScanned the size of the rows that it read from files, and not from the shuffle
  * @param bytesEmitted the sum of its output's {@link io.evenjoin.core.result.OutputBatch#bytes bytes}
  */
 public record TileOutcome(
@@ -26,6 +27,7 @@ public record TileOutcome(
         List<KeyCount> deferred,
         long spilledBytes,
         PackedRowCounts packed,
+        long bytesScanned,
         double bytesEmitted,
         Remainder remainder)
         implements Serializable {
@@ -53,7 +55,12 @@ public record TileOutcome(
 
     /** Returns the counts alone. */
     public TileOutcome withoutMatches() {
-        return new TileOutcome(pairs, rows, Map.of(), deferred, spilledBytes, packed, bytesEmitted, remainder);
+        return new TileOutcome(
+                pairs, rows, Map.of(), deferred, spilledBytes, packed, bytesScanned, bytesEmitted, remainder);
+    }
+
+    public long rowsReceived() {
+        return rows.left().received() + rows.right().received();
     }
 
     public boolean defersRows() {

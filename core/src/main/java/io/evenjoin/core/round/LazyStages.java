@@ -132,6 +132,6 @@ public final class LazyStages implements Stages {
             long received = unit.fetch().expected().on(side).rows();
             return new TileOutcome.Rows(received, 0, unit.owns(side) ? received : 0, 0);
         });
-        return new TileOutcome(0, rows, matched, List.of(), 0, PackedRowCounts.NONE, 0, TileOutcome.Remainder.NONE);
+        return new TileOutcome(0, rows, matched, List.of(), 0, PackedRowCounts.NONE, 0, 0, TileOutcome.Remainder.NONE);
     }
 }

@@ -3,12 +3,14 @@ package io.evenjoin.core.round;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.round.Stages.Finished;
+import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.task.Task;
@@ -55,6 +57,7 @@ final class Round {
 
     private final TileBudgets budgets;
     private final DeferredWork deferredWork;
+    private final List<Task> unshuffled = new ArrayList<>();
     private final List<OverBudget> overBudget = new ArrayList<>();
 
     /** A tile that emitted nothing because its estimated output was over its budget. */
@@ -90,9 +93,19 @@ final class Round {
         return deferredWork;
     }
 
+    /** Runs the only round of a broadcast join. Its shuffle has just the small side, which every unit shares. */
+    void run(Stages stages, BroadcastPlan plan) {
+        List<ShuffleBlock> smallSide = counts.blocks(Routes.BROADCAST_PARTITION);
+        accounting.broadcast(
+                plan.large(), plan.largeRows(), ShuffleCounts.total(smallSide).rows());
+        paddingAfterTiles.add(plan.small(), smallSide);
+        unshuffled.addAll(plan.tasks(counts.fetch(plan.small(), smallSide)));
+        run(stages);
+    }
+
     /** Plans the stage "join". */
     private List<Task> firstTasks() {
-        List<Task> tiles = new ArrayList<>();
+        List<Task> tiles = new ArrayList<>(unshuffled);
         hotKeys.forEach((key, blocks) -> tiles.addAll(tilesOf(key, blocks)));
         for (Side side : Side.values()) {
             paddingWithoutPartners.add(side, counts.blocks(counts.routes().nullKeyPartition(side)));

@@ -1,9 +1,12 @@
 package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.JoinSpec;
 
 /**
  * The driver's main loop: it runs {@link Round rounds} until none defers any rows.
@@ -23,6 +26,16 @@ public final class Rounds {
     private static final int MAX_ROUNDS = 128;
 
     private Rounds() {}
+
+    /** Runs a broadcast join, in one round. The stages' input must be the small side alone. */
+    public static void run(JoinSpec spec, BroadcastPlan plan, Stages stages, RowAccounting accounting) {
+        ShuffleCounts counts = stages.routeInput(Routes.ofBroadcast());
+        stages.expect(plan.mostRowsEmitted());
+        accounting.beginRound(counts);
+        new Round(new Planner(spec, Both.of(counts::meanRowBytes)), new JobSize(spec, counts), counts, accounting)
+                .run(stages, plan);
+        accounting.endRound();
+    }
 
     public static void run(Planner fromEstimates, Profile profile, Stages stages, RowAccounting accounting) {
         ShuffleCounts counts = stages.routeInput(fromEstimates.firstRound(profile));

@@ -25,6 +25,7 @@ import java.util.Map;
  * <ul>
  *   <li>the rows that it routed are those that the previous round deferred;
  *   <li>the buckets received all that was routed to them;
+ *   <li>the units of a broadcast join scanned as many rows as were counted, and each had the whole small side;
  *   <li>the hot keys' tiles cover exactly their products, less what a band rules out;
  *   <li>the packed keys' chunks hold exactly their rows;
  *   <li>each row that may need padding was padded, found not to need it, or deferred, exactly once.
@@ -40,13 +41,16 @@ public final class RowAccounting {
     private final List<ShuffleCounts> rounds = new ArrayList<>();
     private final long[] undecidedRows = new long[2];
     private final long[] rowsDeferred = new long[2];
+    private final long[] rowsToScan = new long[2];
     private BigInteger uncoveredPairs = BigInteger.ZERO;
     private long expectedBucketRows;
+    private long expectedScannedRows;
     private long expectedPackedRows;
     private PackedRowCounts packed = PackedRowCounts.NONE;
     private long unpairedRows;
     private long spilledBytes;
     private long sentBytes;
+    private long scannedBytes;
 
     public RowAccounting(JoinSpec spec) {
         this.spec = spec;
@@ -68,6 +72,14 @@ public final class RowAccounting {
 
     void bucketed(long rows) {
         expectedBucketRows += rows;
+    }
+
+    /** Expects units to scan so many rows of a side that was not routed, and to join them with so many of the other's. */
+    void broadcast(Side large, long largeRows, long smallRows) {
+        rowsToScan[large.ordinal()] = largeRows;
+        expectedScannedRows += largeRows;
+        undecidedRows[large.ordinal()] += largeRows;
+        uncoveredPairs = uncoveredPairs.add(BigInteger.valueOf(largeRows).multiply(BigInteger.valueOf(smallRows)));
     }
 
     void tiled(HotKey key, BigInteger prunedPairs) {
@@ -101,7 +113,11 @@ public final class RowAccounting {
             uncoveredPairs = uncoveredPairs.subtract(
                     BigInteger.valueOf(chunks.share().area(rows.map(TileOutcome.Rows::received))));
         } else if (tile instanceof WorkUnit.Bucket) {
-            expectedBucketRows -= rows.left().received() + rows.right().received();
+            expectedBucketRows -= outcome.rowsReceived();
+        } else if (tile instanceof WorkUnit.Scan scan) {
+            expectedScannedRows -= rows.on(scan.side()).received();
+            uncoveredPairs = uncoveredPairs.subtract(
+                    BigInteger.valueOf(rows.left().received() * rows.right().received()));
         } else if (tile instanceof WorkUnit.Packed) {
             expectedPackedRows -= outcome.packed().stored();
         }
@@ -117,6 +133,7 @@ public final class RowAccounting {
         packed = packed.plus(outcome.packed());
         pairs.merge(
                 tile instanceof WorkUnit.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
+        scannedBytes += outcome.bytesScanned();
         spilledBytes += outcome.spilledBytes();
         sentBytes += rounds.get(tile.fetch().round() - 1).bytesSent(tile.fetch(), worker);
         loads.addTile(worker, tile, outcome);
@@ -124,6 +141,7 @@ public final class RowAccounting {
 
     void endRound() {
         require(expectedBucketRows, "rows routed to buckets were not received");
+        require(expectedScannedRows, "rows that were counted were not scanned");
         require(uncoveredPairs, "pairs of hot keys were in no tile");
         require(expectedPackedRows, "rows of packed keys were not stored");
         for (Side side : Side.values()) {
@@ -139,13 +157,17 @@ public final class RowAccounting {
 
     public RowCounts counts() {
         return RowCounts.ofJoin(
-                rounds.get(0).rowsRead(Side.LEFT),
-                rounds.get(0).rowsRead(Side.RIGHT),
+                rowsRead(Side.LEFT),
+                rowsRead(Side.RIGHT),
                 pairs.getOrDefault(KeyPath.HOT_IN_BOTH, 0L),
                 pairs.getOrDefault(KeyPath.HOT_IN_ONE, 0L),
                 pairs.getOrDefault(KeyPath.COLD, 0L),
                 unpairedRows,
                 packed);
+    }
+
+    private long rowsRead(Side side) {
+        return rounds.get(0).rowsRead(side) + rowsToScan[side.ordinal()];
     }
 
     /** Returns the hot keys of all rounds, heaviest first. */
@@ -162,12 +184,12 @@ public final class RowAccounting {
     }
 
     /**
-     * Returns the bytes sent, divided by those of a plain hash shuffle, which sends each routed row once.
+     * Returns the bytes sent, divided by those of a plain hash shuffle, which sends each row once.
      *
      * @param refetchedBytes the bytes that the mappers of later rounds fetched from other workers
      */
     public double sentRatio(long refetchedBytes) {
-        long plain = rounds.get(0).bytesRouted();
+        long plain = rounds.get(0).bytesRouted() + scannedBytes;
         return plain == 0 ? 1 : (double) (sentBytes + refetchedBytes) / (double) plain;
     }
 }

@@ -43,7 +43,10 @@ public final class WorkerLoads {
         add(
                 worker,
                 new Load(
-                        tile.fetch().rows(), outcome.rowsEmitted(), tile.fetch().bytes(), outcome.bytesEmitted()));
+                        outcome.rowsReceived(),
+                        outcome.rowsEmitted(),
+                        tile.fetch().bytes() + outcome.bytesScanned(),
+                        outcome.bytesEmitted()));
     }
 
     synchronized void add(String worker, Load load) {

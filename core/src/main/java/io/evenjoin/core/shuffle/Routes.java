@@ -17,11 +17,13 @@ import java.util.List;
  *                                                  left sub-partitions | right sub-partitions
  * </pre>
  *
- * @param buckets their number; zero in a later round, unless a bucket has deferred more than single keys
+ * @param buckets their number; zero in a broadcast join, and in a later round unless a bucket has deferred more than single keys
  * @param joinedBelow for each bucket of the previous round, the {@link KeyOrder rank} below which it joined its keys
  */
 public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int partitions, long[] joinedBelow)
         implements Serializable {
+    public static final int BROADCAST_PARTITION = firstHotPartition(0);
+
     public record HotRoute(long hash, Both<SubPartitions> subPartitions) implements Serializable {}
 
     /** The sub-partitions of one side of a hot key, which are consecutive partitions of the shuffle. */
@@ -68,6 +70,11 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         }
     }
 
+    /** Returns the routes of a broadcast join's small side, all of whose keys share one partition. */
+    public static Routes ofBroadcast() {
+        return new Routes(1, 0, List.of(), BROADCAST_PARTITION + 1, new long[0]);
+    }
+
     /** Returns the first partition after the buckets and the null keys. */
     public static int firstHotPartition(int buckets) {
         return buckets + 2;
@@ -75,6 +82,9 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
 
     /** Returns the bucket of a cold key, or {@link PartitionBuffer#DROP} if the previous round has joined the key. */
     public int coldPartition(long hash) {
+        if (round == 1 && buckets == 0) {
+            return BROADCAST_PARTITION;
+        }
         boolean deferred = round == 1
                 || (buckets > 0
                         && KeyOrder.of(round - 1).rank(hash)

@@ -48,6 +48,10 @@ public record JoinSpec(
         return new JoinSpec(type, columnTypes, keys, band, filtered, tuning, packing, hash, others);
     }
 
+    public JoinSpec with(Tuning other) {
+        return new JoinSpec(type, columnTypes, keys, band, filtered, other, packing, hash, dictionaries);
+    }
+
     /** Returns a builder for a side's rows, which keeps their dictionary ids. */
     public BatchBuilder newBatch(Side side, int expectedRows) {
         return new BatchBuilder(columnTypes.on(side), dictionaries.on(side), expectedRows);

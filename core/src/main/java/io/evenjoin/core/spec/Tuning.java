@@ -58,6 +58,12 @@ public record Tuning(
         return fixedOrder ? taskMemoryBytes / 4 : taskMemoryBytes * 2 / 3;
     }
 
+    /** Returns the same sizes for another number of cores. */
+    public Tuning withCores(int count) {
+        return new Tuning(
+                count, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, maxBuckets, fixedOrder);
+    }
+
     /** The size of the parts that a bucket is joined in: about half of a core's own cache. */
     public long cacheBytes() {
         return batchRows * 160L;

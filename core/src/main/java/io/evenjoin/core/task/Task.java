@@ -38,7 +38,7 @@ public record Task(List<WorkUnit> units, TaskCost cost) {
         return units.stream().mapToLong(unit -> unit.fetch().blocks()).sum();
     }
 
-    long inputBytes() {
-        return units.stream().mapToLong(unit -> unit.fetch().bytes()).sum();
+    double inputBytes() {
+        return units.stream().mapToDouble(WorkUnit::inputBytes).sum();
     }
 }

@@ -93,7 +93,7 @@ public final class TaskPacker {
                 * Math.max(
                         feedsSpark ? PARTITIONS_PER_CORE : TASKS_PER_CORE,
                         Math.floor(inputBytes / TASK_INPUT_BYTES / cores));
-        return (int) Math.min(units.size(), Math.min(wanted, Math.ceil(worthwhile)));
+        return (int) Math.min(units.size(), Math.min(wanted, Math.max(1, Math.ceil(worthwhile))));
     }
 
     /** Units that should run where their rows lie go first, into tasks of that worker's: one for each of its cores, if that will do. */

@@ -12,7 +12,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A unit of work: some shuffle blocks, and what to do with their rows. It is a bucket, a tile of a hot key,
- * rows to pad, or a chunk to store. {@code TileJoin} runs each of them.
+ * rows to pad, a chunk to store, or a split to join with a small side. {@code TileJoin} runs each of them.
  */
 public sealed interface WorkUnit extends Serializable {
     Fetch fetch();
@@ -59,6 +59,40 @@ public sealed interface WorkUnit extends Serializable {
 
     /** One chunk of a packed key, which is stored without being paired. All its rows have partners. */
     record Packed(Fetch fetch, long product) implements WorkUnit {}
+
+    /**
+     * A split of the large side of a broadcast join, which the unit scans itself. It fetches the whole small side.
+     *
+     * @param side the split's
+     * @param sliceBytes how much of the split to join at a time
+     */
+    record Scan(Fetch fetch, Side side, Split split, long sliceBytes) implements WorkUnit {
+        @Override
+        public boolean owns(Side ofRows) {
+            return ofRows == side;
+        }
+
+        @Override
+        public double inputBytes() {
+            return (double) fetch.bytes() + split.size().bytes();
+        }
+
+        @Override
+        public Volume held() {
+            // The arrays that hold a slice may be twice its size.
+            double slices = 2.0 * (double) sliceBytes / Math.max(1, split.size().bytes());
+            return fetch.volume().plus(split.size().times(slices));
+        }
+    }
+
+    default double inputBytes() {
+        return (double) fetch().bytes();
+    }
+
+    /** Returns the rows that the unit would like to have in memory at once. */
+    default Volume held() {
+        return fetch().volume();
+    }
 
     /** Whether this unit alone decides the padding of its rows on that side. */
     default boolean owns(Side side) {

@@ -184,6 +184,7 @@ final class CountingCluster implements Stages {
                 0,
                 PackedRowCounts.NONE,
                 0,
+                0,
                 TileOutcome.Remainder.NONE);
     }
 
@@ -207,6 +208,7 @@ final class CountingCluster implements Stages {
                 0,
                 new PackedRowCounts(
                         tile instanceof WorkUnit.Packed ? tile.fetch().rows() : 0, BigInteger.ZERO),
+                0,
                 0,
                 TileOutcome.Remainder.NONE);
     }

@@ -127,7 +127,7 @@ class ExactnessTest {
         return outputs;
     }
 
-    private static Job job(JoinType type, int cores, boolean lazy, Random random) {
+    static Job job(JoinType type, int cores, boolean lazy, Random random) {
         Tuning tuning = new Tuning(
                 cores,
                 pick(random, 3_000, 20_000, 1 << 20),
@@ -165,7 +165,7 @@ class ExactnessTest {
                 truth.rows().map(distort::applyAsLong), truth.unseenRows().map(distort::applyAsLong), keys);
     }
 
-    private static void expand(OutputBatch output, LongConsumer rows) {
+    static void expand(OutputBatch output, LongConsumer rows) {
         if (output instanceof RowPairs pairs) {
             for (int i = 0; i < pairs.count(); i++) {
                 rows.accept(resultRow(output, pairs.leftRows()[i], pairs.rightRows()[i]));

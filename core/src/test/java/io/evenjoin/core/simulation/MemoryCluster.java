@@ -3,6 +3,10 @@ package io.evenjoin.core.simulation;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.broadcast.BroadcastPlan;
+import io.evenjoin.core.broadcast.BroadcastPlanner;
+import io.evenjoin.core.broadcast.Partners;
+import io.evenjoin.core.broadcast.Scans;
 import io.evenjoin.core.join.SpillableBuffer;
 import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
@@ -25,6 +29,7 @@ import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.Split;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.core.task.WorkUnit;
@@ -37,6 +42,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -44,7 +50,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A simulated cluster that runs the real mappers and kernels. Frames arrive in any order, and mappers run again. */
-final class MemoryCluster implements Stages {
+final class MemoryCluster implements Stages, Scans {
     private static final double PAIR_TIME = 0.01;
 
     private final Job job;
@@ -58,6 +64,8 @@ final class MemoryCluster implements Stages {
     private final List<Map<Integer, List<Frame>>> shuffles = new ArrayList<>();
 
     private final Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
+    private final int workers;
+    private List<Side> routed = List.of(Side.values());
 
     /** @param speeds one for each worker */
     MemoryCluster(Job job, double[] speeds, Random random, Path spills, Consumer<OutputBatch> result) {
@@ -66,6 +74,7 @@ final class MemoryCluster implements Stages {
         this.spills = spills;
         this.result = result;
         spec = job.spec();
+        workers = speeds.length;
         accounting = new RowAccounting(spec);
         scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, /* urgent= */ true, accounting.loads());
     }
@@ -89,6 +98,15 @@ final class MemoryCluster implements Stages {
         cover(CodePath.SPILL, accounting.spilledBytes() > 0);
     }
 
+    void run(BroadcastPlan plan) {
+        routed = List.of(plan.small());
+        Rounds.run(spec, plan, this, accounting);
+    }
+
+    Optional<BroadcastPlan> planBroadcast(Profile profile) {
+        return BroadcastPlanner.plan(new Planner(spec, Both.of(side -> 60.0)), profile, this, workers);
+    }
+
     Set<CodePath> paths() {
         return paths;
     }
@@ -110,10 +128,29 @@ final class MemoryCluster implements Stages {
     }
 
     @Override
+    public List<Split> splits(Side side, int atLeast) {
+        return job.tables().on(side).splits(atLeast);
+    }
+
+    @Override
+    public List<Partners.Rows> listRows(Side side) {
+        return splits(side, 0).stream()
+                .map(file -> Partners.Rows.of(spec.hash(), spec.keys().on(side), scan(file)))
+                .toList();
+    }
+
+    @Override
+    public List<Partners.Counts> countPartners(Side side, int atLeast, Partners partners) {
+        return splits(side, atLeast).stream()
+                .map(split -> partners.count(spec.keys().on(side), scan(split)))
+                .toList();
+    }
+
+    @Override
     public ShuffleCounts routeInput(Routes routes) {
         List<TaskCost> costs = new ArrayList<>();
         List<Supplier<List<Mapper.Input>>> inputs = new ArrayList<>();
-        for (Side side : Side.values()) {
+        for (Side side : routed) {
             for (List<Row> file : job.tables().on(side).files()) {
                 costs.add(new TaskCost(file.size(), 0, Table.bytes(file), List.of()));
                 inputs.add(() ->
@@ -161,7 +198,9 @@ final class MemoryCluster implements Stages {
     private TileOutcome join(WorkUnit tile, Consumer<OutputBatch> sink) {
         try (TaskResources resources = resources()) {
             TileJoin join = new TileJoin(spec, job.condition()::retain, tile, resources);
-            OutputBatches outputs = join.join(read(tile.fetch()));
+            OutputBatches outputs = tile instanceof WorkUnit.Scan unit
+                    ? join.join(read(tile.fetch()), scan(unit.split()))
+                    : join.join(read(tile.fetch()));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                 cover(CodePath.UNEXPANDED_TILE, output instanceof Tile);
                 sink.accept(output);
@@ -207,6 +246,10 @@ final class MemoryCluster implements Stages {
         });
         shuffles.add(shuffle);
         return counts;
+    }
+
+    private Iterator<Batch> scan(Split split) {
+        return Table.batches(((Table.FileSplit) split).rows(), job.tuning().batchRows());
     }
 
     private Iterator<Frame> read(Fetch fetch) {

@@ -1,6 +1,8 @@
 package io.evenjoin.core.simulation;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.task.Split;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -60,6 +62,24 @@ record Table(Recipe recipe, List<List<Row>> files) {
             before += (1.0 / rows.size() + bytes(List.of(row)) / bytes) / 2;
         }
         return new Table(null, files);
+    }
+
+    /** Returns the files as splits. If they are too few, the rows are divided anew, as the scan would. */
+    List<Split> splits(int atLeast) {
+        return (files.size() < atLeast ? evenlySplit(rows(), atLeast) : this)
+                .files.stream().<Split>map(file -> new FileSplit(file)).toList();
+    }
+
+    record FileSplit(List<Row> rows) implements Split {
+        @Override
+        public Volume size() {
+            return new Volume(rows.size(), bytes(rows));
+        }
+
+        @Override
+        public List<String> locations() {
+            return List.of();
+        }
     }
 
     /** Estimates the bytes of rows, as a file's footer would. */

@@ -34,19 +34,27 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
         Both<RDD<Rows>> sides = Both.of(side -> scan(side, inputs.on(side), layouts.on(side), spec, coverage));
         List<Optional<Volume>> knownSizes = new ArrayList<>();
         for (Side side : Side.values()) {
-            // An input with no rows has no split, and yet Spark gives it a partition.
-            inputs.on(side)
-                    .sizesByPartition(tuning)
-                    .filter(sizes -> !sizes.isEmpty())
-                    .ifPresentOrElse(
-                            sizes -> sizes.forEach(each -> knownSizes.add(Optional.of(each))),
-                            () -> knownSizes.addAll(
-                                    Collections.nCopies(sides.on(side).getNumPartitions(), Optional.empty())));
+            knownSizes.addAll(knownSizes(inputs.on(side), sides.on(side), tuning));
         }
         return new InputScan(
                 new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()),
                 sides.left().getNumPartitions(),
                 knownSizes);
+    }
+
+    /** The scan of all the rows of one side alone. */
+    static InputScan of(Side side, JoinInput input, SideLayout layout, JoinSpec spec) {
+        RDD<Rows> partitions = scan(side, input, layout, spec, Coverage.ALL);
+        return new InputScan(
+                partitions, side.of(partitions.getNumPartitions(), 0), knownSizes(input, partitions, spec.tuning()));
+    }
+
+    /** An input with no rows has no split, and yet Spark gives it a partition. */
+    private static List<Optional<Volume>> knownSizes(JoinInput input, RDD<Rows> partitions, Tuning tuning) {
+        return input.sizesByPartition(tuning)
+                .filter(sizes -> !sizes.isEmpty())
+                .map(sizes -> sizes.stream().map(Optional::of).toList())
+                .orElseGet(() -> Collections.nCopies(partitions.getNumPartitions(), Optional.empty()));
     }
 
     Optional<Long> knownRows(int partition) {

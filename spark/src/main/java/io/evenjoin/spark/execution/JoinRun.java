@@ -3,6 +3,8 @@ package io.evenjoin.spark.execution;
 import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.broadcast.BroadcastPlan;
+import io.evenjoin.core.broadcast.BroadcastPlanner;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.placement.WorkerHistory;
@@ -168,9 +170,17 @@ public final class JoinRun implements AutoCloseable {
     /** Runs the join through a projection into sinks, one for each attempt of a task. */
     public <R extends Serializable> JoinOutcome<R> join(
             Profile profile, ProjectionPlan projection, SinkFactory<R> sinks) {
-        SparkStages<Projected<R>> stages = stages(new ProjectedOutput<>(projection, sinks));
+        JoinSpec withIds = withDictionaries();
+        SparkScans scans = new SparkScans(spark, runner, withIds, inputs, operands);
+        Optional<BroadcastPlan> broadcast = BroadcastPlanner.plan(
+                planner(profile), profile, scans, workers.now().size());
+        SparkStages<Projected<R>> stages = stages(
+                broadcast.map(plan -> scans.smallSide(plan.small())).orElseGet(() -> bothSides(withIds)),
+                new ProjectedOutput<>(projection, sinks));
         try {
-            Rounds.run(planner(profile), profile, stages, accounting);
+            broadcast.ifPresentOrElse(
+                    plan -> Rounds.run(spec, plan, stages, accounting),
+                    () -> Rounds.run(planner(profile), profile, stages, accounting));
             check.run();
             List<Projected<R>> results = stages.taskResults();
             return new JoinOutcome<>(
@@ -258,11 +268,21 @@ public final class JoinRun implements AutoCloseable {
         return runner.collect(stage, tasks, scan.costs(rowsByScanTask));
     }
 
-    private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> taskOutput) {
-        JoinSpec withIds = spec.with(Both.of(side -> inputs.on(side)
+    private JoinSpec withDictionaries() {
+        return spec.with(Both.of(side -> inputs.on(side)
                 .dictionaries(operands.layouts().on(side).scanned(), spec.keys().on(side), spec.tuning())));
+    }
+
+    private RoutedTables bothSides(JoinSpec withIds) {
         InputScan scan = InputScan.of(spark, inputs, operands.layouts(), withIds, Coverage.ALL);
-        RoutedTables tables = new RoutedTables(spark, runner, withIds, operands, scan, scan.costs(rowsByScanTask));
+        return new RoutedTables(spark, runner, withIds, operands, scan, scan.costs(rowsByScanTask), null);
+    }
+
+    private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> taskOutput) {
+        return stages(bothSides(withDictionaries()), taskOutput);
+    }
+
+    private <R extends Serializable> SparkStages<R> stages(RoutedTables tables, TaskOutput<R> taskOutput) {
         return new SparkStages<>(
                 runner,
                 tables,

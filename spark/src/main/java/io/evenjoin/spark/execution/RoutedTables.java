@@ -39,16 +39,20 @@ final class RoutedTables implements AutoCloseable {
     private final Operands operands;
     private final InputScan scan;
     private final List<TaskCost> scanCosts;
+    private final RDD<Rows> unrouted;
     private final List<ShuffleDependency<Integer, Frame, Frame>> shuffles = new ArrayList<>();
     private final BucketCache bucketCache;
 
+    /** @param unrouted the large side of a broadcast join, and otherwise null */
     RoutedTables(
             SparkContext spark,
             StageRunner runner,
             JoinSpec spec,
             Operands operands,
             InputScan scan,
-            List<TaskCost> scanCosts) {
+            List<TaskCost> scanCosts,
+            RDD<Rows> unrouted) {
+        this.unrouted = unrouted;
         this.spark = spark;
         this.runner = runner;
         this.spec = spec;
@@ -104,7 +108,8 @@ final class RoutedTables implements AutoCloseable {
                         shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()),
                 bucketCache,
                 spark.longAccumulator(StageProgress.PAIRS_TRIED),
-                runner.clock());
+                runner.clock(),
+                unrouted);
     }
 
     @Override

@@ -33,17 +33,23 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.util.LongAccumulator;
 import scala.Product2;
 
-/** What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle. */
+/**
+ * What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle.
+ *
+ * @param unrouted the large side of a broadcast join, and otherwise null. It travels with the spec, so that both have the same dictionaries.
+ */
 record TaskWork(
         JoinSpec spec,
         Operands operands,
         Shuffles shuffles,
         BucketCache bucketCache,
         LongAccumulator pairsTried,
-        TaskClock clock)
+        TaskClock clock,
+        RDD<Rows> unrouted)
         implements Serializable {
     /** The memory that a task reserves before anything else. With less it would be very slow. */
     private static final long MIN_JOIN_BYTES = 4 << 20;
@@ -101,8 +107,8 @@ record TaskWork(
                 shuffles.read(units.stream().map(WorkUnit::fetch).toList(), context);
         long kept = keepMinimum(context);
         return OutputBatches.ofEach(units, tile -> {
-            long wantedBytes =
-                    TaskResources.memoryFor(tile.fetch().rows(), tile.fetch().bytes());
+            long wantedBytes = TaskResources.memoryFor(
+                    (long) tile.held().rows(), (long) tile.held().bytes());
             TaskMemory memory = TaskMemory.reserve(
                     context, Math.min(wantedBytes, spec.tuning().joinMemoryBytes()) - kept);
             TaskResources resources = resources(kept + memory.getUsed(), context);
@@ -116,7 +122,10 @@ record TaskWork(
                     && kept + memory.getUsed() >= wantedBytes) {
                 frames.forEachRemaining(held::add);
             }
-            return join.join(held.isEmpty() ? frames : held.iterator()).thenRun(() -> {
+            OutputBatches outputs = tile instanceof WorkUnit.Scan scan
+                    ? join.join(frames, ((SparkScans.ScanSplit) scan.split()).scan(unrouted, context))
+                    : join.join(held.isEmpty() ? frames : held.iterator());
+            return outputs.thenRun(() -> {
                 if (!held.isEmpty() && join.outcome().defersRows()) {
                     bucketCache.keep(tile.fetch(), held);
                 }

@@ -64,6 +64,7 @@ record TaskReader(
         private final TaskMemory memory = TaskMemory.reserve(TaskContext.get(), 0);
         private FallbackReader.Rows otherRows;
         private long leftInRange;
+        private boolean closed;
 
         Batches(List<FileRange> ranges) {
             this.ranges = ranges.iterator();
@@ -76,7 +77,11 @@ record TaskReader(
 
         @Override
         public boolean hasNext() {
-            return reader.hasNext();
+            if (!closed && !reader.hasNext()) {
+                // A task of a broadcast join goes on to other splits.
+                close();
+            }
+            return !closed;
         }
 
         @Override
@@ -110,7 +115,12 @@ record TaskReader(
         }
 
         void close() {
-            try (reader) {
+            if (closed) {
+                return;
+            }
+            closed = true;
+            try (reader;
+                    memory) {
                 closeOtherRows();
             }
         }

@@ -3,6 +3,8 @@ package io.evenjoin.spark.property;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.profile.KeyCount;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
@@ -55,6 +58,9 @@ class JoinPropertyTest {
     private static final int CASES = 48;
 
     private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    private static final Map<Setting, Integer> SIZES_TO_BROADCAST =
+            Map.of(Setting.CORES, 2, Setting.BATCH_ROWS, 16, Setting.MIN_TASK_ROWS, 64);
 
     private static SparkSession spark;
 
@@ -120,6 +126,27 @@ class JoinPropertyTest {
     }
 
     @Test
+    void aBroadcastJoinGivesTheTrueResult() {
+        int cases = CASES / 2;
+        AtomicInteger broadcasts = new AtomicInteger();
+
+        Dice.check(cases, THREADS, dice -> {
+            Tables tables = Tables.withSmallSide(folder.resolve("case" + dice.seed()), dice.pick(Side.values()), dice)
+                    .writtenBy(spark);
+            for (JoinType type : JoinType.values()) {
+                Trial trial = Trial.of(spark, tables, Query.of(type, tables, dice), SIZES_TO_BROADCAST);
+                spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(3) ? "yes" : null);
+                broadcasts.addAndGet(wasBroadcast(trial.committed(JoinProgress.NONE)) ? 1 : 0);
+                spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
+            }
+        });
+
+        if (Dice.runsAllCases()) {
+            assertThat(broadcasts).hasValueGreaterThan(cases * JoinType.values().length / 3);
+        }
+    }
+
+    @Test
     void aLimitRefusesJustTheResultsThatAreOverIt() {
         Dice.check(CASES / 2, THREADS, dice -> {
             Tables tables =
@@ -170,6 +197,26 @@ class JoinPropertyTest {
                 .contains("join 1", "route 2", "route 3", "pad " + report.rounds());
     }
 
+    @Test
+    @Order(LAST)
+    void aLostSmallSideIsRoutedAgain() {
+        Tables tables = new Tables(
+                        folder,
+                        List.of(KeyType.TEXT),
+                        Both.of(side ->
+                                new Tables.Recipe(side.of(4000, 10), 2, side.of("id % 5", "id"), "id", List.of(), 1)))
+                .writtenBy(spark);
+        Trial trial = Trial.of(spark, tables, new Query(JoinType.FULL, "l_k0 = r_k0", "*"), SIZES_TO_BROADCAST);
+
+        JoinReport report = trial.committed(FaultInjector.losingMapOutputBefore("(join|pad) 1"));
+
+        assertThat(wasBroadcast(report)).isTrue();
+        assertThat(report.stages())
+                .filteredOn(stage -> stage.retries() > 0)
+                .extracting(StageSpan::name)
+                .contains("join 1", "pad 1");
+    }
+
     /** The key is random, or only a hot key's payload is, or a cold key's after a shuffle; either way the two runs must not be mixed. */
     @ParameterizedTest
     @CsvSource({"chance() % 50, id, ALL", "id % 2, chance(), ALL", "id, chance(), DISTINCT"})
@@ -209,6 +256,13 @@ class JoinPropertyTest {
                         })
                 .run();
         spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
+    }
+
+    /** The profile scans both sides, and a broadcast join routes only one. */
+    private static boolean wasBroadcast(JoinReport report) {
+        Map<String, Integer> tasks =
+                report.stages().stream().collect(Collectors.toMap(StageSpan::name, StageSpan::tasks, Math::max));
+        return tasks.get("route 1") < tasks.get("profile");
     }
 
     /** Forgets keys, invents keys, swaps their sides, and gets their counts far wrong. */

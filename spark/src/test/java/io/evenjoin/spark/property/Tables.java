@@ -56,6 +56,25 @@ record Tables(Path folder, List<KeyType> key, Both<Recipe> recipes) {
                 Both.of(side -> new Recipe(200, 2, PLACEHOLDER, "id", List.of(Payload.TEXT), side.ordinal())));
     }
 
+    /** A skewed table beside a tiny one, whose keys are mostly unique. */
+    static Tables withSmallSide(Path folder, Side small, Dice dice) {
+        List<KeyType> key = List.of(dice.pick(KeyType.values()));
+        return new Tables(
+                folder,
+                key,
+                Both.of(side -> new Recipe(
+                        side == small ? dice.pick(1, 6, 10) : 4000,
+                        dice.pick(1, 2, 5),
+                        side == small ? "id" : dice.pick(COLD, ZIPF, PLACEHOLDER),
+                        dice.pick("id", "k", "time"),
+                        Stream.generate(() -> dice.pick(Payload.values()))
+                                .filter(payload -> payload != Payload.FAT)
+                                .limit(side == small ? 1 : 3)
+                                .distinct()
+                                .toList(),
+                        dice.number())));
+    }
+
     Tables writtenBy(SparkSession spark) {
         for (Side side : Side.values()) {
             rows(spark, side).write().parquet(path(side));

@@ -1,0 +1,189 @@
+package io.evenjoin.core.broadcast;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.broadcast.BroadcastPlan.SplitLoad;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.Split;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Decides whether to broadcast the smaller side, so that the larger is never shuffled. A unit of such a join cannot pass rows on, as a
+ * bucket does with a heavy key. So the decision rests on exact counts, which two short stages take once the estimates look promising.
+ * Any "no" means the ordinary shuffle, which copes with every skew.
+ *
+ * <pre>
+ *   the profile and the footers        Is one side small beside each split of the other?
+ *              |
+ *   list the small side's rows         Is it really? Can its mappers serve all the units?
+ *              |
+ *   look up the large side's keys      Is each split's output known well enough, and are they even enough?
+ *              |                       Does the result stay as small as if equal keys had been brought together?
+ *   broadcast
+ * </pre>
+ */
+public final class BroadcastPlanner {
+    /** The driver holds a hash of each row, and every executor a table of them. */
+    private static final int MAX_SMALL_ROWS = 1 << 21;
+
+    /** A split is at least this many times as large as the small side, which its unit must fetch and group. */
+    private static final int MIN_SPLIT_IN_SMALL_SIDES = 4;
+
+    /** What a unit spends on each row of the small side beside its bytes, expressed in bytes. */
+    private static final int ROW_OVERHEAD_BYTES = 32;
+
+    /** The shuffle of smaller splits takes less time than the stages that count. */
+    private static final int MIN_SPLIT_IN_CACHES = 4;
+
+    /** With fewer, a worker that takes over one unit could come near twice the average load. */
+    private static final int MIN_SPLITS_PER_WORKER = 4;
+
+    /** The small side takes at most this part of a task's memory, and so does a slice. */
+    private static final int PARTS_OF_MEMORY = 8;
+
+    /** A slice is this many times as large as the small side, which is grouped and written once for each slice. */
+    private static final int SLICE_IN_SMALL_SIDES = 16;
+
+    private static final long MAX_SLICE_BYTES = 64 << 20;
+
+    /** The most bytes of all the bitmaps in which units tell the driver their matches. */
+    private static final double MAX_BITMAP_BYTES = 128 << 20;
+
+    /** Placement lets a worker have 1.6 times the average of the planned loads, and the promise is 2 times that of the real ones. */
+    private static final double MAX_UNCERTAINTY = 1.25;
+
+    private static final int TOLERATED_OVERLOAD = 2;
+
+    private final JoinSpec spec;
+    private final Scans scans;
+    private final int workers;
+    private final Side large;
+    private final Side small;
+
+    private BroadcastPlanner(JoinSpec spec, Scans scans, int workers, Side large) {
+        this.spec = spec;
+        this.scans = scans;
+        this.workers = workers;
+        this.large = large;
+        small = large.other();
+    }
+
+    /** Returns the plan of a broadcast join, or nothing if both sides are to be shuffled. */
+    public static Optional<BroadcastPlan> plan(Planner estimates, Profile profile, Scans scans, int workers) {
+        Function<Side, Volume> size = side -> new Volume(1, estimates.rowBytes().on(side))
+                .times((double) profile.rows().on(side));
+        Side large = size.apply(Side.LEFT).bytes() >= size.apply(Side.RIGHT).bytes() ? Side.LEFT : Side.RIGHT;
+        Volume small = size.apply(large.other());
+        boolean promising = small.rows() <= MAX_SMALL_ROWS
+                && small.bytes() * estimates.spec().tuning().cores()
+                        < size.apply(large).bytes();
+        return promising ? new BroadcastPlanner(estimates.spec(), scans, workers, large).plan(small) : Optional.empty();
+    }
+
+    private Optional<BroadcastPlan> plan(Volume estimatedSmallSide) {
+        int fewestSplits = MIN_SPLITS_PER_WORKER * workers;
+        List<Split> splits = scans.splits(large, fewestSplits);
+        Volume inFiles = sum(splits, Split::size);
+        if (splits.size() < fewestSplits || !movesFewerBytes(estimatedSmallSide, inFiles, splits.size())) {
+            return Optional.empty();
+        }
+        List<Partners.Rows> mappers = scans.listRows(small);
+        Volume smallSide = sum(mappers, Partners.Rows::volume);
+        if (!movesFewerBytes(smallSide, inFiles, splits.size()) || !canServe(mappers, inFiles, splits.size())) {
+            return Optional.empty();
+        }
+        List<Partners.Counts> counts = scans.countPartners(large, fewestSplits, new Partners(spec.hash(), mappers));
+        List<SplitLoad> loads = IntStream.range(0, splits.size())
+                .mapToObj(split -> load(splits.get(split), counts.get(split)))
+                .toList();
+        BroadcastPlan plan = new BroadcastPlan(large, loads, sliceBytes(smallSide));
+        boolean pays = movesFewerBytes(smallSide, sum(loads, SplitLoad::scanned), loads.size())
+                && isEven(loads, counts, smallSide)
+                && keepsResultSmall(plan, counts, smallSide);
+        return pays ? Optional.of(plan) : Optional.empty();
+    }
+
+    private boolean movesFewerBytes(Volume smallSide, Volume largeSide, int splits) {
+        double splitBytes = largeSide.bytes() / splits;
+        return smallSide.rows() <= MAX_SMALL_ROWS
+                && workingBytes(smallSide) <= (double) spec.tuning().joinMemoryBytes() / PARTS_OF_MEMORY
+                && workingBytes(smallSide) * MIN_SPLIT_IN_SMALL_SIDES <= splitBytes
+                && (double) spec.tuning().cacheBytes() * MIN_SPLIT_IN_CACHES <= splitBytes
+                && (!spec.type().tracksMatches(small) || splits * smallSide.rows() / Byte.SIZE <= MAX_BITMAP_BYTES);
+    }
+
+    /** Every unit fetches every mapper's rows. No mapper's worker should have to send much more than it would in a shuffle. */
+    private boolean canServe(List<Partners.Rows> mappers, Volume largeSide, int splits) {
+        return mappers.stream()
+                .allMatch(
+                        mapper -> mapper.volume().bytes() * splits <= TOLERATED_OVERLOAD * largeSide.bytes() / workers);
+    }
+
+    private SplitLoad load(Split split, Partners.Counts counts) {
+        Volume row =
+                new Volume(1, split.size().bytes() / Math.max(1, split.size().rows()));
+        // A semi or anti join emits no pairs, but under a filter it may have to try them all.
+        Volume pairs = spec.visitsPairs()
+                ? row.times(counts.partners().rows())
+                        .plus(new Volume(0, counts.partners().bytes()))
+                : Volume.NONE;
+        Volume ifAllPass = pairs.plus(row.times((double) unpairedRows(counts.rows(), counts.matchedRows())));
+        Volume ifNonePass = spec.conditional() ? row.times((double) unpairedRows(counts.rows(), 0)) : ifAllPass;
+        return new SplitLoad(
+                split, row.times((double) counts.rows()), ifAllPass.atMost(ifNonePass), ifAllPass.atLeast(ifNonePass));
+    }
+
+    private long unpairedRows(long rows, long matchedRows) {
+        return switch (spec.type().unpaired(large)) {
+            case NONE -> 0;
+            case MATCHED -> matchedRows;
+            case UNMATCHED -> rows - matchedRows;
+        };
+    }
+
+    /**
+     * Whether the units can be placed evenly: none is large, and none can differ much from its plan. The counts do not tell how wide
+     * the matching rows are, so the last test lets the rows with the most partners have all of a split's bytes.
+     */
+    private boolean isEven(List<SplitLoad> loads, List<Partners.Counts> counts, Volume smallSide) {
+        Volume mean = sum(loads, load -> load.least(smallSide)).times(1.0 / loads.size());
+        return IntStream.range(0, loads.size()).allMatch(split -> {
+            SplitLoad load = loads.get(split);
+            Volume most = load.most(smallSide);
+            int copies = spec.type().emitsPairs() ? counts.get(split).mostPartners() : 1;
+            return most.over(mean) <= TOLERATED_OVERLOAD
+                    && most.over(load.least(smallSide)) <= MAX_UNCERTAINTY
+                    && (1 + copies) * load.scanned().bytes() <= TOLERATED_OVERLOAD * most.bytes();
+        });
+    }
+
+    /**
+     * A shuffle brings equal keys together, so that the result stores each row of the small side once, as a run. A broadcast join
+     * stores it once for each slice in which it matches. That must stay a small part of the large side's bytes.
+     */
+    private boolean keepsResultSmall(BroadcastPlan plan, List<Partners.Counts> counts, Volume smallSide) {
+        double largeBytes = sum(plan.splits(), SplitLoad::scanned).bytes();
+        double slices = Math.max(plan.splits().size(), largeBytes / (double) plan.sliceBytes());
+        double storedBytes = Math.min(sum(counts, Partners.Counts::partners).bytes(), slices * smallSide.bytes());
+        return !spec.type().emitsPairs() || storedBytes * SLICE_IN_SMALL_SIDES <= largeBytes;
+    }
+
+    private long sliceBytes(Volume smallSide) {
+        double most = Math.min(MAX_SLICE_BYTES, (double) spec.tuning().joinMemoryBytes() / PARTS_OF_MEMORY);
+        return (long) Math.max(
+                (double) spec.tuning().cacheBytes(), Math.min(most, SLICE_IN_SMALL_SIDES * workingBytes(smallSide)));
+    }
+
+    private static double workingBytes(Volume smallSide) {
+        return smallSide.bytes() + ROW_OVERHEAD_BYTES * smallSide.rows();
+    }
+
+    private static <T> Volume sum(List<T> items, Function<T, Volume> volume) {
+        return items.stream().map(volume).reduce(Volume.NONE, Volume::plus);
+    }
+}
