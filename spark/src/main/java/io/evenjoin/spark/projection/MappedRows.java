@@ -1,9 +1,8 @@
 package io.evenjoin.spark.projection;
 
 import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.BatchBuilder;
+import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.spark.rows.RowBatcher;
-import io.evenjoin.spark.rows.ValueEncoding;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -16,17 +15,16 @@ final class MappedRows {
     private final boolean copies;
     private final int[] sourceRows;
     private final int[] positions;
-    private final BatchBuilder oldColumns;
+    private final Gatherer oldColumns = new Gatherer();
     private final RowBatcher newColumns;
     private Batch source;
     private long oldBytes;
     private int count;
 
-    MappedRows(List<Attribute> old, List<Attribute> added, int maxRows) {
+    MappedRows(List<Attribute> added, int maxRows) {
         copies = !added.isEmpty();
         sourceRows = new int[maxRows];
         positions = copies ? IntStream.range(0, maxRows).toArray() : sourceRows;
-        oldColumns = new BatchBuilder(ValueEncoding.columnTypes(old), 0);
         newColumns = RowBatcher.of(added, 0);
     }
 
@@ -64,9 +62,8 @@ final class MappedRows {
         if (!copies) {
             return source;
         }
-        oldColumns.clear();
-        oldColumns.gather(source, sourceRows, 0, count);
-        return new Batch(count, oldColumns.build().columns())
+        return oldColumns
+                .gather(source, sourceRows, 0, count)
                 .plus(newColumns.build().columns());
     }
 }

@@ -77,7 +77,7 @@ final class RowMapper implements Projection {
         results = spec.function()
                 .open(Stream.concat(own.stream(), others.stream()).toList(), task.index);
         nullRow = Batch.ofNulls(ValueEncoding.columnTypes(own), 1);
-        mapped = new MappedRows(own, spec.function().output(), PIECE_BATCHES * task.batchRows);
+        mapped = new MappedRows(spec.function().output(), PIECE_BATCHES * task.batchRows);
         listedRows = new int[task.batchRows];
         listedPartners = new int[task.batchRows];
     }

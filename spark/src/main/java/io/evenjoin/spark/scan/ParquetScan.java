@@ -17,6 +17,7 @@ import io.evenjoin.storage.scan.DictionaryRows;
 import io.evenjoin.storage.scan.DictionarySampler;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
+import io.evenjoin.storage.scan.PrunedFile;
 import io.evenjoin.storage.scan.RowGroupSampler;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.Splits;
@@ -85,10 +86,11 @@ public final class ParquetScan {
     private final Map<String, ScanColumn> flatByName = new HashMap<>();
     private final Broadcast<SerializableConfiguration> hadoop;
     private final List<FileRows> readableFiles;
-    /** The same files, with the sizes of their largest row groups refined by page. */
+    private final Map<InputFile, PrunedFile> pruned = new HashMap<>();
+    /** The rows of the same files that are not pruned, with the sizes of their largest row groups refined by page. */
     private final List<FileRows> measuredFiles;
 
-    private ParquetScan(FileSourceScanExec scan, ScanEligibility eligibility) {
+    private ParquetScan(FileSourceScanExec scan, ScanEligibility eligibility, RowGroupFilter filter) {
         this.scan = scan;
 
         context = JavaSparkContext.fromSparkContext(scan.session().sparkContext());
@@ -99,7 +101,7 @@ public final class ParquetScan {
                 .newHadoopConfWithOptions(scan.relation().options());
         listing = new ScanListing(scan, settings);
         hadoop = context.broadcast(new SerializableConfiguration(settings));
-        List<Checked> checked = inParallel(listing.files(), file -> eligibility.check(file, settings)).stream()
+        List<Checked> checked = inParallel(listing.files(), file -> eligibility.check(file, filter, settings)).stream()
                 .flatMap(Optional::stream)
                 .toList();
         readableFiles = checked.stream().map(Checked::rows).toList();
@@ -109,16 +111,30 @@ public final class ParquetScan {
         long large = Math.max(MIN_MEASURED_BYTES, bytes / ExecutorState.cores(context.sc()));
         DictionaryRows dictionaries = new DictionaryRows(
                 Math.min(MAX_MEASURED_BYTES, Runtime.getRuntime().maxMemory() / 3), settings);
+        checked.forEach(file -> pruned.put(file.rows().file(), PrunedFile.of(file.rows(), file.pruned()::get)));
         measuredFiles = inParallel(
-                readableFiles, file -> PageSizes.refine(file, eligibility.fields(), large, dictionaries, settings));
+                readableFiles.stream()
+                        .filter(file -> !pruned.get(file.file()).kept().isEmpty())
+                        .toList(),
+                file -> pruned.get(file.file())
+                        .remaining(PageSizes.refine(file, eligibility.fields(), large, dictionaries, settings)));
         eligibility.columns().forEach(column -> flatByName.put(column.name(), column));
         checked.forEach(file -> file.unsupported().forEach(flatByName::remove));
     }
 
     /** Reads every footer, and is empty if the whole table needs Spark's scan. */
     public static Optional<ParquetScan> of(FileSourceScanExec scan) {
+        return of(scan, RowGroupFilter.NONE);
+    }
+
+    /** The same without the row groups that the scan's filters rule out. The caller must still apply those filters. */
+    public static Optional<ParquetScan> pruned(FileSourceScanExec scan) {
+        return of(scan, RowGroupFilter.of(scan));
+    }
+
+    private static Optional<ParquetScan> of(FileSourceScanExec scan, RowGroupFilter filter) {
         return ScanEligibility.of(scan)
-                .map(eligibility -> new ParquetScan(scan, eligibility))
+                .map(eligibility -> new ParquetScan(scan, eligibility, filter))
                 .filter(ours ->
                         ours.readableFiles.size() == ours.listing.files().size());
     }
@@ -138,6 +154,9 @@ public final class ParquetScan {
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
         List<Tuple2<JavaSerialized<List<ScanListing.FileRange>>, Seq<String>>> tasks =
                 Splits.even(measuredFiles, tasks(tuning)).stream()
+                        .map(split -> split.stream()
+                                .flatMap(range -> pruned.get(range.file()).inFile(range).stream())
+                                .toList())
                         .map(split -> coverage == Coverage.SAMPLE ? RowGroupSampler.of(split, rowGroups::get) : split)
                         .map(split -> new Tuple2<>(
                                 new JavaSerialized<>(
@@ -162,7 +181,7 @@ public final class ParquetScan {
                 .distinct()
                 .limit(MAX_DICTIONARIES)
                 .toList();
-        long rows = readableFiles.stream().mapToLong(FileRows::rows).sum();
+        long rows = rows();
         if (candidates.isEmpty() || rows < (long) MIN_BATCHES_FOR_DICTIONARIES * tuning.batchRows()) {
             return Map.of();
         }
@@ -200,6 +219,11 @@ public final class ParquetScan {
                 .toList();
     }
 
+    /** How many rows it reads. */
+    public long rows() {
+        return measuredFiles.stream().mapToLong(FileRows::rows).sum();
+    }
+
     boolean readsItself(String column) {
         return flatByName.containsKey(column);
     }
@@ -207,7 +231,7 @@ public final class ParquetScan {
     /** The stored column behind one of the scan's, if we read it ourselves. */
     private Optional<ScanColumn> flatColumn(Attribute column) {
         int index = SideLayout.indexOf(column, Expressions.list(scan.output()));
-        return index < scan.requiredSchema().size()
+        return index >= 0 && index < scan.requiredSchema().size()
                 ? Optional.ofNullable(
                         flatByName.get(scan.requiredSchema().fields()[index].name()))
                 : Optional.empty();
@@ -241,7 +265,7 @@ public final class ParquetScan {
     }
 
     private int tasks(Tuning tuning) {
-        long rows = readableFiles.stream().mapToLong(FileRows::rows).sum();
+        long rows = rows();
         long largestGroupRows = readableFiles.stream()
                 .flatMapToLong(file -> Arrays.stream(file.rowGroupRows()))
                 .max()

@@ -8,6 +8,7 @@ import io.evenjoin.storage.scan.InputParquetFile;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,8 +47,8 @@ record ScanEligibility(
             Map.entry(DataTypes.TimestampNTZType, Kind.TIMESTAMP_NTZ),
             Map.entry(DataTypes.BinaryType, Kind.BINARY));
 
-    /** A file, with the columns that Spark's reader must read in it. */
-    record Checked(FileRows rows, List<String> unsupported) {}
+    /** A file, with the columns that Spark's reader must read in it, and the row groups that nobody need read. */
+    record Checked(FileRows rows, List<String> unsupported, BitSet pruned) {}
 
     static Optional<ScanEligibility> of(FileSourceScanExec scan) {
         // Table formats such as Delta subclass Spark's format and change its rows, as with deletion
@@ -84,7 +85,7 @@ record ScanEligibility(
     }
 
     /** Reads a file's footer. Empty if the footer is encrypted. */
-    Optional<Checked> check(InputFile file, Configuration hadoop) {
+    Optional<Checked> check(InputFile file, RowGroupFilter filter, Configuration hadoop) {
         return InputParquetFile.inspect(
                 file,
                 hadoop,
@@ -93,7 +94,8 @@ record ScanEligibility(
                         columns.stream()
                                 .filter(column -> !footer.canRead(column) || needsRebase(column, footer))
                                 .map(ScanColumn::name)
-                                .toList())));
+                                .toList(),
+                        filter.pruned(footer))));
     }
 
     /** Old writers use the hybrid Julian calendar, whose dates Spark rebases or refuses. */

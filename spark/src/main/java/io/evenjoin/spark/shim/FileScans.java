@@ -1,6 +1,8 @@
 package io.evenjoin.spark.shim;
 
 import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.sources.Filter;
+import scala.collection.immutable.Seq;
 
 /** What a file scan has worked out for its own reader, and keeps private. */
 public final class FileScans {
@@ -9,5 +11,10 @@ public final class FileScans {
     /** The size of the files that it has listed. A table's statistics may be missing or old. */
     public static long listedBytes(FileSourceScanExec scan) {
         return scan.selectedPartitions().totalFileSize();
+    }
+
+    /** The filters that it gives to its reader, with the values of its subqueries. */
+    public static Seq<Filter> pushedFilters(FileSourceScanExec scan) {
+        return scan.pushedDownFilters();
     }
 }

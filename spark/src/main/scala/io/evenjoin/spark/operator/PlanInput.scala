@@ -18,33 +18,38 @@ import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.types.StructType
 
 /**
- * One child of the operator, read as column batches: by our Parquet reader if it is a plain file
- * scan, and otherwise through Spark.
+ * One child of the operator, read as column batches: by our Parquet reader if it is a [[FileSide]], and otherwise through Spark.
  *
  * @param droppedIfNull keys whose null rows the join drops by itself
  */
-final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends JoinInput with PredicateHelper {
-  private val files = filesUnder(child, droppedIfNull)
-  private lazy val parquet = files.flatMap(ParquetScan.of(_).toScala)
+final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends JoinInput {
+  private val side = FileSide.of(child, droppedIfNull)
+  private val files = side.filter(_.isPlain).map(_.scan)
+  private val keepsRows = side.exists(_.keepsRows)
+  private lazy val parquet = side.flatMap(_.open())
 
   override def scan(
       columns: java.util.List[Attribute],
       dictionaries: java.util.Map[Integer, Dictionary],
       tuning: Tuning,
-      coverage: JoinInput.Coverage): RDD[Batch] =
-    parquet.map(_.batches(stored(columns), dictionaries, tuning, coverage))
-      .getOrElse(throughSpark(stored(columns), tuning.batchRows, coverage))
+      coverage: JoinInput.Coverage): RDD[Batch] = parquet match {
+    case Some(reader) if files.nonEmpty => reader.batches(stored(columns), dictionaries, tuning, coverage)
+    case Some(reader) =>
+      val projection = side.get.projection(columns.asScala.toSeq)
+      // A sample is scaled to the rows in the footers, which a filter would reduce.
+      val read = if (keepsRows) coverage else JoinInput.Coverage.ALL
+      reader.batches(projection.stored, projection.byStoredColumn(dictionaries), tuning, read)
+        .mapPartitions(batches => projection(batches.asJava).asScala)
+    case None => throughSpark(if (files.isEmpty) columns else stored(columns), tuning.batchRows, coverage)
+  }
 
   override def dictionaries(columns: java.util.List[Attribute], key: Key, tuning: Tuning): java.util.Map[Integer, Dictionary] =
     parquet.map(_.dictionaries(stored(columns), key, tuning)).getOrElse(java.util.Map.of())
 
-  private def stored(columns: java.util.List[Attribute]): java.util.List[Attribute] =
-    if (files.isEmpty) columns else Expressions.list(columns.asScala.toSeq.map(origin(child, _)))
-
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
-    parquet.map(_.sizesByTask(tuning)).toJava
+    parquet.filter(_ => keepsRows).map(_.sizesByTask(tuning)).toJava
 
-  override def isComputed: Boolean = files.isEmpty
+  override def isComputed: Boolean = files.isEmpty && parquet.isEmpty
 
   override def storedBytes: Long = files.map(FileScans.listedBytes).getOrElse(0L)
 
@@ -52,11 +57,15 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
    * Sets the metrics of the nodes that our scan bypassed. The scan's listing has already set those
    * of its files.
    */
-  def postMetrics(rows: Long): Unit = files.foreach { scan =>
-    val bypassed = child.collect { case node if parquet.nonEmpty || (node ne scan) => node.metrics }
-    bypassed.flatMap(_.get("numOutputRows")).foreach(_.set(rows))
-    JoinMetrics.post(child.session.sparkContext, bypassed.flatMap(_.values).filter(_.value > 0))
+  def postMetrics(rows: Long): Unit = for (scan <- side.map(_.scan) if parquet.nonEmpty || files.nonEmpty) {
+    val bypassed = child.collect { case node if parquet.nonEmpty || (node ne scan) => node }
+    for (node <- bypassed; metric <- node.metrics.get("numOutputRows"))
+      metric.set(if (node.exists(_.isInstanceOf[FilterExec])) rows else parquet.fold(rows)(_.rows))
+    JoinMetrics.post(child.session.sparkContext, bypassed.flatMap(_.metrics.values).filter(_.value > 0))
   }
+
+  private def stored(columns: java.util.List[Attribute]): java.util.List[Attribute] =
+    Expressions.list(columns.asScala.toSeq.map(side.get.origin))
 
   private def throughSpark(columns: java.util.List[Attribute], batchRows: Int, coverage: JoinInput.Coverage): RDD[Batch] = {
     val source = child.session.withActive(files.map(pruned(_, AttributeSet(columns.asScala), coverage)).getOrElse(child))
@@ -77,34 +86,6 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
       case _: RowDataSourceScanExec | _: BaseAggregateExec | _: SortExec => true
       case _ => false
     }
-
-  /**
-   * Finds the file scan under operators that only convert its columns to rows, rename them, or drop
-   * null keys.
-   */
-  private def filesUnder(plan: SparkPlan, notNull: Seq[Expression]): Option[FileSourceScanExec] = plan match {
-    case scan: FileSourceScanExec => Some(scan)
-    case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowExec => filesUnder(plan.children.head, notNull)
-    case ProjectExec(list, below) if list.map(unaliased).forall(_.isInstanceOf[Attribute]) =>
-      filesUnder(below, notNull.map(replaceAlias(_, getAliasMap(list))))
-    case FilterExec(condition, below) if splitConjunctivePredicates(condition).forall(isImplied(_, notNull)) =>
-      filesUnder(below, notNull)
-    case _ => None
-  }
-
-  private def unaliased(column: NamedExpression): Expression = trimAliases(column)
-
-  private def isImplied(conjunct: Expression, notNull: Seq[Expression]): Boolean = conjunct match {
-    case IsNotNull(column) => notNull.exists(_.semanticEquals(column))
-    case _ => false
-  }
-
-  /** The scan's own column behind one that may have been renamed on the way up. */
-  private def origin(plan: SparkPlan, column: Attribute): Attribute = plan match {
-    case _: FileSourceScanExec => column
-    case ProjectExec(list, below) => origin(below, unaliased(list.find(_.exprId == column.exprId).get).asInstanceOf[Attribute])
-    case _ => origin(plan.children.head, column)
-  }
 
   /**
    * Prunes a scan to the wanted columns, in a copy with metrics of its own, as the profile reads

@@ -3,6 +3,7 @@ package io.evenjoin.spark.operator
 import scala.annotation.tailrec
 
 import io.evenjoin.spark.projection.{ProjectionPlan, ProjectionPlanner}
+import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
@@ -18,10 +19,7 @@ final class ProjectedJoin private (val plan: SparkPlan, val operator: EvenJoinEx
   /** Runs `run` once all subqueries have finished. */
   def whenReady[T](run: => T): T = {
     plan.prepare()
-    for (node <- nodes; expression <- node.expressions) expression.foreach {
-      case subquery: ExecSubqueryExpression => subquery.updateResult()
-      case _ =>
-    }
+    nodes.flatMap(_.expressions).foreach(ProjectedJoin.awaitSubqueries)
     operator.whenReady(run)
   }
 
@@ -40,5 +38,11 @@ object ProjectedJoin {
       case _ => throw new IllegalStateException(s"Another extension has put ${node.nodeName} between the join and its write")
     }
     descend(plan, Nil)
+  }
+
+  /** Spark waits for a prepared operator's subqueries only when it runs that operator. */
+  private[operator] def awaitSubqueries(expression: Expression): Unit = expression.foreach {
+    case subquery: ExecSubqueryExpression => subquery.updateResult()
+    case _ =>
   }
 }

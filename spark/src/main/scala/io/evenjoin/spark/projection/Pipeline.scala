@@ -11,14 +11,14 @@ import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, HashJoin}
 import org.apache.spark.sql.execution.metric.SQLMetric
 
 /**
- * Spark's operators over the join as a list of operations, in the order in which Spark's generated code would run them.
+ * Spark's projections, filters and broadcast hash joins as a list of operations, in the order in which Spark's generated code would run them.
  * That order decides which rows an expression sees, and so which errors are raised.
  *
  * @param output the result's columns
  */
-private final case class Pipeline(operations: Seq[Pipeline.Operation], output: Seq[Expression])
+private[spark] final case class Pipeline(operations: Seq[Pipeline.Operation], output: Seq[Expression])
 
-private object Pipeline extends PredicateHelper {
+private[spark] object Pipeline extends PredicateHelper {
   sealed trait Operation
 
   /** Names a value that is used several times, or is not deterministic. */
@@ -34,7 +34,7 @@ private object Pipeline extends PredicateHelper {
 
   /**
    * @param nodes the projections, filters and broadcast hash joins, the lowest first
-   * @param simplify is applied to each expression, once that is in terms of the join's own columns
+   * @param simplify is applied to each expression, once that is in terms of the columns that the lowest node reads
    */
   def of(nodes: Seq[SparkPlan], output: Seq[Attribute], simplify: Expression => Expression): Pipeline = {
     val uses = (nodes.flatMap(evaluatedBy) ++ output)

@@ -2,6 +2,7 @@ package io.evenjoin.storage.scan;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -21,6 +22,8 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 
 /** A Parquet file's footer, checked for consistency. */
 public final class Footer {
@@ -89,6 +92,17 @@ public final class Footer {
                 .map(field -> field.element().getName())
                 .collect(toSet())
                 .equals(names);
+    }
+
+    /** The footer as parquet-java has it, with only the statistics that it trusts. Empty if a column is encrypted. */
+    public Optional<ParquetMetadata> withStatistics() {
+        try {
+            return metadata.isSetEncryption_algorithm()
+                    ? Optional.empty()
+                    : Optional.of(new ParquetMetadataConverter().fromParquetMetadata(metadata));
+        } catch (IOException e) {
+            throw new MalformedFileException("its footer cannot be converted", e);
+        }
     }
 
     /** A value of the file's key-value metadata. */
