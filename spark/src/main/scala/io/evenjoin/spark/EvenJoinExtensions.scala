@@ -1,7 +1,7 @@
 package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrategy}
-import io.evenjoin.spark.operator.{SumInFixedOrder, TagLimitedPlans, TagRandomSplits}
+import io.evenjoin.spark.operator.{ColumnarOutput, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
 import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ResolveHints}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
@@ -18,7 +18,8 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectRuntimeOptimizerRule(_ => AggregateBeforeJoin.AfterShuffle)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => PartialAggregationStrategy)
-    extensions.injectColumnar(_ => SumInFixedOrder)
+    extensions.injectColumnar(_ => OrderPartialResults)
+    extensions.injectColumnar(_ => ColumnarOutput)
     extensions.injectColumnar(_ => JoinBeforeOverwrite)
     // Warm up while Spark spends seconds on one core before a session's first join. On a cluster,
     // the tasks run elsewhere.

@@ -1,5 +1,9 @@
 package io.evenjoin.spark;
 
+import static org.apache.spark.sql.types.DataTypes.DoubleType;
+import static org.apache.spark.sql.types.DataTypes.LongType;
+import io.evenjoin.core.shuffle.Mapper;
+import java.util.Arrays;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -95,10 +99,10 @@ class LostExecutorsTest {
         Dataset<Row> joined = spark.sql("SELECT l.id a, r.id b, dies_once(l.id + r.id) alive" + from);
         assertThat(plan(joined)).contains("EvenJoin");
 
-        joined.write().parquet(path("out"));
+        joined.write().orc(path("out"));
 
         assertThat(folder.resolve("died")).exists();
-        assertThat(digest(spark.read().parquet(path("out")))).isEqualTo(digestBySpark("SELECT l.id a, r.id b" + from));
+        assertThat(digest(spark.read().orc(path("out")))).isEqualTo(digestBySpark("SELECT l.id a, r.id b" + from));
     }
 
     /** Each sum has a term from each file, and they arrive in another order after the loss. */
@@ -111,10 +115,50 @@ class LostExecutorsTest {
         Dataset<Row> joined = spark.sql(query.formatted(", dies_once(g + r.id) alive"));
         assertThat(plan(joined)).contains("EvenJoin");
 
-        joined.write().parquet(path("out"));
+        joined.write().orc(path("out"));
 
         assertThat(folder.resolve("died")).exists();
-        assertThat(digest(spark.read().parquet(path("out")))).isEqualTo(digestBySpark(query.formatted("")));
+        assertThat(digest(spark.read().orc(path("out")))).isEqualTo(digestBySpark(query.formatted("")));
+    }
+
+    /** Each file has rows of each group, which tie. The first to arrive would be another after the loss. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT g, k, first(id) id FROM %s GROUP BY g, k",
+                "SELECT g, k, bigint(max_by(string(id), g)) id FROM %s GROUP BY g, k",
+                "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY g ORDER BY k) n FROM %s) WHERE n = 1"
+            })
+    void aSideThatKeepsOneOfSomeTiedRowsSurvivesALoss(String side) {
+        String groups = "(SELECT id, id % 400 g, least(id % 400 % 3, 1) * (id % 400) k FROM l)";
+        String query = "SELECT l.id %% 400 a, r.id b %s FROM (%s) l FULL JOIN r ON l.k = r.k";
+
+        spark.sql(query.formatted(", dies_once(l.id + r.id) alive", side.formatted(groups))).write().orc(path("out"));
+
+        assertThat(folder.resolve("died")).exists();
+        assertThat(digest(spark.read().orc(path("out")))).isEqualTo(digestBySpark(query.formatted("", side.formatted(groups))));
+    }
+
+    @Test
+    void aSideThatDiffersBeforeAnyRowIsJoinedIsRoutedAgain() {
+        File died = folder.resolve("died").toFile();
+        UDF1<Long, Long> key = value -> {
+            boolean routing = Arrays.toString(new Throwable().getStackTrace()).contains(Mapper.class.getName());
+            if (routing && TaskContext.getPartitionId() == 5 && died.createNewFile()) {
+                Runtime.getRuntime().halt(1);
+            }
+            return value;
+        };
+        spark.udf().register("dies_in_routing", udf(key, LongType));
+        spark.udf().register("undeclared_random", udf((Long any) -> Math.random(), DoubleType));
+        String query = """
+                SELECT l.id + floor(chance) a, r.id b
+                FROM (SELECT *, undeclared_random(id) chance FROM (SELECT DISTINCT * FROM l)) l FULL JOIN r ON %s(l.k) = r.k""";
+
+        Row ours = digest(spark.sql(query.formatted("dies_in_routing")).distinct());
+
+        assertThat(died).exists();
+        assertThat(ours).isEqualTo(digestBySpark(query.formatted("")));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.evenjoin.core.shuffle;
 
+import java.util.stream.LongStream;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import java.io.Serializable;
@@ -25,6 +26,11 @@ public record MapReport(
         public RowStats stats(int index) {
             return RowStats.in(stats, index);
         }
+    }
+
+    /** Sums up the counts and checksums of all its blocks. */
+    long checksum() {
+        return LongStream.concat(LongStream.of(sent.left().stats()), LongStream.of(sent.right().stats())).sum();
     }
 
     public long rowsRead() {

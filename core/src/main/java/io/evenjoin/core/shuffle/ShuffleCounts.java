@@ -30,9 +30,11 @@ public final class ShuffleCounts {
     private final Map<Integer, NavigableMap<Integer, ShuffleBlock>> blocksByPartition = new HashMap<>();
     private final Map<Long, HotKeyValue> hotKeyValues = new HashMap<>();
     private final MapperInput[] mapperInputs;
+    private final long[] checksumByMapper;
     private final long[] rowsRead = new long[2];
     private final long[] rowsDropped = new long[2];
     private final long[] bytesRouted = new long[2];
+    private boolean rerunDiffered;
 
     /** What a mapper read, and the worker that last ran it, which has its shuffle blocks. */
     public record MapperInput(String worker, long rows, long bytes) {}
@@ -47,12 +49,15 @@ public final class ShuffleCounts {
         this.routes = routes;
         buckets = new BucketCounts(routes, mappers);
         mapperInputs = new MapperInput[mappers];
+        checksumByMapper = new long[mappers];
     }
 
     public synchronized void add(String worker, MapReport report) {
         boolean first = mapperInputs[report.mapper()] == null;
         mapperInputs[report.mapper()] = new MapperInput(worker, report.rowsRead(), report.bytesRead());
+        rerunDiffered |= !first && checksumByMapper[report.mapper()] != report.checksum();
         if (first) {
+            checksumByMapper[report.mapper()] = report.checksum();
             report.hotKeyValues().forEach((hash, seen) -> hotKeyValues.merge(hash, seen, HotKeyValue::and));
             report.dominantKeys().forEach(buckets::addDominantKey);
             for (Side side : Side.values()) {
@@ -80,6 +85,11 @@ public final class ShuffleCounts {
                                         sent.bandStats().getOrDefault(partition, BandStats.NONE)));
             }
         }
+    }
+
+    /** Whether some mapper's blocks may be other than counted, so that fetching them would fail. */
+    public synchronized boolean rerunDiffered() {
+        return rerunDiffered;
     }
 
     public Routes routes() {

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.execution;
 
+import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
@@ -62,7 +63,18 @@ final class RoutedTables implements AutoCloseable {
         bucketCache = BucketCache.of(spark);
     }
 
+    /** No task has used the rows yet, so if a mapper ran again with other rows, it is enough to route them all again. */
     ShuffleCounts routeInput(Routes routes) {
+        ShuffleCounts counts = routeScan(routes);
+        for (int attempt = 1; counts.rerunDiffered() && attempt < RetryPolicy.ROUTING_ATTEMPTS; attempt++) {
+            LOG.info("Routing again, since a map task that ran twice had other rows");
+            ShuffleFiles.remove(spark, List.of(shuffles.remove(0).shuffleId()));
+            counts = routeScan(routes);
+        }
+        return counts;
+    }
+
+    private ShuffleCounts routeScan(Routes routes) {
         return route(
                 routes,
                 new MappedRdd<>(

@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
  *                            another failure of a machine   for as long as each submission finishes some task
  *                            all of them being declined     until the load cap is lifted; see StageRunner
  *
+ *   the first routing        a mapper's rerun differed      3 attempts
+ *
  *   a monitored job, from    NOT_REPEATABLE                 10 attempts
  *   its start (an            TOO_FEW_MACHINES               3 attempts, or more within the input timeout
  *   auxiliary job keeps      JOB_FAILED, COUNTS_DISAGREE    3 attempts on a cluster; more within the input
@@ -51,6 +53,8 @@ import org.slf4j.LoggerFactory;
 public final class RetryPolicy {
     /** How many Spark applications a command may start. Each command knows what is left for the next one to do. */
     public static final int APPLICATION_ATTEMPTS = 3;
+
+    public static final int ROUTING_ATTEMPTS = 3;
 
     private static final int JOB_ATTEMPTS = 3;
 

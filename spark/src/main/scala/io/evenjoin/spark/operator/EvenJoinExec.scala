@@ -9,7 +9,7 @@ import io.evenjoin.core.result.{OutputBatches, ResultColumn}
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.execution.{JoinInput, JoinRun}
-import io.evenjoin.spark.rows.{Expressions, Operands, OutputRows}
+import io.evenjoin.spark.rows.{Expressions, Operands, OutputRows, OutputVectors}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
@@ -17,15 +17,20 @@ import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{BinaryExecNode, PlanLater, SparkPlan}
 import org.apache.spark.sql.execution.metric.SQLMetric
+import org.apache.spark.sql.vectorized.ColumnarBatch
 
 /**
  * The physical join operator. It requires no distribution of its children and has no output
  * partitioning: it shuffles by itself, and a hot key's rows end up in many partitions.
+ *
+ * @param columnar whether it hands on batches or rows; see [[ColumnarOutput]]
  */
-case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPlan, right: SparkPlan)
+case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPlan, right: SparkPlan, columnar: Boolean = false)
     extends BinaryExecNode {
 
   override def output: Seq[Attribute] = JoinTypes.output(joinType, left.output, right.output)
+
+  override def supportsColumnar: Boolean = columnar
 
   private lazy val counts = JoinMetrics.create(sparkContext)
   @volatile private var hotKeys = Map.empty[String, SQLMetric]
@@ -89,6 +94,11 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   override protected def doExecute(): RDD[InternalRow] = EvenJoinExec.rows(lazily(), operands, output)
 
+  override protected def doExecuteColumnar(): RDD[ColumnarBatch] = {
+    val (layouts, columns) = (operands.layouts, Expressions.list(output))
+    lazily().flatMap(new OutputVectors(_, layouts, columns).asScala)
+  }
+
   private def lazily(): RDD[OutputBatches] = {
     val execution = JoinMetrics.execution(sparkContext)
     newRunForSpark(Packing.NONE).lazily(errorCheck.countsPairErrors, postPlan, postOutput(execution, _))
@@ -109,7 +119,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =
     copy(left = newLeft, right = newRight)
 
-  override protected def stringArgs: Iterator[Any] = super.stringArgs ++ getTagValue(EvenJoinExec.Reason).map("because " + _)
+  override protected def stringArgs: Iterator[Any] = Iterator(joinType, condition) ++ getTagValue(EvenJoinExec.Reason).map("because " + _)
 }
 
 object EvenJoinExec {

@@ -14,7 +14,8 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+import org.apache.spark.sql.execution.aggregate.{BaseAggregateExec, SortAggregateExec}
+import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
 import org.apache.spark.sql.types.StructType
 
 /**
@@ -82,10 +83,19 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
    * order depends on spills.
    */
   private def hasFixedOrder(source: SparkPlan, rows: RDD[InternalRow]): Boolean =
-    Determinism.keepsOrder(rows) && !source.exists {
+    setsOrder(source) || Determinism.keepsOrder(rows) && !source.exists {
       case _: RowDataSourceScanExec | _: BaseAggregateExec | _: SortExec => true
       case _ => false
     }
+
+  /** Whether the order does not depend on that of the input: it is our join's, or that of sorted groups with one row each. */
+  private def setsOrder(plan: SparkPlan): Boolean = plan match {
+    case _: EvenJoinExec | WindowGroupLimitExec(_, _, _: RowNumber, 1, _, _) => true
+    case aggregate: SortAggregateExec => aggregate.requiredChildDistributionExpressions.nonEmpty
+    case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowExec | _: ProjectExec | _: FilterExec | _: WindowExec =>
+      setsOrder(plan.children.head)
+    case _ => false
+  }
 
   /**
    * Prunes a scan to the wanted columns, in a copy with metrics of its own, as the profile reads

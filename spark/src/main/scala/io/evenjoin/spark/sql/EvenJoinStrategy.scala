@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
+import io.evenjoin.spark.operator.{ColumnarOutput, EvenJoinExec, JoinPolicy}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
@@ -13,7 +13,7 @@ object EvenJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case join: Join =>
       SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
-      JoinPolicy.underSparksOperators(join).map(EvenJoinExec.of(join, _)).toSeq
+      JoinPolicy.underSparksOperators(join).map(reason => ColumnarOutput.allowFor(EvenJoinExec.of(join, reason))).toSeq
     case other =>
       WritePolicy.plan(other) match {
         case Some(Right(direct)) => Seq(EvenJoinWriteExec(direct, direct.source.plan))

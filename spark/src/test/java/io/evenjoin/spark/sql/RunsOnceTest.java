@@ -1,5 +1,7 @@
 package io.evenjoin.spark.sql;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.regex.Pattern;
 import static io.evenjoin.spark.sql.TestSessions.explain;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.apache.spark.sql.functions.udf;
@@ -84,6 +86,25 @@ class RunsOnceTest {
 
         assertThat(rows).isEqualTo(sessions.sparksRows(query.replace("counted", "")));
         assertThat(CALLS).hasValue(rows.size());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, true", "array(a), false"})
+    void theOutputIsColumnarUnlessItIsNested(String value, boolean columnar) {
+        String query = """
+                SELECT * FROM (
+                    SELECT k, %s v, text, binary(text), a > 9, tinyint(day), smallint(a), float(a / 3), a / 7D, date_from_unix_date(a),
+                        cast(nullif(a, 10) / 3 AS DECIMAL(9, 2)), cast(-a / 3 AS DECIMAL(30, 20)) FROM l)
+                FULL JOIN r USING (k)""".formatted(value);
+        Dataset<Row> joined = spark.sql(query);
+
+        assertThat(joined.collectAsList().stream().map(Row::json).sorted().toList())
+                .isEqualTo(spark.sql(query.replaceFirst("SELECT", "SELECT /*+ MERGE(r) */")).collectAsList().stream()
+                        .map(Row::json)
+                        .sorted()
+                        .toList());
+        assertThat(Pattern.compile("ColumnarToRow\\s+\\+- EvenJoin").matcher(joined.queryExecution().toString()).find())
+                .isEqualTo(columnar);
     }
 
     /** With two of its rows in each file, the key is too rare for any one task to notice. */

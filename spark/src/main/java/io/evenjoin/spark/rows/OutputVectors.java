@@ -1,0 +1,238 @@
+package io.evenjoin.spark.rows;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.Tile;
+import io.evenjoin.spark.shim.TaskKill;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.stream.IntStream;
+import org.apache.spark.TaskContext;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.Decimal;
+import org.apache.spark.sql.types.UserDefinedType;
+import org.apache.spark.sql.vectorized.ColumnVector;
+import org.apache.spark.sql.vectorized.ColumnarArray;
+import org.apache.spark.sql.vectorized.ColumnarBatch;
+import org.apache.spark.sql.vectorized.ColumnarMap;
+import org.apache.spark.unsafe.types.UTF8String;
+
+/**
+ * Presents the join's output to Spark's operators as columnar batches. No value is copied: a vector looks each up in its side's batch
+ * when Spark's generated code asks for it. A tile is expanded only into positions, a batch at a time. For use in one task.
+ *
+ * <pre>
+ *   tile   a b x p q r      left positions   0 0 0 1 1 1   -->  a a a b b b
+ *                           right positions  0 1 2 0 1 2   -->  p q r p q r
+ * </pre>
+ */
+public final class OutputVectors implements Iterator<ColumnarBatch> {
+    /** Also bounds how long a killed task goes on. */
+    private static final int TILE_BATCH_ROWS = 1024;
+
+    private final OutputBatches outputs;
+    private final Vector[] vectors;
+    private final ColumnarBatch batch;
+    private final Both<int[]> ofTile = Both.of(side -> new int[TILE_BATCH_ROWS]);
+    private final TaskContext task = TaskContext.get();
+    private OutputBatch current;
+    private long rowsDone;
+
+    public OutputVectors(OutputBatches outputs, Both<SideLayout> layouts, List<Attribute> columns) {
+        this.outputs = outputs;
+        vectors = columns.stream().map(column -> new Vector(column, layouts)).toArray(Vector[]::new);
+        batch = new ColumnarBatch(vectors);
+    }
+
+    /** Nested values are opaque to the join, and can be handed on only in rows. */
+    public static boolean supports(DataType type) {
+        return !(type instanceof UserDefinedType<?>) && ValueEncoding.of(type) != ValueEncoding.OPAQUE;
+    }
+
+    @Override
+    public boolean hasNext() {
+        if (current == null || rowsDone == current.rows()) {
+            current = outputs.next();
+            rowsDone = 0;
+        }
+        return current != null;
+    }
+
+    /** Returns the same batch each time, which is valid until {@link #hasNext} is called. */
+    @Override
+    public ColumnarBatch next() {
+        if (!hasNext()) {
+            throw new NoSuchElementException();
+        }
+        TaskKill.throwIfKilled(task);
+        RowPairs pairs = current instanceof Tile tile ? nextRowsOf(tile) : (RowPairs) current;
+        for (Vector vector : vectors) {
+            vector.pointAt(pairs);
+        }
+        batch.setNumRows(pairs.count());
+        rowsDone += pairs.count();
+        return batch;
+    }
+
+    private RowPairs nextRowsOf(Tile tile) {
+        Tile.Chunk left = tile.left();
+        Tile.Chunk right = tile.right();
+        int count = (int) Math.min(TILE_BATCH_ROWS, tile.rows() - rowsDone);
+        int leftRow = (int) (rowsDone / right.rows());
+        int rightRow = (int) (rowsDone % right.rows());
+        for (int at = 0; at < count; leftRow++, rightRow = 0) {
+            int run = Math.min(count - at, right.rows() - rightRow);
+            Arrays.fill(ofTile.left(), at, at + run, left.positions()[left.from() + leftRow]);
+            System.arraycopy(right.positions(), right.from() + rightRow, ofTile.right(), at, run);
+            at += run;
+        }
+        return new RowPairs(left.batch(), ofTile.left(), right.batch(), ofTile.right(), count);
+    }
+
+    /** One column of one side, at some positions. */
+    private static final class Vector extends ColumnVector {
+        private final Side side;
+        private final int ordinal;
+        private int[] positions;
+        private int rows;
+        private boolean padded;
+        private boolean[] nulls;
+        private Column column;
+        private long[] longs;
+
+        Vector(Attribute attribute, Both<SideLayout> layouts) {
+            super(attribute.dataType());
+            side = ordinalIn(layouts.left(), attribute) >= 0 ? Side.LEFT : Side.RIGHT;
+            ordinal = ordinalIn(layouts.on(side), attribute);
+        }
+
+        private static int ordinalIn(SideLayout layout, Attribute attribute) {
+            return layout.scanned().stream().map(Attribute::exprId).toList().indexOf(attribute.exprId());
+        }
+
+        void pointAt(RowPairs pairs) {
+            positions = pairs.positions(side);
+            rows = pairs.count();
+            padded = rows == 0 || positions[0] == RowPairs.PADDING;
+            if (!padded) {
+                column = pairs.batch(side).column(ordinal);
+                nulls = column.nulls();
+                longs = column instanceof LongColumn values ? values.values() : null;
+            }
+        }
+
+        @Override
+        public boolean isNullAt(int row) {
+            return padded || (nulls != null && nulls[positions[row]]);
+        }
+
+        @Override
+        public boolean hasNull() {
+            return numNulls() > 0;
+        }
+
+        @Override
+        public int numNulls() {
+            return (int) IntStream.range(0, rows).filter(this::isNullAt).count();
+        }
+
+        @Override
+        public long getLong(int row) {
+            return padded ? 0 : longs[positions[row]];
+        }
+
+        @Override
+        public boolean getBoolean(int row) {
+            return getLong(row) != 0;
+        }
+
+        @Override
+        public byte getByte(int row) {
+            return (byte) getLong(row);
+        }
+
+        @Override
+        public short getShort(int row) {
+            return (short) getLong(row);
+        }
+
+        @Override
+        public int getInt(int row) {
+            return (int) getLong(row);
+        }
+
+        @Override
+        public float getFloat(int row) {
+            return Float.intBitsToFloat(getInt(row));
+        }
+
+        @Override
+        public double getDouble(int row) {
+            return Double.longBitsToDouble(getLong(row));
+        }
+
+        @Override
+        public Decimal getDecimal(int row, int precision, int scale) {
+            if (isNullAt(row)) {
+                return null;
+            }
+            return longs != null
+                    ? Decimal.createUnsafe(getLong(row), precision, scale)
+                    : Decimal.apply(new BigDecimal(new BigInteger(getBinary(row)), scale), precision, scale);
+        }
+
+        @Override
+        public UTF8String getUTF8String(int row) {
+            if (isNullAt(row)) {
+                return null;
+            }
+            if (column instanceof DictionaryColumn encoded) {
+                int id = encoded.ids()[positions[row]];
+                return id == Dictionary.ABSENT
+                        ? string(encoded.others(), positions[row])
+                        : string(encoded.dictionary().entries(), id);
+            }
+            return string((BytesColumn) column, positions[row]);
+        }
+
+        private static UTF8String string(BytesColumn values, int position) {
+            return UTF8String.fromBytes(values.bytes(), values.offsets()[position], values.length(position));
+        }
+
+        @Override
+        public byte[] getBinary(int row) {
+            return isNullAt(row) ? null : getUTF8String(row).copy().getBytes();
+        }
+
+        @Override
+        public ColumnarArray getArray(int row) {
+            throw new UnsupportedOperationException("not nested");
+        }
+
+        @Override
+        public ColumnarMap getMap(int row) {
+            throw new UnsupportedOperationException("not nested");
+        }
+
+        @Override
+        public ColumnVector getChild(int child) {
+            throw new UnsupportedOperationException("not nested");
+        }
+
+        @Override
+        public void close() {}
+    }
+}
