@@ -23,7 +23,7 @@ These are two problems: the same rows in another order, and other rows.
 | Sort only the hot rows | A key that proves hot in its bucket would need a second sort, and we a sorter of our own. |
 | **Sort each partition with Spark's sorter** | Chosen. It is what Spark does before a round-robin repartition: 50 lines, and it spills and encrypts. |
 
-The sort is a radix sort on a seeded hash of the row's bytes. Stock Spark's sort-merge join sorts both sides too. Files are never sorted.
+The sort is a radix sort on a seeded hash of the row's bytes. Stock Spark's sort-merge join sorts both sides too. Files are never sorted, nor is the output of our own join or of a sort aggregate.
 With two `SELECT DISTINCT` sides, the query took [about 5% longer](mechanisms.md) than on 0.1, which is within the noise.
 A map task now has one kind of checksum, over every byte and position.
 
@@ -54,12 +54,21 @@ which swapped their rows also passed, so the checksum now covers the block's ide
 
 ### Making a difference rarer
 
+With the comparison alone, the fault harness killed executors under four joins of deduplicated sides with real ties that fed Spark's operators. Three ended
+in `NOT_REPEATABLE`, where stock Spark finished all four exactly. That is allowed, but it is no good, so two things were added. Neither is trusted by any check.
+
+**A mapper that differs during the first routing** costs only that routing, since no task has used its rows yet. One of the three failures was of this kind.
+
+**The side is made to repeat,** where that does not change what users get:
+
 | | why not, or why |
 | --- | --- |
-| Break the ties of a side's sorts by its other columns | `row_number` and `dropDuplicates` would always repeat. But they would keep another row than stock Spark, which keeps the order of a file, and users count on that. |
+| Break the ties of all a side's sorts by its other columns | Everything would repeat. But stock Spark keeps the order of a file among ties, and on a laptop that of all files, and users count on that. |
 | Read the side's shuffle in the order of its mappers | That is one of stock Spark's own orders, and mends every case short of a spill. It takes a request for each block, in every calm run. Not built. |
 | Compare all columns but the sums of doubles | Rows that differ only in those could swap unnoticed, and a sum of a random UDF would be mixed. |
-| **Sort the partial sums before they are added** | Chosen, in `SumInFixedOrder`. It changes only the rounding, and no check depends on it. An aggregate that spills at another row may still round otherwise. |
+| **Order the map tasks' partial results by their content** | Chosen, in `OrderPartialResults`. On a cluster their order is chance anyway. It covers sums of doubles, `first`, `max_by` and `row_number() = 1`. |
+
+Other window functions have no partial results, so `lag` over ties can still fail. So can an aggregate that spills at another row in its rerun.
 
 ## A query that is evaluated twice
 

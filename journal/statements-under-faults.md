@@ -44,6 +44,11 @@ such writes it gave up ("cannot rollback the ResultStage"), where 0.1 started ov
 whatever the control does. A sum of doubles is compared to the cent, and ids by counting: each click must have one, and each id
 one click.
 
+**Which failures are excused.** At first a control that failed too excused any failure, and nothing else did. That was wrong both ways, because whether
+a rerun differs is chance: a statement that had fallen back to Spark failed in 9 of 25 runs with the jar and in 9 without, each time by itself. Now no statement
+falls back, and `NOT_REPEATABLE` is judged by the statement alone. It is right only where the docs allow it, and where Spark did run a stage again after a fault.
+Everywhere else it is a violation even if the control failed. Four more sides deduplicate rows that tie and differ; an old seed needs the first seven in `--sides`.
+
 **A command of its own,** and not more scenarios of `faults run`: it needs other machines and no calm first episode, and old seeds
 keep their schedules. The two share the testbed, readers, history and checker.
 

@@ -1,18 +1,18 @@
 package io.evenjoin.spark;
 
-import static org.apache.spark.sql.types.DataTypes.DoubleType;
-import static org.apache.spark.sql.types.DataTypes.LongType;
-import io.evenjoin.core.shuffle.Mapper;
-import java.util.Arrays;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
+import static org.apache.spark.sql.types.DataTypes.DoubleType;
+import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -133,10 +133,13 @@ class LostExecutorsTest {
         String groups = "(SELECT id, id % 400 g, least(id % 400 % 3, 1) * (id % 400) k FROM l)";
         String query = "SELECT l.id %% 400 a, r.id b %s FROM (%s) l FULL JOIN r ON l.k = r.k";
 
-        spark.sql(query.formatted(", dies_once(l.id + r.id) alive", side.formatted(groups))).write().orc(path("out"));
+        spark.sql(query.formatted(", dies_once(l.id + r.id) alive", side.formatted(groups)))
+                .write()
+                .orc(path("out"));
 
         assertThat(folder.resolve("died")).exists();
-        assertThat(digest(spark.read().orc(path("out")))).isEqualTo(digestBySpark(query.formatted("", side.formatted(groups))));
+        assertThat(digest(spark.read().orc(path("out"))))
+                .isEqualTo(digestBySpark(query.formatted("", side.formatted(groups))));
     }
 
     @Test

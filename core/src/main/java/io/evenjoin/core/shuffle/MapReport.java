@@ -1,10 +1,10 @@
 package io.evenjoin.core.shuffle;
 
-import java.util.stream.LongStream;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import java.io.Serializable;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * What one mapper read, and how much it wrote for each partition.
@@ -30,7 +30,10 @@ public record MapReport(
 
     /** Sums up the counts and checksums of all its blocks. */
     long checksum() {
-        return LongStream.concat(LongStream.of(sent.left().stats()), LongStream.of(sent.right().stats())).sum();
+        return LongStream.concat(
+                        LongStream.of(sent.left().stats()),
+                        LongStream.of(sent.right().stats()))
+                .sum();
     }
 
     public long rowsRead() {

@@ -1,6 +1,5 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
@@ -9,6 +8,7 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.ShuffleFiles;
 import io.evenjoin.spark.shuffle.BucketCache;

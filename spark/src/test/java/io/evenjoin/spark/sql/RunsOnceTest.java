@@ -1,7 +1,5 @@
 package io.evenjoin.spark.sql;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.regex.Pattern;
 import static io.evenjoin.spark.sql.TestSessions.explain;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.apache.spark.sql.functions.udf;
@@ -13,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Dataset;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each side is computed once and each join runs once, whatever consumes it. A UDF counts its calls. */
@@ -103,7 +103,9 @@ class RunsOnceTest {
                         .map(Row::json)
                         .sorted()
                         .toList());
-        assertThat(Pattern.compile("ColumnarToRow\\s+\\+- EvenJoin").matcher(joined.queryExecution().toString()).find())
+        assertThat(Pattern.compile("ColumnarToRow\\s+\\+- EvenJoin")
+                        .matcher(joined.queryExecution().toString())
+                        .find())
                 .isEqualTo(columnar);
     }
 

@@ -52,20 +52,15 @@ public enum Sides {
     /** A numeric column of the left side, which shows in the answer of a slow expression. */
     final String number;
 
-    /** Whether a task that runs again may rightly keep another row of a click. */
-    final boolean tied;
-
     /** A deduplication of the two feeds. Its number reads {@code feed}, so that Spark cannot prune it, and is the same for both. */
     Sides(String deduplication) {
         this.left = "(SELECT click_id, device_id, clicked_at, cost, feed FROM (%s))"
                 .formatted(deduplication.formatted(FEEDS));
         this.right = "impressions";
         this.number = "(cost + feed % 1)";
-        this.tied = true;
     }
 
     Sides(String left, String right, String number) {
-        this.tied = false;
         this.left = left;
         this.right = right;
         this.number = number;

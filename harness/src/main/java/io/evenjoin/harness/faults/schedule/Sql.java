@@ -58,9 +58,12 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
         };
     }
 
-    /** Whether the rows that reach the join may rightly differ in a rerun. The report does not read the column in which they do. */
+    /**
+     * Whether the rows that reach the join may rightly differ in a rerun. docs/spark.md says that the other deduplications repeat, and
+     * the report does not read the column in which they could differ.
+     */
     public boolean mayDiffer() {
-        return sides.tied && sink != Sink.AGGREGATE;
+        return sides == Sides.LAG && sink != Sink.AGGREGATE;
     }
 
     @Override
