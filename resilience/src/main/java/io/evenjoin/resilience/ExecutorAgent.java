@@ -9,7 +9,7 @@ import io.evenjoin.resilience.detector.PortProbe;
 import io.evenjoin.resilience.disk.DiskProbe;
 import io.evenjoin.resilience.disk.DiskProbe.Health;
 import io.evenjoin.resilience.disk.Idleness;
-import io.evenjoin.resilience.hdfs.DataNodeExclusion;
+import io.evenjoin.resilience.hdfs.ResilientFileSystem;
 import io.evenjoin.resilience.shim.ExecutorServices;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.store.DaemonThreads;
@@ -99,7 +99,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     }
 
     private void follow(HeartbeatResponse response) throws IOException {
-        DataNodeExclusion.avoid(response.addressesToAvoid());
+        ResilientFileSystem.avoid(response.addressesToAvoid());
         executor.use(response.routes());
         unreachable = PortProbe.unanswered(response.peersToProbe());
         reached = response.peersToProbe().stream()

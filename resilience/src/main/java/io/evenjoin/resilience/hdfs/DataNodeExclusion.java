@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -37,11 +38,14 @@ public final class DataNodeExclusion implements InvocationHandler {
     private static volatile Set<String> avoidedAddresses = Set.of();
 
     private final ClientProtocol nameNode;
+    private final BiConsumer<Long, DatanodeInfo[]> offers;
     /** Only a superuser may list the data nodes, so we learn the avoided ones from the pipelines that we reject. */
     private final Set<DatanodeInfo> rejected = ConcurrentHashMap.newKeySet();
 
-    DataNodeExclusion(ClientProtocol nameNode) {
+    /** @param offers is told of each new pipeline, with its file's id */
+    DataNodeExclusion(ClientProtocol nameNode, BiConsumer<Long, DatanodeInfo[]> offers) {
         this.nameNode = nameNode;
+        this.offers = offers;
     }
 
     /** Replaces the IP addresses to avoid. */
@@ -55,12 +59,14 @@ public final class DataNodeExclusion implements InvocationHandler {
             RPC.stopProxy(nameNode);
             return null;
         }
-        if (avoidedAddresses.isEmpty()) {
-            return call(method, arguments);
-        }
         return switch (method.getName()) {
             case "getBlockLocations" -> avoidedLast((LocatedBlocks) call(method, arguments));
-            case "addBlock" -> addBlock(method, arguments);
+            case "addBlock" -> {
+                LocatedBlock block = (LocatedBlock)
+                        (avoidedAddresses.isEmpty() ? call(method, arguments) : addBlock(method, arguments));
+                offers.accept((Long) arguments[FILE_ID], block.getLocations());
+                yield block;
+            }
             default -> call(method, arguments);
         };
     }
@@ -68,7 +74,7 @@ public final class DataNodeExclusion implements InvocationHandler {
     private static LocatedBlocks avoidedLast(LocatedBlocks blocks) {
         for (LocatedBlock block : blocks == null ? List.<LocatedBlock>of() : blocks.getLocatedBlocks()) {
             // In an erasure-coded block, a location's position says which part it holds.
-            if (!block.isStriped()) {
+            if (!block.isStriped() && !avoidedAddresses.isEmpty()) {
                 Arrays.sort(block.getLocations(), Comparator.comparing(DataNodeExclusion::isAvoided));
                 block.updateCachedStorageInfo();
             }
@@ -116,7 +122,7 @@ public final class DataNodeExclusion implements InvocationHandler {
         }
     }
 
-    private static boolean isAvoided(DatanodeInfo node) {
+    static boolean isAvoided(DatanodeInfo node) {
         return avoidedAddresses.contains(node.getIpAddr());
     }
 }

@@ -30,17 +30,19 @@ class DataNodeExclusionTest {
     private int openBlocks;
 
     /** Offers the first three data nodes that are not excluded. */
-    private final ClientProtocol nameNode = proxy(new DataNodeExclusion(proxy((self, method, arguments) -> {
-        if (method.getName().equals("abandonBlock")) {
-            openBlocks--;
-            return null;
-        }
-        if (method.getName().equals("addBlock")) {
-            openBlocks++;
-            return block(arguments[3] == null ? List.of() : List.of((DatanodeInfo[]) arguments[3]));
-        }
-        return new LocatedBlocks(1, false, List.of(block(List.of())), null, true, null, null);
-    })));
+    private final ClientProtocol nameNode = proxy(new DataNodeExclusion(
+            proxy((self, method, arguments) -> {
+                if (method.getName().equals("abandonBlock")) {
+                    openBlocks--;
+                    return null;
+                }
+                if (method.getName().equals("addBlock")) {
+                    openBlocks++;
+                    return block(arguments[3] == null ? List.of() : List.of((DatanodeInfo[]) arguments[3]));
+                }
+                return new LocatedBlocks(1, false, List.of(block(List.of())), null, true, null, null);
+            }),
+            (file, pipeline) -> {}));
 
     @AfterEach
     void avoidNothing() {
@@ -76,9 +78,11 @@ class DataNodeExclusionTest {
     @Test
     void passesTheNameNodesRefusalsOnUnchanged() {
         IOException refusal = new RemoteException(FileAlreadyExistsException.class.getName(), "/out exists");
-        ClientProtocol refusing = proxy(new DataNodeExclusion(proxy((self, method, arguments) -> {
-            throw refusal;
-        })));
+        ClientProtocol refusing = proxy(new DataNodeExclusion(
+                proxy((self, method, arguments) -> {
+                    throw refusal;
+                }),
+                (file, pipeline) -> {}));
         assertThatThrownBy(() -> refusing.rename2("/staging", "/out")).isSameAs(refusal);
         assertThatThrownBy(() -> refusing.getBlockLocations("/file", 0, 1)).isSameAs(refusal);
         assertThatThrownBy(() -> refusing.addBlock("/file", "client", null, null, 1, null, null))
