@@ -34,21 +34,21 @@ private abstract class SampledTable(val version: Any, val columns: Seq[Attribute
    *
    * @param newHasher makes a function for one thread, which is empty for a row that the side's filters reject
    */
-  final def sample(newHasher: () => InternalRow => Option[KeySample.Row]): KeySample = {
+  final def sample(newHasher: () => InternalRow => Option[SampledKeys.Row]): SampledKeys = {
     val rows = open()
-    val slices = (rows.readable / KeptRows + 1).min(KeySample.MaxSlices).toInt
+    val slices = (rows.readable / KeptRows + 1).min(SampledKeys.MaxSlices).toInt
     val maxRead = (ReadBytes / rows.bytesPerRow).toLong.max(1).min(ReadRows)
     val positions = (0 until slices).map { slice =>
       def start(slice: Int) = (BigInt(rows.readable) * slice / slices).toLong
       (start(slice), (start(slice + 1) - start(slice)).min(maxRead).toInt)
     }
     val hashed = inParallel(positions) { case (from, read) =>
-      val (hash, kept) = (newHasher(), Seq.newBuilder[KeySample.Row])
+      val (hash, kept) = (newHasher(), Seq.newBuilder[SampledKeys.Row])
       rows.visit(from, from + read, picked(from, read), hash(_).foreach(kept += _))
       kept.result()
     }
     val keptRows = positions.map(_._2.min(KeptRows)).sum.max(1).toDouble
-    KeySample.of(hashed, positions.map(_._2).sum / keptRows, rows.all / keptRows)
+    SampledKeys.of(hashed, positions.map(_._2).sum / keptRows, rows.all / keptRows)
   }
 }
 
@@ -145,8 +145,8 @@ private object SampledTable {
   private def evenlyByBytes(files: Seq[Listed]): IndexedSeq[Listed] = {
     val all = files.toIndexedSeq
     val ends = all.scanLeft(0L)(_ + _.status.getLen).tail
-    if (all.length <= KeySample.MaxSlices) all
-    else (0 until KeySample.MaxSlices).map(slice => ends.search(ends.last / KeySample.MaxSlices * slice + 1).insertionPoint).distinct.map(all)
+    if (all.length <= SampledKeys.MaxSlices) all
+    else (0 until SampledKeys.MaxSlices).map(slice => ends.search(ends.last / SampledKeys.MaxSlices * slice + 1).insertionPoint).distinct.map(all)
   }
 
   /** One position at random out of every few, the same each time. A fixed step could fall in with a period of the keys. */

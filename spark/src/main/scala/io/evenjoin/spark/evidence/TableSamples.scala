@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory
  */
 object TableSamples extends PredicateHelper {
   private val MaxRemembered = 256
-  private val remembered = java.util.Collections.synchronizedMap(new LRUMap[Any, SoftReference[Option[KeySample]]](MaxRemembered))
+  private val remembered = java.util.Collections.synchronizedMap(new LRUMap[Any, SoftReference[Option[SampledKeys]]](MaxRemembered))
 
   /**
    * None if a side cannot be traced to a table, or if a step shows that there is nothing to find.
@@ -70,7 +70,7 @@ object TableSamples extends PredicateHelper {
     def wholeTable: Side = Side(plan, keys, partitionAndDataFilters._1)
 
     /** Planning asks again after each stage of a query, and even a listing of the files is too much for that. */
-    def sample: Option[KeySample] = {
+    def sample: Option[SampledKeys] = {
       val ofThisQuery = plan.getTagValue(Samples).getOrElse(new SamplesOfQuery)
       plan.setTagValue(Samples, ofThisQuery)
       ofThisQuery.bySide.getOrElseUpdate((keys, filters, distinctBy), unlessFailed(read(this)))
@@ -83,7 +83,7 @@ object TableSamples extends PredicateHelper {
   }
 
   private final class SamplesOfQuery extends Serializable {
-    @transient lazy val bySide: TrieMap[Any, Option[KeySample]] = TrieMap.empty
+    @transient lazy val bySide: TrieMap[Any, Option[SampledKeys]] = TrieMap.empty
   }
 
   private val Samples = TreeNodeTag[SamplesOfQuery]("evenjoin.samples")
@@ -119,7 +119,7 @@ object TableSamples extends PredicateHelper {
       case _ => false
     }
 
-  private def read(side: Side): Option[KeySample] = {
+  private def read(side: Side): Option[SampledKeys] = {
     val (partitionFilters, dataFilters) = side.partitionAndDataFilters
     val wanted = AttributeSet(side.copy(filters = dataFilters).expressions)
     SampledTable.of(side.plan, wanted, partitionFilters).flatMap { table =>
@@ -133,17 +133,17 @@ object TableSamples extends PredicateHelper {
     }
   }
 
-  private def hasher(bound: Side): InternalRow => Option[KeySample.Row] = {
+  private def hasher(bound: Side): InternalRow => Option[SampledKeys.Row] = {
     val side = bound.below(bound.plan, _.freshCopyIfContainsStatefulExpression())
     val (key, group) = (new XxHash64(side.keys), side.distinctBy.map(new XxHash64(_)))
     def hash(of: Expression, row: InternalRow) = of.eval(row).asInstanceOf[Long]
     row => Option.when(side.filters.forall(_.eval(row) == true)) {
-      KeySample.Row(if (side.keys.exists(_.eval(row) == null)) KeySample.NullKey else hash(key, row), group.map(hash(_, row)))
+      SampledKeys.Row(if (side.keys.exists(_.eval(row) == null)) SampledKeys.NullKey else hash(key, row), group.map(hash(_, row)))
     }
   }
 
   /** Without a sample the join is Spark's, which reports any real fault of the table or the query in its own words. */
-  private def unlessFailed(sample: => Option[KeySample]): Option[KeySample] =
+  private def unlessFailed(sample: => Option[SampledKeys]): Option[SampledKeys] =
     try sample
     catch {
       case NonFatal(failure) =>

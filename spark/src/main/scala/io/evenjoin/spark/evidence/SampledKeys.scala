@@ -17,8 +17,8 @@ import scala.collection.mutable
  * @param readScale the rows that were read, for each row that was kept
  * @param tableScale the table's rows, for each row that was kept
  */
-private final class KeySample private (private val entries: Array[Long], readScale: Double, private val tableScale: Double) {
-  import KeySample._
+private final class SampledKeys private (private val entries: Array[Long], readScale: Double, private val tableScale: Double) {
+  import SampledKeys._
 
   private val isWholeTable = tableScale <= 1
 
@@ -32,7 +32,7 @@ private final class KeySample private (private val entries: Array[Long], readSca
 
   def rows: Double = entries.length * tableScale
 
-  def joinedWith(right: KeySample): Evidence = {
+  def joinedWith(right: SampledKeys): Evidence = {
     val heavy = (frequent.keySet ++ right.frequent.keySet).toSeq.map {
       case NullKey => KeyRows(rowsOf(NullKey) + right.rowsOf(NullKey), 1)
       case hash => KeyRows(rowsOf(hash), right.rowsOf(hash))
@@ -47,7 +47,7 @@ private final class KeySample private (private val entries: Array[Long], readSca
    * Scales up the pairs between the two samples, which also shows a large product of many small keys. Each slice's pairs with its
    * most similar slice are left out: sorted tables, or the two sides of a self-join, meet there more often than by chance.
    */
-  private def pairsWith(right: KeySample): Double = {
+  private def pairsWith(right: SampledKeys): Double = {
     val met = Array.ofDim[Long](MaxSlices, MaxSlices)
     for (key <- keys if key.hash != NullKey) {
       val partners = right.slicesOf(key.hash)
@@ -80,7 +80,7 @@ private final class KeySample private (private val entries: Array[Long], readSca
   }
 }
 
-private object KeySample {
+private object SampledKeys {
   val MaxSlices = 32
   private val SliceMask: Long = MaxSlices - 1
 
@@ -96,7 +96,7 @@ private object KeySample {
   /** A key, and the slice of each of its kept rows. */
   private final case class Key(hash: Long, slices: Array[Int])
 
-  def of(slices: Seq[Seq[Row]], readScale: Double, tableScale: Double): KeySample = {
+  def of(slices: Seq[Seq[Row]], readScale: Double, tableScale: Double): SampledKeys = {
     val seen = mutable.LongMap.empty[Int]
     for (slice <- slices; row <- slice; group <- row.group) seen(group) = seen.getOrElse(group, 0) + 1
     // A group that the sample met twice has so many rows that few others like it can have been missed. Only those
@@ -104,7 +104,7 @@ private object KeySample {
     def counts(group: Long) = if (tableScale > 1) seen(group) == 1 else seen.remove(group).nonEmpty
     val entries = mutable.ArrayBuilder.make[Long]
     for ((slice, number) <- slices.zipWithIndex; row <- slice if row.group.forall(counts)) entries += row.key & ~SliceMask | number
-    new KeySample(entries.result().sorted, readScale, tableScale)
+    new SampledKeys(entries.result().sorted, readScale, tableScale)
   }
 
   private def counted(slices: Array[Int]): Map[Int, Long] = slices.groupMapReduce(identity)(_ => 1L)(_ + _)
