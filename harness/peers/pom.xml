@@ -46,6 +46,14 @@
               <outputFile>${project.build.directory}/classpath</outputFile>
             </configuration>
           </execution>
+          <execution>
+            <id>tpc-queries</id>
+            <configuration>
+              <artifact>org.apache.spark:spark-sql_2.13:${spark.version}:jar:tests</artifact>
+              <includes>tpcds/*.sql,tpch/*.sql</includes>
+              <outputDirectory>${project.build.directory}/queries</outputDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

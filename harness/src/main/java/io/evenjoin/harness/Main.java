@@ -3,6 +3,7 @@ package io.evenjoin.harness;
 import io.evenjoin.harness.bench.BenchCommand;
 import io.evenjoin.harness.bench.GiantKeysCommand;
 import io.evenjoin.harness.bench.PipelinesCommand;
+import io.evenjoin.harness.bench.QueriesCommand;
 import io.evenjoin.harness.bench.SweepCommand;
 import io.evenjoin.harness.faults.FaultsCommand;
 import picocli.CommandLine;
@@ -22,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             SweepCommand.class,
             GiantKeysCommand.class,
             PipelinesCommand.class,
+            QueriesCommand.class,
             FaultsCommand.class,
             HelpCommand.class
         })

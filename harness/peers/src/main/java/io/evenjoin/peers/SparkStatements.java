@@ -2,7 +2,10 @@ package io.evenjoin.peers;
 
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.util.List;
 import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
 /**
@@ -20,8 +23,14 @@ public final class SparkStatements {
         try {
             for (String statement : (Iterable<String>) statements::iterator) {
                 long startNanos = System.nanoTime();
-                spark.sql(statement).collectAsList().forEach(System.out::println);
-                System.out.println("statement seconds: " + (System.nanoTime() - startNanos) / 1e9);
+                Dataset<Row> result = spark.sql(statement);
+                List<Row> rows = result.collectAsList();
+                double seconds = (System.nanoTime() - startNanos) / 1e9;
+                rows.forEach(System.out::println);
+                if (result.queryExecution().executedPlan().toString().contains("EvenJoin ")) {
+                    System.out.println("the plan has EvenJoin");
+                }
+                System.out.println("statement seconds: " + seconds);
             }
         } finally {
             spark.stop();

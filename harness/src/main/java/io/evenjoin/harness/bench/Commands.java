@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Each engine's command line. */
@@ -42,7 +43,18 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
     /** A local stock Spark with our jar, which reads its statements from its input. */
     static List<String> session(RunOptions options, Scratch scratch, Peers peers)
             throws IOException, InterruptedException {
-        return spark(options, scratch, peers, Engine.EVENJOIN_SQL, Site.LOCAL_SPARK);
+        return session(options, scratch, peers, Optional.of(Shell.HOME), Site.LOCAL_SPARK);
+    }
+
+    /** The same with the jar of any checkout, or with none, and on any master. */
+    static List<String> session(
+            RunOptions options, Scratch scratch, Peers peers, Optional<Path> checkout, List<String> where)
+            throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of("env", "SPARK_HOME=" + scratch.sparkHome()));
+        command.addAll(
+                spark(options, scratch, peers, checkout.isPresent() ? Engine.EVENJOIN_SQL : Engine.SPARK, where));
+        command.addAll(submitted(checkout));
+        return command;
     }
 
     List<String> readInSpark(Path result) throws IOException, InterruptedException {
@@ -81,6 +93,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
     private List<String> spark(Engine engine, List<String> where, String... statements)
             throws IOException, InterruptedException {
         List<String> command = spark(options, scratch, peers, engine, where);
+        command.addAll(engine == Engine.EVENJOIN_SQL ? submitted(Optional.of(Shell.HOME)) : List.of(STATEMENTS));
         command.addAll(List.of(statements));
         return command;
     }
@@ -100,14 +113,16 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
         settings.putAll(options.settings);
         settings.forEach((key, value) -> command.add("-D" + key + "=" + value));
         command.addAll(List.of("-cp", peers.classPath(engine)));
-        command.addAll(engine == Engine.EVENJOIN_SQL ? submitted() : List.of(STATEMENTS));
         return command;
     }
 
     /** What the script spark-submit starts. */
-    private static List<String> submitted() {
-        String jar = Shell.HOME + "/spark/target/evenjoin-spark*.jar";
-        return List.of("org.apache.spark.deploy.SparkSubmit", "--jars", jar, "--class", STATEMENTS, "spark-internal");
+    private static List<String> submitted(Optional<Path> checkout) {
+        List<String> words = new ArrayList<>(List.of("org.apache.spark.deploy.SparkSubmit"));
+        checkout.ifPresent(
+                root -> words.addAll(List.of("--jars", root.toAbsolutePath() + "/spark/target/evenjoin-spark*.jar")));
+        words.addAll(List.of("--class", STATEMENTS, "spark-internal"));
+        return words;
     }
 
     private List<String> duckDb(String sql) {

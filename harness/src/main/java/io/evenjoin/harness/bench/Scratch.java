@@ -25,6 +25,10 @@ record Scratch(Path root) implements AutoCloseable {
         return root.resolve("heavy-keys");
     }
 
+    Path sparkHome() {
+        return root.resolve("spark-home");
+    }
+
     Path spill() {
         return root.resolve("spill");
     }

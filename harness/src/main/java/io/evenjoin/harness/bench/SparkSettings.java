@@ -13,6 +13,7 @@ final class SparkSettings {
         settings.put("spark.driver.port", "7400");
         settings.put("spark.driver.blockManager.port", "7420");
         settings.put("spark.blockManager.port", "7440");
+        settings.put("spark.port.maxRetries", "199");
         settings.put("spark.sql.parquet.compression.codec", "zstd");
         if (!engine.isDefaultSpark()) {
             tune(settings, cores);

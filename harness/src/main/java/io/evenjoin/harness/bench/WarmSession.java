@@ -8,11 +8,13 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A Spark application that stays up, and runs one statement at a time. */
 final class WarmSession implements AutoCloseable {
     private static final String TIME = "statement seconds: ";
+    private static final String USED_EVENJOIN = "the plan has EvenJoin";
 
     private final Process process;
     private final Path log;
@@ -27,13 +29,22 @@ final class WarmSession implements AutoCloseable {
         answers = process.inputReader(UTF_8);
     }
 
+    record Reply(List<String> rows, boolean usedEvenJoin, double seconds) {}
+
     /** Runs a statement of one line, and returns its seconds. */
     double run(String statement) throws IOException {
+        return ask(statement).seconds();
+    }
+
+    Reply ask(String statement) throws IOException {
+        List<String> rows = new ArrayList<>();
         statements.append(statement).append('\n').flush();
         for (String line = answers.readLine(); line != null; line = answers.readLine()) {
             if (line.startsWith(TIME)) {
-                return Double.parseDouble(line.substring(TIME.length()));
+                boolean usedEvenJoin = rows.remove(USED_EVENJOIN);
+                return new Reply(rows, usedEvenJoin, Double.parseDouble(line.substring(TIME.length())));
             }
+            rows.add(line);
         }
         throw new IOException(statement + " failed:\n" + Files.readString(log));
     }

@@ -1,0 +1,235 @@
+package io.evenjoin.harness.bench;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * What leaving the jar on costs or gains. Two applications with default settings stay up, one with the jar and a control, and take
+ * turns at each query. The first round warms them up.
+ *
+ * <p>Among a hundred queries, the worst ratio is mostly noise. So the worst few run again, and only those new runs count for them.
+ */
+@Command(
+        name = "queries",
+        description =
+                "Times a suite of queries in a stock Spark, with the jar and without, and compares all their rows.",
+        footer =
+                "%nExamples:%n  harness/run queries tpcds --scale 5%n  harness/run queries tpch_skewed --scale 5 --executors 16")
+public final class QueriesCommand implements Callable<Integer> {
+    /** The last digits of a sum of doubles depend on the order of its rows. */
+    private static final Pattern LONG_FRACTION = Pattern.compile("\\d+\\.\\d{9,}");
+
+    private static final String HINTED_JOIN = "EXPLAIN SELECT /*+ EVENJOIN */ * FROM range(1) JOIN range(2) USING (id)";
+
+    @Parameters(description = "${COMPLETION-CANDIDATES}")
+    private Suite suite;
+
+    @Option(names = "--only", description = "A regular expression for the names of the queries.")
+    private String only = ".*";
+
+    @Option(
+            names = "--executors",
+            description = "Processes of one core each. By default, Spark runs in one process on --cores.")
+    private Optional<Integer> executors = Optional.empty();
+
+    @Option(names = "--baseline", description = "Another checkout, already built, whose jar the control gets.")
+    private Optional<Path> baseline = Optional.empty();
+
+    @Option(
+            names = "--data",
+            description = "A folder that keeps the tables for later runs. They are generated if it is missing.")
+    private Optional<Path> data = Optional.empty();
+
+    @Option(names = "--worst", description = "How many of the worst queries run again, five times each.")
+    private int worst = 3;
+
+    @Mixin
+    private RunOptions options;
+
+    private Scratch scratch;
+    private DuckDb duckDb;
+    private Map<String, String> statements;
+
+    /** One application, with all that it answered. */
+    private final class Contestant implements AutoCloseable {
+        private final WarmSession spark;
+        private final Map<String, List<Double>> seconds = new LinkedHashMap<>();
+        private final Map<String, Set<List<String>>> answers = new LinkedHashMap<>();
+        private final Set<String> onOurOperator = new TreeSet<>();
+
+        Contestant(String name, Optional<Path> checkout, Path tables, Peers peers)
+                throws IOException, InterruptedException {
+            spark = new WarmSession(
+                    Commands.session(options, scratch, peers, checkout, master(peers)),
+                    scratch.root().resolve(name + ".log"));
+            // Spark only warns of an extension that it cannot load.
+            if (spark.ask(HINTED_JOIN).rows().toString().contains("EvenJoin ") != checkout.isPresent()) {
+                throw new IllegalStateException("The " + name + " application did not load the jar of " + checkout);
+            }
+            try (Stream<Path> folders = Files.list(tables)) {
+                for (Path table : folders.filter(Files::isDirectory).toList()) {
+                    spark.run("CREATE TEMP VIEW %s USING parquet OPTIONS (path '%s')"
+                            .formatted(table.getFileName(), table));
+                }
+            }
+        }
+
+        void run(String query) throws IOException, SQLException {
+            Path out = scratch.root().resolve("out");
+            WarmSession.Reply reply = spark.ask(statements.get(query).replace("${OUT}", out.toString()));
+            seconds.computeIfAbsent(query, any -> new ArrayList<>()).add(reply.seconds());
+            List<String> rows = statements.get(query).startsWith(Suite.WRITE) ? fingerprint(out) : reply.rows();
+            answers.computeIfAbsent(query, any -> new HashSet<>())
+                    .add(rows.stream().map(QueriesCommand::rounded).sorted().toList());
+            if (reply.usedEvenJoin() || Files.exists(out.resolve("_manifest.json"))) {
+                onOurOperator.add(query);
+            }
+            Scratch.delete(out);
+        }
+
+        /** The median of some of a query's runs. */
+        double median(String query, int from, int to) {
+            return Results.median(seconds.get(query).subList(from, to), Double::doubleValue);
+        }
+
+        double total(int round) {
+            return seconds.values().stream()
+                    .mapToDouble(runs -> runs.get(round))
+                    .sum();
+        }
+
+        @Override
+        public void close() throws IOException {
+            spark.close();
+        }
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, SQLException {
+        try (Scratch folder = Scratch.in(options.dir)) {
+            scratch = folder;
+            duckDb = new DuckDb(scratch.spill());
+            Shell shell = new Shell(scratch.root().resolve("log"));
+            Peers peers = new Peers(shell);
+            shell.require(List.of(Shell.HOME + "/evenjoin", "--help")); // Builds the jar.
+            Path tables = data.orElse(scratch.root().resolve("data")).toAbsolutePath();
+            if (!Files.exists(tables)) {
+                suite.generate(tables, options, shell, peers, duckDb);
+            }
+            statements = suite.statements(peers);
+            statements.keySet().removeIf(name -> !name.matches(only));
+            if (statements.isEmpty()) {
+                return 0;
+            }
+            try (Contestant control = new Contestant("control", baseline, tables, peers);
+                    Contestant ours = new Contestant("second", Optional.of(Shell.HOME), tables, peers)) {
+                return compare(control, ours);
+            }
+        }
+    }
+
+    private int compare(Contestant control, Contestant ours) throws IOException, SQLException {
+        int rounds = 1 + options.repeats;
+        List<String> queries = List.copyOf(statements.keySet());
+        takeTurns(queries, rounds, control, ours);
+        Comparator<String> byRatio =
+                Comparator.comparing(query -> ours.median(query, 1, rounds) / control.median(query, 1, rounds));
+        List<String> again =
+                queries.stream().sorted(byRatio.reversed()).limit(worst).toList();
+        takeTurns(again, 5, control, ours);
+
+        for (String query : queries) {
+            print(query, control.median(query, 1, rounds), ours.median(query, 1, rounds));
+        }
+        System.out.printf(
+                "%s %s, seed %d: the control's seconds, ours, and their ratio%n", suite, options.scale, options.seed);
+        for (int round = 0; round < rounds; round++) {
+            print(round == 0 ? "all, cold" : "all", control.total(round), ours.total(round));
+        }
+        for (String query : again) {
+            print(
+                    "%s (was %.2f)".formatted(query, ours.median(query, 1, rounds) / control.median(query, 1, rounds)),
+                    control.median(query, rounds, rounds + 5),
+                    ours.median(query, rounds, rounds + 5));
+        }
+        // A query with ties under its limit has several right answers, and the control itself may give more than one.
+        List<String> different = queries.stream()
+                .filter(query -> control.answers.get(query).size() == 1
+                        ? !control.answers.get(query).equals(ours.answers.get(query))
+                        : Collections.disjoint(control.answers.get(query), ours.answers.get(query)))
+                .toList();
+        System.out.printf(
+                "of %d, on our operator: %s; with other rows: %s%n", queries.size(), ours.onOurOperator, different);
+        return different.isEmpty() ? 0 : 1;
+    }
+
+    private static void takeTurns(List<String> queries, int rounds, Contestant one, Contestant other)
+            throws IOException, SQLException {
+        for (int round = 0; round < rounds; round++) {
+            for (int query = 0; query < queries.size(); query++) {
+                for (Contestant contestant : (round + query) % 2 == 0 ? List.of(one, other) : List.of(other, one)) {
+                    contestant.run(queries.get(query));
+                }
+            }
+        }
+    }
+
+    /** Spark's local cluster starts real executors, from a home that needs no more than an empty folder of jars. */
+    private List<String> master(Peers peers) throws IOException, InterruptedException {
+        if (executors.isEmpty()) {
+            return List.of("-Dspark.master=local[" + options.cores + "]");
+        }
+        Files.createDirectories(scratch.sparkHome().resolve("jars"));
+        return List.of(
+                "-Dspark.master=local-cluster[" + executors.get() + ",1,2048]",
+                "-Dspark.executor.memory=2g",
+                "-Dspark.executor.extraClassPath=" + peers.classPath(Engine.SPARK),
+                "-Dspark.executor.extraJavaOptions=-XX:ActiveProcessorCount=2",
+                "-Dspark.executorEnv.SPARK_SCALA_VERSION=2.13",
+                "-Dspark.scheduler.minRegisteredResourcesRatio=1",
+                "-Dspark.cores.max=" + executors.get());
+    }
+
+    /** The rows of a written result, and a hash of those of one click in a hundred. */
+    private List<String> fingerprint(Path out) throws SQLException {
+        return duckDb.rows(
+                        "SELECT (SELECT count(*) FROM %1$s), sum(hash(hash(*COLUMNS(*)))) FROM %1$s WHERE click_id %% 101 = 0"
+                                .formatted(DuckDb.scan(out)))
+                .get(0);
+    }
+
+    private static String rounded(String row) {
+        return LONG_FRACTION
+                .matcher(row)
+                .replaceAll(number -> new BigDecimal(number.group())
+                        .round(new MathContext(9))
+                        .stripTrailingZeros()
+                        .toPlainString());
+    }
+
+    private static void print(String name, double control, double ours) {
+        System.out.printf(Locale.ROOT, "%-18s %6.2f %6.2f %5.3f%n", name, control, ours, ours / control);
+    }
+}
