@@ -36,6 +36,7 @@
     <commons-text.version>1.15.0</commons-text.version>
     <roaringbitmap.version>1.6.10</roaringbitmap.version>
 
+    <iceberg.version>1.12.0</iceberg.version>
     <duckdb.version>2.0.0.1</duckdb.version>
 
     <!-- The profile `all` adds what these leave out. journal/test-times.md has the measurements. -->

@@ -11,7 +11,6 @@
   <description>Iceberg tables as a join's inputs and as its output.</description>
 
   <properties>
-    <iceberg.version>1.12.0</iceberg.version>
     <aws.version>2.59.7</aws.version>
   </properties>
 

@@ -13,6 +13,10 @@
   <properties>
     <!-- Scala reads the Java sources; javac alone compiles them, with its checks. -->
     <recompileMode>all</recompileMode>
+    <!-- Delta has a jar for each line of Spark, and Iceberg has none for this one. -->
+    <spark.line>4.3</spark.line>
+    <delta.version>4.5.0</delta.version>
+    <notOnThisSpark>org.apache.iceberg:iceberg-spark-runtime-4.1_2.13</notOnThisSpark>
   </properties>
 
   <dependencies>
@@ -24,6 +28,55 @@
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
       <scope>provided</scope>
+    </dependency>
+    <!-- Table formats that a user's Spark may have. The drop-in jar bundles neither, and needs neither. -->
+    <dependency>
+      <groupId>io.delta</groupId>
+      <artifactId>delta-spark_${spark.line}_2.13</artifactId>
+      <version>${delta.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.delta</groupId>
+      <artifactId>delta-storage</artifactId>
+      <version>${delta.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.delta</groupId>
+      <artifactId>delta-kernel-api</artifactId>
+      <version>${delta.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-spark-runtime-4.1_2.13</artifactId>
+      <version>${iceberg.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.duckdb</groupId>
@@ -63,6 +116,12 @@
         </executions>
       </plugin>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <classpathDependencyExcludes>${notOnThisSpark}</classpathDependencyExcludes>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <!-- Shading an old jar again would keep its old copy of core and storage. -->
@@ -97,6 +156,35 @@
   </build>
 
   <profiles>
+    <!-- The table formats for the older lines of Spark. See .ci/spark-versions. -->
+    <profile>
+      <id>spark-4.1</id>
+      <activation>
+        <property>
+          <name>spark.version</name>
+          <value>4.1.4</value>
+        </property>
+      </activation>
+      <properties>
+        <spark.line>4.1</spark.line>
+        <delta.version>4.4.1</delta.version>
+        <notOnThisSpark>none:none</notOnThisSpark>
+      </properties>
+    </profile>
+    <profile>
+      <id>spark-4.2</id>
+      <activation>
+        <property>
+          <name>spark.version</name>
+          <value>4.2.1</value>
+        </property>
+      </activation>
+      <properties>
+        <spark.line>4.2</spark.line>
+        <delta.version>4.4.1</delta.version>
+      </properties>
+    </profile>
+
     <!-- With no checks to run, Zinc compiles both languages, and only what a change affects. -->
     <profile>
       <id>quick</id>

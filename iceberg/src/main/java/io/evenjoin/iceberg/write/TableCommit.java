@@ -3,6 +3,7 @@ package io.evenjoin.iceberg.write;
 import static java.util.stream.Collectors.toSet;
 
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.spark.iceberg.FileMetrics;
 import io.evenjoin.storage.commit.CommitStep;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.JobDescription;
@@ -13,6 +14,7 @@ import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.store.Uninterrupted;
+import io.evenjoin.storage.tableformat.JobFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +81,7 @@ final class TableCommit implements PendingCommit {
         this.job = job;
         this.replaced = found.map(Content::of);
         this.pending = output.prepare(found);
-        this.folder = output.beginFiles(pending, jobId);
+        this.folder = output.dataFolder(pending).begin(jobId);
     }
 
     @Override
@@ -136,7 +138,7 @@ final class TableCommit implements PendingCommit {
         FileMetrics metrics = new FileMetrics(table.schema(), MetricsConfig.forTable(table));
         return files.stream()
                 .map(file -> DataFiles.builder(table.spec())
-                        .withPath(folder.location(file.name()))
+                        .withPath(folder.location(file))
                         .withFormat(FileFormat.PARQUET)
                         .withFileSizeInBytes(file.bytes())
                         .withMetrics(metrics.of(file))
@@ -151,13 +153,13 @@ final class TableCommit implements PendingCommit {
             pending.discard();
         } catch (IOException | RuntimeException e) {
             LoggerFactory.getLogger(TableCommit.class)
-                    .warn("Files that no snapshot names remain in " + folder.location(""), e);
+                    .warn("Files that no snapshot names remain in " + folder.folder(), e);
         }
     }
 
     private void keepOnly(List<DataFile> winners) {
         try {
-            folder.keepOnly(winners.stream().map(DataFile::name).collect(toSet()));
+            folder.keepOnly(winners);
         } catch (IOException e) {
             throw StorageFailure.committing(output, e);
         }

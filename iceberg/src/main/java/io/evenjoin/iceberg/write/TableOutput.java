@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.iceberg.catalog.ColumnTypes;
 import io.evenjoin.iceberg.catalog.Tables;
+import io.evenjoin.spark.iceberg.IcebergObjects;
 import io.evenjoin.storage.commit.BeginResult;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.FolderOutput;
@@ -12,7 +13,7 @@ import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.commit.StorageFailure;
-import io.evenjoin.storage.store.DurableFolder;
+import io.evenjoin.storage.tableformat.DataFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -73,12 +74,7 @@ public final class TableOutput implements Output {
 
     @Override
     public long freeBytes(long wantedBytes) {
-        try {
-            Optional<DurableFolder> folder = durable(prepare(find()).table().location());
-            return folder.isPresent() ? folder.get().store().freeBytes(wantedBytes) : Long.MAX_VALUE;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return dataFolder(prepare(find())).freeBytes(wantedBytes);
     }
 
     @Override
@@ -95,16 +91,9 @@ public final class TableOutput implements Output {
                 .orElseGet(() -> PendingMetadata.toCreate(tables.catalog(), name, schema));
     }
 
-    JobFiles beginFiles(PendingMetadata pending, String jobId) {
-        String folder = pending.table().locationProvider().newDataLocation(jobId);
-        try {
-            Optional<DurableFolder> durable = durable(folder.substring(0, folder.lastIndexOf('/')));
-            return durable.isPresent()
-                    ? FileSystemFiles.begin(durable.get().store(), folder, jobId, tables.hadoop())
-                    : ObjectStoreFiles.begin(pending.io(), folder);
-        } catch (IOException e) {
-            throw StorageFailure.opening(folder, e);
-        }
+    DataFolder dataFolder(PendingMetadata pending) {
+        return new DataFolder(
+                pending.table().locationProvider()::newDataLocation, tables.hadoop(), new IcebergObjects(pending.io()));
     }
 
     /** Returns the table's content if it is the result of the same job, and otherwise throws. */
@@ -118,10 +107,6 @@ public final class TableOutput implements Output {
             throw outputExists(holds + " the result of " + difference.get());
         }
         return new Committed(manifest, true);
-    }
-
-    private Optional<DurableFolder> durable(String folder) throws IOException {
-        return DurableFolder.at(new Path(folder), tables.hadoop());
     }
 
     private EvenJoinException outputExists(String problem) {

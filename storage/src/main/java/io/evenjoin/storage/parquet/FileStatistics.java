@@ -1,6 +1,10 @@
 package io.evenjoin.storage.parquet;
 
 import java.io.Serializable;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -38,6 +42,15 @@ public record FileStatistics(List<Long> rowGroupOffsets, List<Column> columns) i
      * shortened, and so need not occur in the file.
      */
     public record Bounds(byte[] min, byte[] max) {}
+
+    /** Decodes a decimal's bound. Up to 9 digits are stored as an int, up to 18 as a long, and more as big-endian bytes. */
+    public static BigDecimal decimal(byte[] bound, int precision, int scale) {
+        if (precision > 18) {
+            return new BigDecimal(new BigInteger(bound), scale);
+        }
+        ByteBuffer number = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
+        return BigDecimal.valueOf(precision > 9 ? number.getLong() : number.getInt(), scale);
+    }
 
     static FileStatistics of(FileMetaData footer, MessageType schema) {
         List<RowGroup> groups = footer.getRow_groups();

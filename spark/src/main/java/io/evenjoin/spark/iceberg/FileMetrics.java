@@ -1,4 +1,4 @@
-package io.evenjoin.iceberg.write;
+package io.evenjoin.spark.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -89,8 +89,8 @@ public final class FileMetrics {
         Object upper = ByteBuffer.wrap(bounds.max());
         Type type = leaf.type();
         if (type instanceof Types.DecimalType decimal) {
-            lower = decimal(bounds.min(), decimal);
-            upper = decimal(bounds.max(), decimal);
+            lower = FileStatistics.decimal(bounds.min(), decimal.precision(), decimal.scale());
+            upper = FileStatistics.decimal(bounds.max(), decimal.precision(), decimal.scale());
         } else if (type instanceof Types.StringType) {
             if (!isUtf8(bounds.min()) || !isUtf8(bounds.max())) {
                 return;
@@ -112,15 +112,6 @@ public final class FileMetrics {
                     leaf.id(),
                     bound instanceof ByteBuffer bytes ? bytes : Conversions.toByteBuffer(leaf.type(), bound));
         }
-    }
-
-    /** Parquet stores up to 9 digits as an int, up to 18 as a long, and more as big-endian bytes. */
-    private static BigDecimal decimal(byte[] bytes, Types.DecimalType type) {
-        if (type.precision() > 18) {
-            return new BigDecimal(new BigInteger(bytes), type.scale());
-        }
-        ByteBuffer number = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-        return BigDecimal.valueOf(type.precision() > 9 ? number.getLong() : number.getInt(), type.scale());
     }
 
     private static boolean isUtf8(byte[] bytes) {

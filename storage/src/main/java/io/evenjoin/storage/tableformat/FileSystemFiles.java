@@ -1,10 +1,14 @@
-package io.evenjoin.iceberg.write;
+package io.evenjoin.storage.tableformat;
+
+import static java.util.stream.Collectors.toMap;
 
 import io.evenjoin.storage.commit.StagingFolder;
+import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 
 /**
@@ -18,20 +22,21 @@ record FileSystemFiles(Store store, String folder, StagingFolder staging) implem
         StagingFolder staging = StagingFolder.of(store.root(), DataFile.baseName(folder) + ".attempts", jobId, hadoop);
         store.makeRoot();
         store.makeFolder(staging.folder());
+        // Delta's VACUUM deletes an empty folder, however new.
+        store.create(staging.folder() + "/" + MARKER).close();
         return new FileSystemFiles(store, folder, staging);
     }
 
     @Override
-    public void keepOnly(Set<String> winners) throws IOException {
-        store.gather(staging.folder(), winners, result());
+    public void keepOnly(List<DataFile> winners) throws IOException {
+        Map<String, Long> expected = winners.stream().collect(toMap(DataFile::baseName, DataFile::bytes));
+        store.gather(staging.folder(), expected.keySet(), result());
         deleteAttempts();
-        store.listDurable(result());
+        if (!store.listDurable(result()).stream().collect(toMap(Store.Entry::name, Store.Entry::bytes)).equals(expected)) {
+            throw StorageFailure.countsDisagree("The files in " + folder + " are not those that the tasks reported");
+        }
+        store.deleteIfEmpty(result());
         store.force("");
-    }
-
-    @Override
-    public String location(String name) {
-        return folder + "/" + name;
     }
 
     @Override

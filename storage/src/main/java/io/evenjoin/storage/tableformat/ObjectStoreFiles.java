@@ -1,4 +1,6 @@
-package io.evenjoin.iceberg.write;
+package io.evenjoin.storage.tableformat;
+
+import static java.util.stream.Collectors.toSet;
 
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.commit.StagingArea;
@@ -6,16 +8,13 @@ import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.store.Uninterrupted;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.StreamSupport;
-import org.apache.commons.io.output.ProxyOutputStream;
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.FileInfo;
-import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /**
  * A job's files on an object store, where nothing can stop a zombie task from uploading. So a task deletes its own file
@@ -29,12 +28,10 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
  * <p>Task and driver each write before they read, so one of them sees a losing attempt's file. A task that deletes its
  * file fails, and so never wins.
  */
-record ObjectStoreFiles(FileIO io, String folder) implements JobFiles, StagingArea {
-    private static final String MARKER = "_running";
-
-    static ObjectStoreFiles begin(FileIO io, String folder) throws IOException {
-        ObjectStoreFiles files = new ObjectStoreFiles(io, folder);
-        io.newOutputFile(files.location(MARKER)).create().close();
+record ObjectStoreFiles(ObjectStore store, String folder) implements JobFiles, StagingArea {
+    static ObjectStoreFiles begin(ObjectStore store, String folder) throws IOException {
+        ObjectStoreFiles files = new ObjectStoreFiles(store, folder);
+        store.create(files.location(MARKER)).close();
         return files;
     }
 
@@ -48,13 +45,17 @@ record ObjectStoreFiles(FileIO io, String folder) implements JobFiles, StagingAr
         AtomicInteger files = new AtomicInteger();
         return () -> {
             String name = kind.name(attemptName + "-" + files.getAndIncrement());
-            return new NewFile(name, new Upload(io.newOutputFile(location(name)).create(), this, name));
+            return new NewFile(name, new Upload(store.create(location(name)), this, name));
         };
     }
 
     @Override
     public long writtenBytes() {
-        return list().stream().mapToLong(FileInfo::size).sum();
+        try {
+            return store.list(folder).values().stream().mapToLong(Long::longValue).sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override
@@ -63,41 +64,34 @@ record ObjectStoreFiles(FileIO io, String folder) implements JobFiles, StagingAr
     }
 
     @Override
-    public void keepOnly(Set<String> winners) {
-        io.deleteFile(location(MARKER));
-        for (FileInfo file : list()) {
-            if (!winners.contains(DataFile.baseName(file.location()))) {
-                io.deleteFile(file.location());
+    public void keepOnly(List<DataFile> winners) throws IOException {
+        Set<String> kept = winners.stream().map(DataFile::baseName).collect(toSet());
+        store.delete(location(MARKER));
+        for (String name : store.list(folder).keySet()) {
+            if (!kept.contains(name)) {
+                store.delete(location(name));
             }
         }
     }
 
     @Override
-    public String location(String name) {
+    public void delete() throws IOException {
+        keepOnly(List.of());
+    }
+
+    private String location(String name) {
         return folder + "/" + name;
-    }
-
-    @Override
-    public void delete() {
-        keepOnly(Set.of());
-    }
-
-    private List<FileInfo> list() {
-        return io instanceof SupportsPrefixOperations listing
-                ? StreamSupport.stream(listing.listPrefix(folder + "/").spliterator(), false)
-                        .toList()
-                : List.of();
     }
 
     /** Deletes a file that was uploaded after the job ended, and then throws. */
     private void deleteIfLate(String name) throws IOException {
-        if (!io.newInputFile(location(MARKER)).exists()) {
-            io.deleteFile(location(name));
+        if (!store.exists(location(MARKER))) {
+            store.delete(location(name));
             throw new IOException("The job ended before " + location(name) + " was written");
         }
     }
 
-    private static final class Upload extends ProxyOutputStream {
+    private static final class Upload extends FilterOutputStream {
         private final ObjectStoreFiles files;
         private final String name;
         private boolean closed;
@@ -106,6 +100,11 @@ record ObjectStoreFiles(FileIO io, String folder) implements JobFiles, StagingAr
             super(object);
             this.files = files;
             this.name = name;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
         }
 
         /** Only the first call counts: a second may come after the commit, and would delete a winner's file. */
