@@ -10,10 +10,6 @@
   <artifactId>evenjoin-iceberg</artifactId>
   <description>Iceberg tables as a join's inputs and as its output.</description>
 
-  <properties>
-    <aws.version>2.59.7</aws.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.evenjoin</groupId>

@@ -51,6 +51,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Partitioned writes](partitioned-writes.md): tiles are cut by partition value, and one folder is written at a time.
 - [Appends, and what readers see](appends-and-readers.md): only a rerun of the same job replaces an interrupted append; which writes are atomic, and which cannot be.
 - [Iceberg tables](iceberg.md): the plain Java API, and one compare-and-set of our own.
+- [Table formats from Spark SQL](table-formats.md): only the data files are ours, and the format commits them.
 - [Commit requests that arrive late](unknown-outcomes.md): a job deletes nothing once it has sent its commit to a catalog.
 
 ## Faults

@@ -54,7 +54,12 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest(name = "only {1} imports {0}")
-    @CsvSource({"picocli.., io.evenjoin.cli..", "org.duckdb.., io.evenjoin.reference.."})
+    @CsvSource({
+        "picocli.., io.evenjoin.cli..",
+        "org.duckdb.., io.evenjoin.reference..",
+        "org.apache.spark.sql.delta.., io.evenjoin.spark.delta..",
+        "org.apache.iceberg.., io.evenjoin..iceberg.."
+    })
     void aLibraryStaysInItsModule(String library, String module) {
         noClasses()
                 .that()

@@ -24,8 +24,13 @@ class DocumentationTest {
     private static final Pattern SETTING = Pattern.compile("(spark\\.evenjoin\\.\\w+)");
 
     /** Nodes of a query plan, and a class of Spark's. */
-    private static final Set<String> OTHER_NAMES =
-            Set.of("EvenJoin", "EvenJoinAggregate", "EvenJoinWrite", "JoinBeforeOverwrite", "DataFrameJoinSuite");
+    private static final Set<String> OTHER_NAMES = Set.of(
+            "EvenJoin",
+            "EvenJoinAggregate",
+            "EvenJoinWrite",
+            "JoinBeforeOverwrite",
+            "SnapshotFiles",
+            "DataFrameJoinSuite");
 
     @Test
     void everyLinkResolves() {

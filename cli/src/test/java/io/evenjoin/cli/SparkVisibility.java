@@ -52,8 +52,10 @@ final class SparkVisibility {
         return used;
     }
 
+    /** Delta's classes lie in Spark's packages too. */
     private static boolean isSparks(JavaClass type) {
-        return type.getPackageName().startsWith("org.apache.spark") && !PLANNER_STATE.contains(type.getSimpleName());
+        return type.getPackageName().matches("org\\.apache\\.spark(?!\\.sql\\.delta\\b).*")
+                && !PLANNER_STATE.contains(type.getSimpleName());
     }
 
     /** The class file of a Scala object has a name that ends in a dollar sign. */

@@ -1,8 +1,10 @@
 package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrategy}
+import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.operator.{ColumnarOutput, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
 import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ResolveHints}
+import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
 import org.apache.spark.sql.SparkSessionExtensions
@@ -16,6 +18,12 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPreCBORule(_ => PinInputVersions)
     extensions.injectRuntimeOptimizerRule(_ => AggregateBeforeJoin.AfterShuffle)
+    extensions.injectPreCBORule(_ => PinDataFileInputs)
+    if (canLoad("org.apache.spark.sql.delta.DeltaLog")) {
+      extensions.injectPlannerStrategy(new DeltaStrategy(_))
+      extensions.injectColumnar(_ => new DeltaInputs)
+    }
+    extensions.injectPlannerStrategy(_ => WriteDataFilesStrategy)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => PartialAggregationStrategy)
     extensions.injectColumnar(_ => OrderPartialResults)
@@ -25,4 +33,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     // the tasks run elsewhere.
     if (Option(SparkEnv.get).exists(_.conf.get("spark.master", "").matches("local\\[.*"))) WarmUp.begin()
   }
+
+  /** Whether a table format's jar is there, and visible from ours. */
+  private def canLoad(name: String): Boolean = getClass.getClassLoader.getResource(name.replace('.', '/') + ".class") != null
 }

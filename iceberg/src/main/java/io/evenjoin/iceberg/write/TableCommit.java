@@ -1,7 +1,5 @@
 package io.evenjoin.iceberg.write;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.spark.iceberg.FileMetrics;
 import io.evenjoin.storage.commit.CommitStep;

@@ -29,7 +29,8 @@ public record IcebergObjects(FileIO io) implements ObjectStore {
     public Map<String, Long> list(String folder) {
         Map<String, Long> sizes = new HashMap<>();
         if (io instanceof SupportsPrefixOperations listing) {
-            listing.listPrefix(folder + "/").forEach(file -> sizes.put(DataFile.baseName(file.location()), file.size()));
+            listing.listPrefix(folder + "/")
+                    .forEach(file -> sizes.put(DataFile.baseName(file.location()), file.size()));
         }
         return sizes;
     }

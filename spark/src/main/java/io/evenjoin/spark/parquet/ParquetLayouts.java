@@ -58,6 +58,11 @@ public final class ParquetLayouts {
         return new ResultLayout(context.getSchema(), context.getExtraMetaData(), fields);
     }
 
+    /** The paths of the leaf columns in the files of a schema, in their order. */
+    public static List<String[]> leafPaths(StructType schema) {
+        return SparkParquet.of(schema).context().getSchema().getPaths();
+    }
+
     public static PackedLayout packed(StructType schema, List<ResultColumn> columns) {
         if (Stream.of(schema.names()).anyMatch(PackedLayout.PRODUCT::equalsIgnoreCase)) {
             throw new EvenJoinException(

@@ -20,6 +20,7 @@ import org.apache.spark.sql.execution.datasources.DataSourceUtils;
 import org.apache.spark.sql.execution.datasources.FileFormat;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetUtils;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -73,7 +74,7 @@ record ScanEligibility(
                         && scan.optionalBucketSet().isEmpty()
                         && !options.ignoreCorruptFiles()
                         && !options.ignoreMissingFiles()
-                        && !conf.parquetFieldIdReadEnabled()
+                        && !(conf.parquetFieldIdReadEnabled() && ParquetUtils.hasFieldIds(scan.requiredSchema()))
                         && !conf.isParquetINT96TimestampConversion();
         return plain
                 ? Optional.of(new ScanEligibility(

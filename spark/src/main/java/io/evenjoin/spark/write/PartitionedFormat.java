@@ -15,6 +15,7 @@ import io.evenjoin.storage.partitioned.PartitionedWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.spark.TaskContext;
 
 /**
@@ -24,9 +25,10 @@ import org.apache.spark.TaskContext;
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders) implements ResultFormat {
-    static PartitionedFormat of(PlannedJoin join, Partitioning partitioning) {
+    static PartitionedFormat of(PlannedJoin join, Partitioning partitioning, UnaryOperator<ResultLayout> adopt) {
         return new PartitionedFormat(
-                join.layout(field -> !partitioning.takes(field)), HivePartitionIndex.Spec.of(join, partitioning));
+                adopt.apply(join.layout(field -> !partitioning.takes(field))),
+                HivePartitionIndex.Spec.of(join, partitioning));
     }
 
     @Override

@@ -25,7 +25,7 @@ interface ResultFormat extends Serializable {
     /** Chooses the format. {@code adopt} lets the output adjust a plain result's layout. */
     static ResultFormat of(PlannedJoin join, WriteRequest request, UnaryOperator<ResultLayout> adopt) {
         if (request.partitioning().exists()) {
-            return PartitionedFormat.of(join, request.partitioning());
+            return PartitionedFormat.of(join, request.partitioning(), adopt);
         }
         return join.isPacked()
                 ? new Packed(ParquetLayouts.packed(join.schema(), join.columns()))

@@ -15,7 +15,7 @@ import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, 
  * Why a write falls back to Spark. The reason is stored in a tag when the write is planned, because
  * Spark describes a plan again while it runs, and the write has changed its folder by then.
  */
-private object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
+private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
   private val Reason = TreeNodeTag[String]("evenjoin.writeReason")
 
   /**
@@ -42,12 +42,18 @@ private object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
     }
   }
 
+  /** Records why a table format's own writer takes a query's rows. `plan` is the command, or else the query. */
+  def noteOwnWriter(plan: LogicalPlan, why: String): Unit = tag(plan, s"The write falls back to the table format's own writer: $why.")
+
   /** The reason, if the operator is a write over one of our joins, or one whose joins are not planned yet. */
   def of(operator: SparkPlan): Option[String] =
     operator.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).flatMap(_.getTagValue(Reason))
       .filter(_ => operator.children.isEmpty || runsOurJoin(operator))
 
-  private def note(write: LogicalPlan, query: LogicalPlan, reason: String): Unit = if (mayJoin(query)) {
+  private def note(write: LogicalPlan, query: LogicalPlan, reason: String): Unit = if (mayJoin(query)) tag(write, reason)
+
+  /** The first reason stays: a table format's strategy comes before the general one. */
+  private def tag(write: LogicalPlan, reason: String): Unit = if (write.getTagValue(Reason).isEmpty) {
     write.setTagValue(Reason, reason)
     SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
   }

@@ -59,6 +59,8 @@ object WrittenJoin extends JoinSelectionHelper with SQLConfHelper {
   private def broadcastSide(join: Join): Option[BuildSide] = join.children match {
     case Seq(_, LogicalQueryStage(_, _: BroadcastQueryStageExec)) => Some(BuildRight)
     case Seq(LogicalQueryStage(_, _: BroadcastQueryStageExec), _) => Some(BuildLeft)
-    case _ => getBroadcastHashJoinBuildSide(join, conf)
+    case _ =>
+      val wantsShuffle = getShuffleHashJoinBuildSide(join, hintOnly = true, conf).nonEmpty
+      getBroadcastBuildSide(join, hintOnly = true, conf).orElse(if (wantsShuffle) None else getBroadcastBuildSide(join, hintOnly = false, conf))
   }
 }

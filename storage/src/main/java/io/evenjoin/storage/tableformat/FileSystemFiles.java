@@ -32,7 +32,9 @@ record FileSystemFiles(Store store, String folder, StagingFolder staging) implem
         Map<String, Long> expected = winners.stream().collect(toMap(DataFile::baseName, DataFile::bytes));
         store.gather(staging.folder(), expected.keySet(), result());
         deleteAttempts();
-        if (!store.listDurable(result()).stream().collect(toMap(Store.Entry::name, Store.Entry::bytes)).equals(expected)) {
+        if (!store.listDurable(result()).stream()
+                .collect(toMap(Store.Entry::name, Store.Entry::bytes))
+                .equals(expected)) {
             throw StorageFailure.countsDisagree("The files in " + folder + " are not those that the tasks reported");
         }
         store.deleteIfEmpty(result());

@@ -110,7 +110,8 @@ public final class NewDataFiles implements Output {
 
         @Override
         public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
-            List<DataFile> winners = files.stream().filter(file -> file.rows() > 0).toList();
+            List<DataFile> winners =
+                    files.stream().filter(file -> file.rows() > 0).toList();
             Manifest manifest = Manifest.of(jobId, job, winners, report);
             try {
                 folder.keepOnly(winners);

@@ -52,7 +52,9 @@ record ObjectStoreFiles(ObjectStore store, String folder) implements JobFiles, S
     @Override
     public long writtenBytes() {
         try {
-            return store.list(folder).values().stream().mapToLong(Long::longValue).sum();
+            return store.list(folder).values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,0 +1,42 @@
+package io.evenjoin.spark.delta
+
+import io.evenjoin.spark.sql.FolderTarget
+import java.util.Locale
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.delta.{ColumnWithDefaultExprUtils, DeltaConfigs, DeltaLog, DeltaOptions}
+import org.apache.spark.sql.delta.actions.{Metadata, Protocol}
+import org.apache.spark.sql.delta.files.TransactionalWrite
+import org.apache.spark.sql.delta.schema.SchemaUtils
+
+/** Decides whether our files are what Delta's writer would have made. Whatever is not known to be falls back. */
+private object DeltaPolicy {
+
+  /** We extend classes that Delta may change in any release. */
+  private val Versions = Seq("4.4.", "4.5.")
+
+  /** Table features that ask nothing of a data file, or nothing that [[JoinTransaction]] does not give. */
+  private val Features = Set(
+    "allowColumnDefaults", "appendOnly", "changeDataFeed", "checkConstraints", "checkpointProtection", "clustering", "columnMapping",
+    "deletionVectors", "domainMetadata", "generatedColumns", "identityColumns", "inCommitTimestamp", "invariants",
+    "materializePartitionColumns", "rowTracking", "timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck")
+
+  def unsupportedVersion: Option[String] =
+    Option.unless(Versions.exists(io.delta.VERSION.startsWith))(s"this jar was not built for Delta ${io.delta.VERSION}")
+
+  def unsupported(spark: SparkSession, log: DeltaLog, protocol: Protocol, metadata: Metadata, options: Option[DeltaOptions]): Option[String] = {
+    val optimized = options.flatMap(_.optimizeWrite).getOrElse(TransactionalWrite.shouldOptimizeWrite(metadata, spark.sessionState.conf))
+    val settings = (metadata.configuration ++ log.options ++ options.toSeq.flatMap(WriterOptions.of)).collect {
+      case (key, value) if shapesFiles(key.toLowerCase(Locale.ROOT), value.toLowerCase(Locale.ROOT)) => s"it has its own $key"
+    }
+    (protocol.readerAndWriterFeatureNames -- Features).headOption.map(feature => s"the table has the feature $feature")
+      .orElse(Option.when(metadata.schema.exists(ColumnWithDefaultExprUtils.isIdentityColumn))("the table has an identity column"))
+      .orElse(Option.when(SchemaUtils.checkForVariantTypeColumnsRecursively(metadata.schema))("the table has a variant column"))
+      .orElse(Option.when(DeltaConfigs.RANDOMIZE_FILE_PREFIXES.fromMetaData(metadata))("the table wants a random prefix for each file"))
+      .orElse(Option.when(optimized)("it is an optimized write, which shuffles the result"))
+      .orElse(settings.headOption)
+      .orElse(FolderTarget.unsupportedSettings)
+  }
+
+  private def shapesFiles(key: String, value: String): Boolean =
+    key.startsWith("parquet.") || key.startsWith("delta.parquet.") || key == "maxrecordsperfile" || (key == "compression" && value != "zstd")
+}

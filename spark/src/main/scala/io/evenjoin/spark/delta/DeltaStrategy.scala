@@ -1,0 +1,96 @@
+package io.evenjoin.spark.delta
+
+import io.evenjoin.spark.settings.Setting
+import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.logical.{CreateTableAsSelect, LogicalPlan, ReplaceTableAsSelect, V2WriteCommand}
+import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
+import org.apache.spark.sql.delta.{NoOpTransactionExecutionObserver, OptimisticTransaction, TransactionExecutionObserver}
+import org.apache.spark.sql.delta.catalog.DeltaTableV2
+import org.apache.spark.sql.delta.commands.CreateDeltaTableCommand
+import org.apache.spark.sql.delta.sources.DeltaDataSource
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
+import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand
+import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, V2CommandExec}
+
+/**
+ * Plans the commands that write a join to a Delta table. Each stays Delta's own, with its schema checks, its choice of
+ * the files to remove, its conflict rules and its commit. Only the step that writes the data files is ours.
+ *
+ * {{{
+ *   EvenJoinDeltaExec                          makes the transactions of this thread ours
+ *     Delta's command: INSERT, save(), CREATE or REPLACE TABLE AS
+ *        |-- starts a transaction              a JoinTransaction
+ *        |-- transaction.writeFiles(query)     our write, as a query of its own; or else Delta's writer
+ *        `-- transaction.commit(actions)
+ * }}}
+ */
+final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] =
+    if (!queryOf(plan).exists(_.containsPattern(JOIN)) || isSwitchedOff) Nil
+    else DeltaPolicy.unsupportedVersion.orElse(knownReason(plan)) match {
+      case Some(reason) =>
+        WriteFallbackReasons.noteOwnWriter(plan, reason)
+        Nil
+      case None =>
+        val others = spark.sessionState.planner.strategies.iterator.filterNot(_.isInstanceOf[DeltaStrategy])
+        others.flatMap(_(plan)).take(1).map(EvenJoinDeltaExec).toSeq
+    }
+
+  private def isSwitchedOff: Boolean = Setting.MODE.choice(spark.sessionState.conf, "auto", "always", "never") == "never"
+
+  private def queryOf(plan: LogicalPlan): Option[LogicalPlan] = plan match {
+    case write: V2WriteCommand if tableOf(write).nonEmpty => Some(write.query)
+    case write: SaveIntoDataSourceCommand if write.dataSource.isInstanceOf[DeltaDataSource] => Some(write.query)
+    case create: CreateTableAsSelect if isDelta(create.tableSpec.provider) => Some(create.query)
+    case replace: ReplaceTableAsSelect if isDelta(replace.tableSpec.provider) => Some(replace.query)
+    case create: CreateDeltaTableCommand => create.query
+    case _ => None
+  }
+
+  /** Only an insert has its table and an optimized query by now. The other commands decide when they run. */
+  private def knownReason(plan: LogicalPlan): Option[String] = plan match {
+    case write: V2WriteCommand =>
+      val snapshot = tableOf(write).get.initialSnapshot
+      WrittenJoin.of(write.query.output, write.query).left.toOption
+        .orElse(DeltaPolicy.unsupported(spark, snapshot.deltaLog, snapshot.protocol, snapshot.metadata, options = None))
+    case _ => None
+  }
+
+  private def tableOf(write: V2WriteCommand): Option[DeltaTableV2] =
+    Some(write.table).collect { case relation: DataSourceV2Relation => relation.table }.collect { case table: DeltaTableV2 => table }
+
+  private def isDelta(provider: Option[String]): Boolean = provider.getOrElse(spark.sessionState.conf.defaultDataSourceName).equalsIgnoreCase("delta")
+}
+
+/** Runs one of Delta's commands, so that each transaction that it starts is a [[JoinTransaction]]. */
+final case class EvenJoinDeltaExec(child: SparkPlan) extends V2CommandExec with UnaryExecNode {
+  override def output: Seq[Attribute] = child.output
+
+  override def simpleString(maxFields: Int): String = s"$nodeName: the write and its joins are planned when the command runs, as a query of their own"
+
+  override protected def run(): Seq[InternalRow] = TransactionExecutionObserver.withObserver(new Substitution)(child.executeCollect().toSeq)
+
+  override protected def withNewChildInternal(newChild: SparkPlan): EvenJoinDeltaExec = copy(child = newChild)
+}
+
+/** Delta asks the thread's observer to start each transaction, and lets it return another. */
+private final class Substitution extends TransactionExecutionObserver {
+  override def startingTransaction(start: => OptimisticTransaction): OptimisticTransaction = new JoinTransaction(start)
+
+  override def createChild(): TransactionExecutionObserver = NoOpTransactionExecutionObserver
+
+  override def preparingCommit[T](prepare: => T): T = prepare
+
+  override def beginDoCommit(): Unit = ()
+
+  override def beginBackfill(): Unit = ()
+
+  override def beginPostCommit(): Unit = ()
+
+  override def transactionCommitted(): Unit = ()
+
+  override def transactionAborted(): Unit = ()
+}

@@ -1,0 +1,75 @@
+package io.evenjoin.spark.delta
+
+import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
+import io.evenjoin.spark.tableformat.WriteDataFiles
+import io.evenjoin.storage.commit.StorageFailure
+import org.apache.spark.sql.{DataFrame, Dataset}
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
+import org.apache.spark.sql.delta.{DeltaLog, DeltaOptions, OptimisticTransaction}
+import org.apache.spark.sql.delta.actions.FileAction
+import org.apache.spark.sql.delta.commands.cdc.CDCReader
+import org.apache.spark.sql.delta.constraints.{Constraint, Constraints}
+import org.apache.spark.sql.delta.hooks.AutoCompact
+import org.apache.spark.sql.delta.schema.InvariantViolationException
+import org.apache.spark.sql.execution.{CommandExecutionMode, QueryExecution, SQLExecution}
+import org.apache.spark.sql.execution.metric.SQLMetrics
+import scala.jdk.CollectionConverters._
+
+/** Delta's transaction, which writes its data files with our writer if they are those of our join. */
+private final class JoinTransaction(started: OptimisticTransaction)
+    extends OptimisticTransaction(started.deltaLog, started.catalogTable, started.snapshot) {
+
+  /** The query with its generated and default columns; its stored columns; the generated ones' constraints; the identity columns. */
+  private type Normalized = (QueryExecution, Seq[Attribute], Seq[Constraint], Set[String])
+
+  /** The query that we have declined, for Delta's writer: it is planned already, and its plan has our reason. */
+  private var declined: Option[Normalized] = None
+
+  override def writeFiles(data: Dataset[_], options: Option[DeltaOptions], isOptimize: Boolean, more: Seq[Constraint]): Seq[FileAction] =
+    if (isOptimize || !data.queryExecution.analyzed.containsPattern(JOIN) || data.columns.contains(CDCReader.CDC_TYPE_COLUMN_NAME)) {
+      super.writeFiles(data, options, isOptimize, more)
+    } else {
+      val normalized @ (query, stored, generated, _) = super.normalizeData(deltaLog, options, data.toDF())
+      val constraints = Constraints.getAll(metadata, data.sparkSession) ++ generated ++ more
+      Constraints.validateCheckConstraints(data.sparkSession, constraints, deltaLog, metadata.schema)
+      val (_, statistics) = getOptionalStatsTrackerAndStatsCollection(stored, deltaLog.dataPath, metadata.physicalPartitionSchema, data.toDF())
+      val planned = for {
+        _ <- WrittenJoin.of(query.optimizedPlan.output, query.optimizedPlan)
+        _ <- DeltaPolicy.unsupported(query.sparkSession, deltaLog, protocol, metadata, options).toLeft(())
+        files = new DeltaFiles(query.sparkSession, deltaLog, metadata, stored, constraints, statistics)
+        write = query.sparkSession.sessionState.executePlan(WriteDataFiles(files, query.analyzed), CommandExecutionMode.SKIP)
+        _ <- files.writeOf(write.optimizedPlan.children.head)
+      } yield (files, write)
+      planned match {
+        case Right((files, write)) => run(files, write)
+        case Left(reason) =>
+          WriteFallbackReasons.noteOwnWriter(query.optimizedPlan, reason)
+          declined = Some(normalized)
+          try super.writeFiles(data, options, isOptimize, more)
+          finally declined = None
+      }
+    }
+
+  override protected def normalizeData(log: DeltaLog, options: Option[DeltaOptions], data: DataFrame): Normalized =
+    declined.getOrElse(super.normalizeData(log, options, data))
+
+  private def run(files: DeltaFiles, write: QueryExecution): Seq[FileAction] = {
+    hasWritten = true
+    try SQLExecution.withNewExecutionId(write, Some("deltaTransactionalWrite"))(write.executedPlan.executeCollect())
+    catch {
+      case failure: Exception =>
+        throw StorageFailure.chain(failure).iterator.asScala.find(_.isInstanceOf[InvariantViolationException]).getOrElse(failure)
+    }
+    val added = files.added
+    // These are shown in the table's history.
+    val figures = Map("numFiles" -> added.size.toLong, "numOutputBytes" -> added.map(_.size).sum, "numOutputRows" -> files.addedRows)
+    registerSQLMetrics(write.sparkSession, figures.map { case (name, value) =>
+      val metric = SQLMetrics.createMetric(write.sparkSession.sparkContext, name)
+      metric.set(value)
+      name -> metric
+    })
+    if (added.nonEmpty) registerPostCommitHook(AutoCompact)
+    added
+  }
+}

@@ -1,0 +1,106 @@
+package io.evenjoin.spark.tableformat
+
+import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.sql.{DirectWrite, EvenJoinWriteExec, WriteTarget, WrittenJoin}
+import io.evenjoin.spark.write.Partitioning
+import io.evenjoin.storage.commit.{Manifest, Output}
+import io.evenjoin.storage.parquet.DataFile
+import io.evenjoin.storage.tableformat.NewDataFiles
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.SQLConfHelper
+import org.apache.spark.sql.catalyst.expressions.{AliasHelper, Cast, Expression, NamedExpression}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, UnaryCommand}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.execution.adaptive.InvalidAQEPlanException
+import org.apache.spark.sql.types.StringType
+import scala.jdk.CollectionConverters._
+import scala.util.Try
+
+/**
+ * The new data files of one write to an Iceberg or Delta table. Our writer makes them, and the format's own library
+ * then commits them.
+ *
+ * {{{
+ *   the format's commit  <-- each file's location, partition values and statistics
+ *     WriteDataFiles
+ *       rows             the table's constraints; its stored columns, then a column for each partition value
+ *         query          projections and filters, over our join
+ * }}}
+ */
+abstract class TableFiles extends SQLConfHelper with AliasHelper {
+  @volatile private var written: Seq[(String, DataFile)] = _
+
+  protected def output: NewDataFiles
+
+  /** The names of the last columns of [[rows]]. */
+  protected def partitionFields: Seq[String]
+
+  /**
+   * Puts what the table needs over an optimized query. The optimizer must not see it: it would push a constraint under
+   * the join, to fail on rows that are not written.
+   */
+  protected def rows(query: LogicalPlan): LogicalPlan
+
+  /** Once the write has run: the files, each with its location. */
+  protected def files: Seq[(String, DataFile)] = written
+
+  /** The write as ours, or why it must fall back to the format's own writer. */
+  def writeOf(query: LogicalPlan): Either[String, DirectWrite] = {
+    val target = new Target(rows(query))
+    WrittenJoin.of(target.columns, target.query).map(DirectWrite(_, target))
+  }
+
+  override def toString: String = s"$output${if (partitionFields.isEmpty) "" else partitionFields.mkString(", by [", ", ", "]")}"
+
+  private final class Target(override val query: LogicalPlan) extends WriteTarget {
+    private val (stored, values) = query.output.splitAt(query.output.size - partitionFields.size)
+
+    /** A write to one given partition need not sort its rows into partitions. */
+    private val fixed = Some(values.map(constant(_, query))).filter(_.forall(_.nonEmpty)).map(_.flatten.map(_.orNull))
+
+    override def columns: Seq[NamedExpression] = if (fixed.isEmpty) query.output else stored
+
+    override def partitioning: Partitioning = {
+      val fields = (stored.size until columns.size).zip(partitionFields).map { case (ordinal, name) => new Partitioning.Field(ordinal, name) }
+      new Partitioning(fields.asJava, conf.sessionLocalTimeZone)
+    }
+
+    override def output(spark: SparkSession): Output = TableFiles.this.output
+
+    override def overwrites: Boolean = true
+
+    override def description: String = s"${TableFiles.this}, committed in one snapshot: all or nothing"
+
+    override def afterCommit(spark: SparkSession, manifest: Manifest): Unit =
+      written = TableFiles.this.output.describe((location, file) => location -> fixed.fold(file)(texts => file.withPartition(texts.asJava))).asScala.toSeq
+  }
+
+  /** The value as text, or as None for null, if it is the same in every row. */
+  private def constant(value: Expression, plan: LogicalPlan): Option[Option[String]] = plan match {
+    case _ if value.foldable => Try(Option(Cast(value, StringType, Some(conf.sessionLocalTimeZone)).eval()).map(_.toString)).toOption
+    case project: Project => constant(replaceAlias(value, getAliasMap(project)), project.child)
+    case filter: Filter => constant(value, filter.child)
+    case _ => None
+  }
+}
+
+/** The command that writes [[TableFiles]]. It is made only for a write that is ours. */
+final case class WriteDataFiles(files: TableFiles, child: LogicalPlan) extends UnaryCommand {
+  override protected def withNewChildInternal(newChild: LogicalPlan): WriteDataFiles = copy(child = newChild)
+}
+
+object WriteDataFilesStrategy extends SparkStrategy {
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case WriteDataFiles(files, query) =>
+      // Only adaptive execution can find that the write is no longer ours. At this error it keeps the plan that it has.
+      val direct = files.writeOf(query).fold(why => throw InvalidAQEPlanException(why, plan), identity)
+      Seq(EvenJoinWriteExec(direct, direct.source.plan))
+    case _ => Nil
+  }
+}
+
+/** Does for this command what [[io.evenjoin.spark.sql.PinInputVersions]] does for Spark's. */
+object PinDataFileInputs extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan = if (plan.isInstanceOf[WriteDataFiles]) ScannedFiles.withVersions(plan) else plan
+}

@@ -1,0 +1,208 @@
+package io.evenjoin.spark.tableformat;
+
+import static io.evenjoin.spark.tableformat.Lake.JOIN;
+import static org.apache.spark.sql.functions.expr;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.function.Failable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The writes that both formats have, on a local disk. The tables stay in target/tables, for other readers. */
+abstract class WriteContract extends CommitContract {
+    static final String EVERY_TYPE = """
+            SELECT a, b, a % 2 = 0 AS flag, int(a - 500) AS number, float(a) AS single, double(b) / 4 AS score,
+              IF(a = 20, double('NaN'), a) AS odd, cast(a - 500 AS decimal(5, 1)) AS small, cast(b - 500 AS decimal(15, 2)) AS medium,
+              cast(a - 500 AS decimal(30, 2)) AS large, repeat(concat('é', text), 30) AS words, binary(text) AS bytes,
+              date_add(DATE'1969-01-01', int(a)) AS born, timestamp_micros(a * 1000001) AS instant,
+              cast(timestamp_micros(b * 1000001) AS timestamp_ntz) AS wall, array(a, NULL) AS list, map('k', array(named_struct('n', b))) AS pairs,
+              IF(a % 7 = 0, NULL, named_struct('p', a, 'q', named_struct('r', text))) AS nested
+            """ + JOIN;
+
+    private static final int HALTED = 137;
+
+    private String warehouse;
+
+    @BeforeAll
+    void start() throws IOException {
+        File folder = new File("target/tables", format().name().toLowerCase(Locale.ROOT)).getAbsoluteFile();
+        FileUtils.deleteDirectory(folder);
+        warehouse = folder.toString();
+        lake = new Lake(format(), warehouse, Map.of());
+    }
+
+    @Test
+    void thePlanShowsThatTheWriteIsOurs() {
+        assertThat(lake.table("explained").prepare(CREATE).explain("INSERT INTO $t " + ROWS))
+                .containsIgnoringCase("EvenJoin" + format())
+                .doesNotContain("write falls back");
+    }
+
+    @Test
+    void replacesATableAndOverwritesOneThatItReads() {
+        Lake.Table table = lake.table("replaced").prepare(CREATE).prepare(OLD_ROWS);
+        table.write("REPLACE TABLE $t $using AS SELECT a, l.k, b " + JOIN);
+        table.write("INSERT OVERWRITE $t SELECT t.a, t.k, r.b FROM $t t LEFT JOIN r ON t.a = r.b");
+    }
+
+    @Test
+    void dataFramesOverwriteByPartitionAndByFilter() {
+        Lake.Table table = lake.table("frames").prepare(BY_DAY).prepare(OLD_ROWS);
+        table.write((session, name) ->
+                Failable.run(() -> session.sql(ROWS).writeTo(name).overwritePartitions()));
+        table.write((session, name) -> Failable.run(() ->
+                session.sql("SELECT a, text, b, 7 AS day " + JOIN).writeTo(name).overwrite(expr("day > 1"))));
+        table.write((session, name) -> session.sql(ROWS)
+                .write()
+                .format(format().name().toLowerCase(Locale.ROOT))
+                .mode("append")
+                .saveAsTable(name));
+        table.keepForOtherReaders();
+    }
+
+    @Test
+    void anEmptyResultEmptiesTheTable() throws IOException {
+        Lake.Table table = lake.table("emptied").prepare(CREATE).prepare(OLD_ROWS);
+
+        lake.ours.sql(table.text("INSERT OVERWRITE $t SELECT a, text, b, day FROM l JOIN r ON l.a = r.b + 5000"));
+
+        assertThat(table.files()).isEmpty();
+        assertThat(table.filesOfOurJobs()).isEmpty();
+    }
+
+    @Test
+    void statisticsLetReadersSkipFilesButNeverWrongly() {
+        Lake.Table table = lake.table("types");
+        table.write("CREATE TABLE $t $using AS " + EVERY_TYPE);
+        table.keepForOtherReaders();
+
+        // A format may answer these from its statistics alone.
+        for (String columns :
+                List.of("number single score born", "odd", "small medium large instant wall", "words nested.p")) {
+            table.assertSameAsTwin("SELECT " + columns.replaceAll("\\S+", "min($0), max($0),") + " count(*) FROM $t");
+        }
+        for (String filter : List.of(
+                "small = -500",
+                "large = 499",
+                "medium = 499",
+                "odd > 999",
+                "odd = 21",
+                "words = repeat('é999', 30)",
+                "words = repeat('é0', 30)",
+                "instant = timestamp_micros(999000999)",
+                "nested.q.r = '999'",
+                "list IS NULL",
+                "pairs IS NOT NULL",
+                "nested.p IS NULL")) {
+            table.assertSameAsTwin("SELECT count(a), count(b) FROM $t WHERE " + filter);
+        }
+        for (String filter : List.of(
+                "number > 499",
+                "small < -500",
+                "large > 499",
+                "words > 'ê'",
+                "born < DATE'1969-01-01'",
+                "nested.p < 0")) {
+            assertThat(lake.stock.table(table.name).where(filter).rdd().getNumPartitions())
+                    .as(filter)
+                    .isLessThanOrEqualTo(0);
+        }
+    }
+
+    @Test
+    void partitionsOfEveryTypeKeepTheirValues() {
+        Lake.Table table = lake.table("partitions");
+        table.write("""
+                CREATE TABLE $t $using PARTITIONED BY (word, born, instant, price, flag) AS SELECT a, b,
+                  element_at(array('', 'a/b=c %', 'é'), day + 1) AS word, date_add(DATE'1969-12-31', day) AS born,
+                  timestamp_micros(day * 1000001 - 1) AS instant, cast(day - 1.5 AS decimal(4, 2)) AS price, b % 2 = 0 AS flag
+                """ + JOIN);
+        table.keepForOtherReaders();
+
+        for (String filter : List.of(
+                "word = ''",
+                "word IS NULL",
+                "word = 'a/b=c %'",
+                "instant = timestamp_micros(-1)",
+                "price = -0.5 AND flag")) {
+            table.assertSameAsTwin("SELECT count(*), sum(a) FROM $t WHERE " + filter);
+        }
+    }
+
+    @Test
+    void notNullHoldsForTheWrittenRowsAlone() {
+        Lake.Table table =
+                lake.table("required").prepare("CREATE TABLE $t (k BIGINT NOT NULL, b BIGINT NOT NULL) $using");
+
+        assertThatThrownBy(() -> lake.ours.sql(table.text("INSERT INTO $t SELECT coalesce(l.k, 0), b " + JOIN)))
+                .hasStackTraceContaining("NOT_NULL");
+        assertThat(table.files()).isEmpty();
+        table.write("INSERT INTO $t SELECT l.k, b FROM l JOIN r ON l.k = r.k");
+        table.keepForOtherReaders();
+    }
+
+    @Test
+    void anInputIsReadAsPlainParquetAtItsSnapshot() {
+        Lake.Table table = lake.table("input")
+                .prepare("CREATE TABLE $t $using PARTITIONED BY (flag) AS " + EVERY_TYPE + " WHERE b < 300");
+        table.prepare("DELETE FROM $t WHERE a % 5 = 0");
+
+        table.assertRead(true, "SELECT * FROM $t t FULL JOIN r ON t.a = r.k");
+        table.assertRead(true, "SELECT words, nested.q, r.b FROM $t t JOIN r ON t.a = r.k WHERE flag AND small > -300");
+        table.assertRead(
+                false,
+                "SELECT a, t.%s FROM $t t JOIN r ON t.a = r.k"
+                        .formatted(format() == Format.DELTA ? "_metadata.file_name" : "_file"));
+    }
+
+    @Test
+    void aWriteThatIsNotOverTheJoinFallsBack() {
+        lake.table("sorted")
+                .prepare(CREATE)
+                .fallsBack("INSERT INTO $t " + ROWS + " ORDER BY a, b LIMIT 50", "not directly over the join");
+    }
+
+    @Test
+    void aKilledDriverCommitsNothingAndARerunIsRight() throws Exception {
+        Lake.Table table = lake.table("killed").prepare(BY_DAY).prepare(OLD_ROWS);
+        String target = format() == Format.DELTA ? "delta.`%s/killed`".formatted(warehouse) : table.name;
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of(
+                "-Dspark.ui.enabled=false",
+                "-cp",
+                System.getProperty("java.class.path"),
+                WriteContract.class.getName()));
+        command.addAll(List.of(format().name(), warehouse, "INSERT OVERWRITE " + target + " " + INTERFERED));
+
+        Process driver = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(driver.getInputStream().readAllBytes(), java.nio.charset.StandardCharsets.UTF_8);
+
+        assertThat(driver.waitFor()).as(output).isEqualTo(HALTED);
+        assertThat(table.filesOfOurJobs()).isNotEmpty();
+        table.assertSameAsTwin();
+        table.write("INSERT OVERWRITE $t " + ROWS);
+    }
+
+    /** A driver that dies in the middle of a statement. The arguments are the format, the warehouse and the statement. */
+    public static void main(String[] arguments) {
+        try (Lake lake = new Lake(Format.valueOf(arguments[0]), arguments[1], Map.of())) {
+            Interference.arm(lake.ours, () -> {
+                Runtime.getRuntime().halt(HALTED);
+                return null;
+            });
+            lake.ours.sql(arguments[2]);
+        }
+    }
+}
