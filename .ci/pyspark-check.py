@@ -19,3 +19,9 @@ expected = fingerprint(sparks)
 assert fingerprint(joined) == expected
 assert fingerprint(spark.read.parquet("from-spark")) == expected
 print(f"{type(spark).__module__} on Spark {spark.version}: {expected[0]:,} rows, the same as Spark's own join")
+
+table = "through_connect" if "SPARK_REMOTE" in os.environ else "direct"
+spark.sql(f"CREATE TABLE {table} ({joined.schema.toDDL()}, dt STRING) USING parquet PARTITIONED BY (dt)")
+joined.selectExpr("*", "'mon'").write.insertInto(table, overwrite=True)
+assert not any("snappy" in name for name in spark.table(table).inputFiles()), "the write was Spark's"
+assert fingerprint(spark.table(table).drop("dt")) == expected

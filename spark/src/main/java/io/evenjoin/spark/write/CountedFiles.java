@@ -18,6 +18,11 @@ record CountedFiles(FileSource files, TaskContext task) implements FileSource {
     }
 
     @Override
+    public FileSource in(String folder) {
+        return new CountedFiles(files.in(folder), task);
+    }
+
+    @Override
     public void written(long rows, long bytes) {
         TaskKill.throwIfKilled(task);
         TaskCounters.addOutput(task, rows, bytes);

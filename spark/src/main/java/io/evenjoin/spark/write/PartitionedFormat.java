@@ -44,7 +44,7 @@ record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders) i
         return new PartitionedWriter(
                 new HivePartitionIndex(folders),
                 buffers,
-                () -> new ResultWriter(layout, files, memoryBytes - buffers.replayBytes()),
+                folder -> new ResultWriter(layout, files.in(folder), memoryBytes - buffers.replayBytes()),
                 () -> TaskKill.throwIfKilled(TaskContext.get()));
     }
 

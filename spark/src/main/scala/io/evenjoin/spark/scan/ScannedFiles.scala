@@ -5,7 +5,8 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.FileSourceOptions
-import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Expression, PredicateHelper, SubqueryExpression}
+import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, AttributeSet, Expression, PredicateHelper, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 import org.apache.spark.sql.execution.datasources._
@@ -89,6 +90,8 @@ object ScannedFiles extends PredicateHelper {
   private def within(spark: SparkSession, plan: LogicalPlan): Seq[ScannedFiles] = plan.subqueries.flatMap(within(spark, _)) ++ (plan match {
     case Filter(condition, table: LogicalRelation) => ofTable(table, Some(condition))
     case table: LogicalRelation => ofTable(table, None)
+    case Filter(condition, table: HiveTableRelation) => Seq(ofHiveTable(spark, table, Some(condition)))
+    case table: HiveTableRelation => Seq(ofHiveTable(spark, table, None))
     case stage: LogicalQueryStage => within(spark, stage.logicalPlan)
     case table: DataSourceV2ScanRelation =>
       Seq(table.scan).collect {
@@ -105,6 +108,18 @@ object ScannedFiles extends PredicateHelper {
       val leftToReaders = versions.nonEmpty && filters.exists(SubqueryExpression.hasSubquery)
       Some(scanned(source.sparkSession, list(source.location, filters), versions, source.options, leftToReaders))
     case _ => None
+  }
+
+  /** Hive's readers list the table's folder, or those of the partitions that the scan selects, by themselves. */
+  private def ofHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): ScannedFiles = {
+    val filters = condition.toSeq.flatMap(splitConjunctivePredicates).filter(_.references.subsetOf(AttributeSet(table.partitionCols)))
+    val folders =
+      if (!table.isPartitioned) table.tableMeta.storage.locationUri.toSeq
+      else table.prunedPartitions.getOrElse(spark.sessionState.catalog.listPartitions(table.tableMeta.identifier)).map(_.location)
+    def index = new InMemoryFileIndex(spark, folders.map(new Path(_)), Map("recursiveFileLookup" -> "true"), None)
+    // Of partitions that a subquery selects, some are not read, and may change.
+    val files = if (filters.exists(SubqueryExpression.hasSubquery)) Nil else index.allFiles().filter(_.getLen > 0)
+    scanned(spark, files, None, Map.empty)
   }
 
   private def scanned(spark: SparkSession, files: Seq[FileStatus], versions: Option[FileVersions], options: Map[String, String], leftToReaders: Boolean = false) = {

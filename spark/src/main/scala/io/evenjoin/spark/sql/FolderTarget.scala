@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.write.Partitioning
-import io.evenjoin.storage.commit.{Committed, FolderOutput, InPlaceOutput, Manifest, Output}
+import io.evenjoin.storage.commit.{Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output}
 import io.evenjoin.storage.parquet.DataFile
 import java.io.FileNotFoundException
 import java.util.function.Consumer
@@ -28,6 +28,7 @@ import scala.jdk.OptionConverters._
  *   to a new folder, or overwrite of all of it      FolderCommit: the folder appears, or is swapped
  *   append                                          InPlaceCommit: files move in
  *   overwrite of static or dynamic partitions       InPlaceCommit: each partition is swapped
+ *   any of them, on an object store                 CommitterCommit: new files appear, then the old go
  * }}}
  */
 final class FolderTarget private (spark: SparkSession, command: ParquetCommand) extends WriteTarget {
@@ -38,16 +39,20 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
   private lazy val root: Path = write.outputPath.getFileSystem(hadoop).makeQualified(write.outputPath)
   private lazy val catalog = write.catalogTable.flatMap(CatalogPartitions.of(spark, _, root))
 
+  private lazy val isOnObjectStore = !FolderOutput.supports(hadoop, root)
+
   /** Looked up only if the write lies over one of our joins, since it lists the folder. */
   private lazy val effect: Effect = {
     val entries =
       try Some(root.getFileSystem(hadoop).listStatus(root))
       catch { case _: FileNotFoundException => None }
-    def isPartitioned = entries.get.exists(entry => entry.isDirectory && entry.getPath.getName.contains("="))
+    def isPartitioned = entries.exists(_.exists(entry => entry.isDirectory && entry.getPath.getName.contains("=")))
+    // An object store cannot make a folder appear at once, and a rerun must do as the interrupted run did.
+    def creates = entries.isEmpty && catalog.isEmpty && !(isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode))
     write.mode match {
       case _ if write.ifPartitionNotExists => throw WritePolicy.refusal("it is conditional on a partition's absence")
       case SaveMode.Overwrite if command.staticFolder.nonEmpty && !command.overwritesDynamically => ReplaceStatic
-      case mode if entries.isEmpty && catalog.isEmpty => Create(overwrites = mode == SaveMode.Overwrite && !command.overwritesDynamically)
+      case mode if creates => Create(overwrites = mode == SaveMode.Overwrite && !command.overwritesDynamically)
       case SaveMode.Append => Append
       case SaveMode.Overwrite if command.overwritesDynamically => ReplaceDynamic
       case SaveMode.Overwrite => if (catalog.nonEmpty || isPartitioned) ReplacePartitioned else ReplaceFlat
@@ -65,9 +70,10 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
   override def partitioning: Partitioning = command.partitioning
 
   override def output(spark: SparkSession): Output = {
-    val folder = FolderOutput.of(hadoop, root.toString)
     partitionElsewhere.foreach(partition => throw WritePolicy.refusal(s"its partition $partition has a location of its own"))
-    if (effect.isInPlace) inPlace else folder.asInSpark
+    if (isOnObjectStore) throughCommitter
+    else if (effect.isInPlace) inPlace
+    else FolderOutput.of(hadoop, root.toString).asInSpark
   }
 
   override def overwrites: Boolean = effect.overwrites
@@ -75,14 +81,15 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
   override def description: String = {
     val constant = if (command.constants.isEmpty) "" else s", in ${partitioning.constantFolder}"
     val varying = if (partitioning.fields.isEmpty) "" else partitioning.fields.asScala.map(_.name).mkString(", by [", ", ", "]")
-    s"${write.outputPath}$constant$varying, ${effect.description}"
+    val promise = if (isOnObjectStore) s"through ${throughCommitter.committer}, ${effect.onObjectStore}" else effect.description
+    s"${write.outputPath}$constant$varying, $promise"
   }
 
   override def finishInterrupted(): Option[Committed] =
     if (effect.isInPlace && effect.overwrites && ownInputs.nonEmpty) inPlace.finishInterrupted().toScala else None
 
   override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = {
-    if (!effect.isInPlace) updateCatalog(manifest.files)
+    if (!effect.isInPlace && !isOnObjectStore) updateCatalog(manifest.files)
     write.fileIndex.foreach(_.refresh())
     spark.sharedState.cacheManager.recacheByPath(spark, root, root.getFileSystem(hadoop))
     write.catalogTable.foreach(CommandUtils.updateTableStats(spark, _))
@@ -95,20 +102,29 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
    * A job that died between two renames has left a folder or partition missing. A query that reads
    * it would take it for empty, and then overwrite it for good. So it is put back, and listed again.
    */
-  def recoverOwnInput(): Unit = if (write.mode == SaveMode.Overwrite && ownInputs.nonEmpty && FolderOutput.supports(hadoop, root)) {
+  def recoverOwnInput(): Unit = if (write.mode == SaveMode.Overwrite && ownInputs.nonEmpty && !isOnObjectStore) {
     if (FolderOutput.of(hadoop, root.toString).recover() | inPlace.recover()) ownInputs.foreach(_.refresh())
   }
 
-  private def inPlace: InPlaceOutput = {
+  private def inPlace = InPlaceOutput.of(hadoop, root.toString, statement)
+
+  /** After a crash there, a query that reads its own folder would get the old rows and the new. */
+  private def throughCommitter: CommitterOutput = {
+    if (root.isRoot) throw WritePolicy.refusal("it writes to the root of a file system")
+    if (effect.overwrites && ownInputs.nonEmpty) throw WritePolicy.refusal("it overwrites its own input on an object store")
+    command.ownCommitter.foreach(name => throw WritePolicy.refusal(s"it has its own committer, $name"))
+    new CommitterOutput(hadoop, root, statement, partitioning.constantFolder)
+  }
+
+  private def statement: InPlaceOutput.Statement = {
     val register = catalog.map[Consumer[java.util.List[DataFile]]](_ => files => spark.withActive(updateCatalog(files)))
-    val statement = new InPlaceOutput.Statement(replaced(_).asJava, folders => spark.withActive(digest(folders.asScala.toSeq)).toJava, register.toJava)
-    InPlaceOutput.of(hadoop, root.toString, statement)
+    new InPlaceOutput.Statement(replaced(_).asJava, folders => spark.withActive(digest(folders.asScala.toSeq)).toJava, register.toJava)
   }
 
   private def replaced(files: java.util.List[DataFile]): Seq[String] = effect match {
     case ReplaceStatic => Seq(command.staticFolder)
     case ReplaceDynamic => foldersOf(files)
-    case _ => Nil
+    case _ => if (effect.overwrites) Seq("") else Nil
   }
 
   /** An overwrite that does not read its own folder can simply be done again. */
@@ -149,6 +165,12 @@ object FolderTarget extends SQLConfHelper {
    */
   private sealed abstract class Effect(val description: String, val isInPlace: Boolean = false) {
     def overwrites: Boolean = this != Append
+
+    def onObjectStore: String = this match {
+      case Create(_) => "not atomic: a reader may get only some of the files, and after a crash until the folder is overwritten"
+      case Append => "not atomic: a reader may get only some of the new files, and after a crash until the statement is run again"
+      case _ => "not atomic: a reader may get old and new files together, and after a crash until the statement is run again"
+    }
   }
 
   /**

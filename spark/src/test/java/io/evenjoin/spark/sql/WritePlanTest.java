@@ -112,13 +112,13 @@ class WritePlanTest {
     /** Spark describes the plan again while it writes, when it has made the folder. */
     @ParameterizedTest
     @ValueSource(strings = {"error", "ignore", "overwrite", "append"})
-    void theReasonForAnObjectStoreIsItsRename(String mode) throws TimeoutException {
+    void anObjectStoreIsWrittenThroughHadoopsCommitter(String mode) throws TimeoutException {
         spark.sparkContext().hadoopConfiguration().set("fs.bucket.impl", Bucket.class.getName());
         write(mode).parquet("bucket://" + out);
 
         assertThat(lastPlan())
-                .contains("falls back to Spark", "bucket is not known to rename")
-                .doesNotContain("exists");
+                .contains("EvenJoinWrite", "through FileOutputCommitter, not atomic")
+                .doesNotContain("exists", "all or nothing");
     }
 
     @Test

@@ -44,8 +44,11 @@ record JobFolder(Store store, String out, String jobId) {
     private static final String MOVES = "/moves.json";
 
     static JobFolder forNewJob(Store store, String out) {
-        return new JobFolder(
-                store, out, HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()));
+        return new JobFolder(store, out, newJobId());
+    }
+
+    static String newJobId() {
+        return HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
     }
 
     static Optional<JobFolder> owning(Store store, String name) {

@@ -7,7 +7,7 @@ import java.io.Serializable;
  * Where a job's tasks write. A file becomes part of the result only if {@link PendingCommit#publish} is given its name.
  */
 public interface StagingArea extends Serializable {
-    /** @param attemptName unique within the job */
+    /** @param attemptName unique within the job. A task attempt's name ends in a number that is unique too. */
     FileSource filesOf(FileKind kind, String attemptName);
 
     /** The bytes that all task attempts have written so far, failed ones included. */

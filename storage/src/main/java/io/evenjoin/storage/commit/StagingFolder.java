@@ -22,12 +22,14 @@ import org.apache.hadoop.conf.Configuration;
 public record StagingFolder(URI root, String folder, String jobId, Map<String, String> hadoopSettings)
         implements StagingArea {
     public static StagingFolder of(URI root, String folder, String jobId, Configuration hadoop) {
+        return new StagingFolder(root, folder, jobId, Store.isLocal(root) ? Map.of() : settingsOf(hadoop));
+    }
+
+    static Map<String, String> settingsOf(Configuration hadoop) {
         Map<String, String> settings = new HashMap<>();
-        if (!Store.isLocal(root)) {
-            hadoop.forEach(setting -> settings.put(setting.getKey(), setting.getValue()));
-            Defaults.HADOOP.forEach(setting -> settings.remove(setting.getKey(), setting.getValue()));
-        }
-        return new StagingFolder(root, folder, jobId, settings);
+        hadoop.forEach(setting -> settings.put(setting.getKey(), setting.getValue()));
+        Defaults.HADOOP.forEach(setting -> settings.remove(setting.getKey(), setting.getValue()));
+        return settings;
     }
 
     @Override
@@ -57,6 +59,10 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
     }
 
     private Configuration hadoop() {
+        return hadoop(hadoopSettings);
+    }
+
+    static Configuration hadoop(Map<String, String> hadoopSettings) {
         Configuration hadoop = new Configuration(Defaults.HADOOP);
         hadoop.setClassLoader(StagingFolder.class.getClassLoader());
         hadoopSettings.forEach(hadoop::set);

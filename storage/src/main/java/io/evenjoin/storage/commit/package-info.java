@@ -6,6 +6,7 @@
  *   Output         PendingCommit    commits by
  *   FolderOutput   FolderCommit     one rename of a folder
  *   InPlaceOutput  InPlaceCommit    moving files or partitions into a folder that stays
+ *   CommitterOutput CommitterCommit Hadoop's committer, on an object store
  *   TableOutput    TableCommit      a swap in an Iceberg catalog (module iceberg)
  * </pre>
  *

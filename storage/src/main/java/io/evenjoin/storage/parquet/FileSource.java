@@ -6,6 +6,11 @@ import java.io.IOException;
 public interface FileSource {
     NewFile create() throws IOException;
 
+    /** The source of one partition folder's files. Most commits move the files there later, and need not know. */
+    default FileSource in(String folder) {
+        return this;
+    }
+
     /** Called with the rows and bytes of each row group, and of each footer, that has been written. */
     default void written(long rows, long bytes) {}
 }

@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Writes one task attempt's output into a folder for each value of the partition columns. Each chunk of a tile is
@@ -37,7 +37,7 @@ import java.util.function.Supplier;
 public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> {
     private final FolderIndex folders;
     private final FolderBuffers buffers;
-    private final Supplier<OutputSink<ArrayList<DataFile>>> writers;
+    private final Function<String, OutputSink<ArrayList<DataFile>>> writers;
     private final Runnable stopIfKilled;
     private Optional<OutputSink<ArrayList<DataFile>>> open = Optional.empty();
 
@@ -51,7 +51,7 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     public PartitionedWriter(
             FolderIndex folders,
             FolderBuffers buffers,
-            Supplier<OutputSink<ArrayList<DataFile>>> writers,
+            Function<String, OutputSink<ArrayList<DataFile>>> writers,
             Runnable stopIfKilled) {
         this.folders = folders;
         this.buffers = buffers;
@@ -72,13 +72,13 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     public ArrayList<DataFile> finish() {
         ArrayList<DataFile> files = new ArrayList<>();
         for (int folder : buffers.seal()) {
-            OutputSink<ArrayList<DataFile>> writer = writers.get();
+            String path = folders.path(folder);
+            OutputSink<ArrayList<DataFile>> writer = writers.apply(path);
             open = Optional.of(writer);
             buffers.replay(folder, output -> {
                 stopIfKilled.run();
                 writer.accept(output);
             });
-            String path = folders.path(folder);
             List<String> values = folders.values(folder);
             writer.finish().forEach(file -> files.add(file.in(path).withPartition(values)));
             open = Optional.empty();

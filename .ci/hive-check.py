@@ -1,0 +1,70 @@
+"""Writes tables of a Hive metastore with evenjoin and without, and reads both through Spark's reader and Hive's."""
+import glob
+import os
+import shutil
+
+from pyspark.sql import SparkSession
+
+spark = SparkSession.builder.enableHiveSupport().config("hive.exec.dynamic.partition.mode", "nonstrict").getOrCreate()
+spark.range(3000).selectExpr("id AS a", "IF(id % 10 = 0, 0, id % 700) AS k", "int(id % 3) AS day").write.saveAsTable("l")
+spark.range(2000).selectExpr("id AS b", "IF(id % 20 = 0, 0, id % 900) AS k").write.saveAsTable("r")
+COLUMNS = "a, string(b), a / 8, date'2027-01-01' + day, array(a, b)"
+FROM = "FROM l FULL JOIN r USING (k)"
+
+
+def run(statement, mode="always"):
+    spark.conf.set("spark.evenjoin.mode", mode)
+    return spark.sql(statement)
+
+
+def content(table, hives_reader):
+    spark.conf.set("spark.sql.hive.convertMetastoreParquet", not hives_reader)
+    rows = run(f"SELECT count(*), sum(decimal(xxhash64(*) >> 32)) FROM {table}", "never").first()
+    spark.conf.unset("spark.sql.hive.convertMetastoreParquet")
+    return rows, sorted(run(f"SHOW PARTITIONS {table}").collect())
+
+
+for table in "ours", "sparks":
+    run(f"CREATE TABLE {table} (a BIGINT, b STRING, c DECIMAL(12, 3), d DATE, e ARRAY<BIGINT>) PARTITIONED BY (dt STRING, day INT) STORED AS PARQUET")
+for statement in (
+    f"INSERT INTO {{0}} PARTITION (dt = 'mon', day) SELECT {COLUMNS}, coalesce(day, 0) {FROM}",
+    f"INSERT OVERWRITE {{0}} PARTITION (dt = 'mon', day = 1) SELECT {COLUMNS} {FROM} WHERE a + b > 900",
+    f"INSERT OVERWRITE {{0}} SELECT {COLUMNS}, IF(day = 0, 'mon', 'Tue'), 2 {FROM}",
+    "INSERT OVERWRITE {0} SELECT a, string(r.k), c + 1, d, e, dt, day FROM {0} t LEFT JOIN r ON t.a = r.b WHERE day = 2",
+):
+    plan = run("EXPLAIN " + statement.format("ours")).first()[0]
+    assert "EvenJoinWrite" in plan, plan
+    run(statement.format("ours"))
+    run(statement.format("sparks"), "never")
+    assert content("ours", False) == content("sparks", False) == content("ours", True), statement
+
+run(f"CREATE TABLE created STORED AS PARQUET AS SELECT a, b {FROM}")
+assert os.path.exists("spark-warehouse/created/_manifest.json"), "the write was Spark's"
+
+run("CREATE TABLE timed (a BIGINT, at TIMESTAMP) STORED AS PARQUET")
+plan = run(f"EXPLAIN INSERT INTO timed SELECT a, timestamp_seconds(b) {FROM}").first()[0]
+assert "INT96" in plan, plan
+
+# Hive's own reader scans a table of text, one of whose files is replaced meanwhile.
+run("CREATE TABLE texts (a BIGINT, k BIGINT) PARTITIONED BY (day INT) STORED AS TEXTFILE")
+run("INSERT INTO texts SELECT a, k, day FROM l")
+replaced = os.path.abspath(glob.glob("spark-warehouse/texts/day=1/part-*")[0])
+
+
+def replace_file(a):
+    if a == 0 or a == 1:
+        shutil.copy2(replaced, f"{replaced}.{os.getpid()}".replace("/part-", "/_"))
+        os.replace(f"{replaced}.{os.getpid()}".replace("/part-", "/_"), replaced)
+    return a
+
+
+spark.udf.register("replace_file", replace_file, "bigint")
+JOIN = "SELECT a, b FROM (SELECT replace_file(a) AS a, k FROM texts WHERE day = {}) LEFT JOIN r USING (k)"
+run(JOIN.format(0)).write.parquet("of-another-partition")
+assert os.path.exists("of-another-partition/_manifest.json"), "the write was Spark's"
+try:
+    run(JOIN.format(1)).write.parquet("of-two-versions")
+    raise AssertionError("the change went unnoticed")
+except Exception as failure:
+    assert "[INPUT_CHANGED]" in str(failure), failure
+print("Hive's tables have the same rows and partitions as with Spark's own write")

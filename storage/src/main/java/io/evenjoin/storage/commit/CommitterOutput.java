@@ -1,0 +1,108 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.InPlaceOutput.Statement;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+
+/**
+ * A folder on a file system without an atomic rename, such as S3. A {@link CommitterCommit} writes to it through the
+ * committer that Hadoop's settings choose.
+ *
+ * @param statement a replaced folder of "" stands for the whole output
+ * @param constantFolder the partition folder that holds all the new files; empty if none
+ */
+public record CommitterOutput(Configuration hadoop, Path root, Statement statement, String constantFolder)
+        implements Output {
+    /** The committers that keep a task's files on the store, so that the driver can commit the task. */
+    private static final Set<String> COMMITTERS = Set.of("FileOutputCommitter", "MagicS3GuardCommitter", "ManifestCommitter");
+
+    private static final String TRACKS_IN_MEMORY = "fs.s3a.committer.magic.track.commits.in.memory.enabled";
+
+    /** The name of the committer's class. */
+    public String committer() {
+        try {
+            return staging("0").task("").committer().getClass().getSimpleName();
+        } catch (IOException e) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, "Hadoop has no committer for " + root + " (" + StorageFailure.rootCause(e) + ").", "Correct its settings.", e);
+        }
+    }
+
+    @Override
+    public void requireNoOverlap(Collection<Path> inputs) {}
+
+    @Override
+    public Optional<Committed> preview(JobDescription job, IfExists ifExists) {
+        String committer = committer();
+        if (!COMMITTERS.contains(committer) || bucketSettings().getBoolean(TRACKS_IN_MEMORY, false)) {
+            throw new EvenJoinException(
+                    ErrorCode.NO_ATOMIC_RENAME,
+                    "its " + committer + " may keep a task's files on the executor.",
+                    "Set fs.s3a.committer.name to magic.");
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public BeginResult begin(JobDescription job, IfExists ifExists) {
+        try {
+            return new CommitterCommit(this, job, staging(JobFolder.newJobId()));
+        } catch (IOException e) {
+            throw StorageFailure.opening(root, e);
+        }
+    }
+
+    @Override
+    public boolean isReachable() {
+        try {
+            files().exists(root);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public long freeBytes(long wantedBytes) {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public String toString() {
+        return root.toString();
+    }
+
+    FileSystem files() throws IOException {
+        return root.getFileSystem(hadoop);
+    }
+
+    /** S3's client has added the settings of its bucket to these. */
+    private Configuration bucketSettings() {
+        try {
+            return files().getConf();
+        } catch (IOException e) {
+            throw StorageFailure.opening(root, e);
+        }
+    }
+
+    private CommitterStaging staging(String jobId) {
+        Map<String, String> settings = new HashMap<>(StagingFolder.settingsOf(hadoop));
+        settings.put(FileOutputFormat.OUTDIR, root.toString());
+        settings.put("spark.sql.sources.writeJobUUID", jobId);
+        // The second algorithm renames each file once. It is unsafe only where tasks commit themselves.
+        settings.put(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, "2");
+        settings.put(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, "false");
+        return new CommitterStaging(root.toUri(), constantFolder, jobId, settings);
+    }
+}

@@ -1,0 +1,93 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.FileSource;
+import io.evenjoin.storage.parquet.NewFile;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.JobID;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.TaskAttemptID;
+import org.apache.hadoop.mapreduce.TaskID;
+import org.apache.hadoop.mapreduce.TaskType;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
+
+/**
+ * The {@link StagingArea} of a {@link CommitterCommit}. To Hadoop's committer, each of our task attempts is a task of
+ * its own, which writes its files under its work path and leaves them there.
+ *
+ * @param constantFolder the partition folder that holds all the files; empty if none
+ */
+record CommitterStaging(URI root, String constantFolder, String jobId, Map<String, String> hadoopSettings)
+        implements StagingArea {
+    private static final Pattern LAST_NUMBER = Pattern.compile("\\d+$");
+    private static final Pattern FILE = Pattern.compile("part-(.*)-\\d+-\\w+\\.parquet");
+
+    /** A committer, and the context that its methods take. */
+    record Task(PathOutputCommitter committer, TaskAttemptContext context) {}
+
+    @Override
+    public FileSource filesOf(FileKind kind, String attemptName) {
+        return new AttemptFiles(this, kind, attemptName, new AtomicInteger(), constantFolder);
+    }
+
+    /** Nothing asks for it, since an object store does not fill up. */
+    @Override
+    public long writtenBytes() {
+        return 0;
+    }
+
+    @Override
+    public boolean isLocal() {
+        return false;
+    }
+
+    static String attemptOf(DataFile file) {
+        return FILE.matcher(file.baseName()).replaceFirst("$1");
+    }
+
+    /** The driver has the first task, for the job itself and for the file of an empty result. */
+    Task task(String attemptName) throws IOException {
+        Matcher number = LAST_NUMBER.matcher(attemptName);
+        int task = number.find() ? Integer.parseInt(number.group()) + 1 : 0;
+        TaskAttemptID id = new TaskAttemptID(new TaskID(new JobID(jobId, 0), TaskType.MAP, task), 0);
+        Configuration hadoop = StagingFolder.hadoop(hadoopSettings);
+        hadoop.set(MRJobConfig.TASK_ATTEMPT_ID, id.toString());
+        TaskAttemptContext context = new TaskAttemptContextImpl(hadoop, id);
+        return new Task(PathOutputCommitterFactory.createCommitter(new Path(root), context), context);
+    }
+
+    private record AttemptFiles(
+            CommitterStaging staging, FileKind kind, String attemptName, AtomicInteger count, String folder)
+            implements FileSource {
+        @Override
+        public NewFile create() throws IOException {
+            Task task = staging.task(attemptName);
+            int number = count.getAndIncrement();
+            if (number == 0) {
+                task.committer().setupTask(task.context());
+            }
+            String name = kind.name(attemptName + "-" + number + "-" + staging.jobId());
+            Path file = task.committer().getWorkPath().suffix(within("/" + folder, name));
+            return new NewFile(name, file.getFileSystem(task.context().getConfiguration()).create(file, false));
+        }
+
+        @Override
+        public FileSource in(String partition) {
+            return new AttemptFiles(staging, kind, attemptName, count, folder.isEmpty() ? partition : folder + "/" + partition);
+        }
+
+        private static String within(String folder, String name) {
+            return folder.endsWith("/") ? folder + name : folder + "/" + name;
+        }
+    }
+}

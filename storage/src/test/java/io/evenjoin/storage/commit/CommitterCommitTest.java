@@ -1,0 +1,167 @@
+package io.evenjoin.storage.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.evenjoin.storage.commit.InPlaceOutput.Statement;
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.NewFile;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commits through Hadoop's own committer, to a store that stops answering at each of its changes in turn. */
+class CommitterCommitTest {
+    private static final List<String> OLD = List.of("day=1 old", "day=2 old");
+    private static final List<String> NEW = List.of("day=2 new", "day=3 new", "day=3 newer");
+    private static final AtomicInteger CHANGES_LEFT = new AtomicInteger();
+
+    @TempDir
+    private java.nio.file.Path scratch;
+
+    private java.nio.file.Path out;
+
+    public static final class Bucket extends RawLocalFileSystem {
+        @Override
+        public URI getUri() {
+            return URI.create("bucket:///");
+        }
+
+        @Override
+        public boolean rename(Path from, Path to) throws IOException {
+            change();
+            return super.rename(from, to);
+        }
+
+        @Override
+        public boolean delete(Path path, boolean recursive) throws IOException {
+            change();
+            return super.delete(path, recursive);
+        }
+
+        @Override
+        protected OutputStream createOutputStreamWithMode(Path file, boolean append, FsPermission permission) throws IOException {
+            change();
+            return super.createOutputStreamWithMode(file, append, permission);
+        }
+
+        /** Without Hadoop's native library, each call would start a process. */
+        @Override
+        public void setPermission(Path path, FsPermission permission) {}
+
+        private static void change() throws IOException {
+            if (CHANGES_LEFT.getAndDecrement() <= 0) {
+                throw new IOException("Connection refused");
+            }
+        }
+    }
+
+    @Test
+    void anOverwriteKeepsTheOldFilesUntilAllTheNewAreThere() throws IOException {
+        Statement statement = new Statement(files -> List.of("day=2", "day=3"), folders -> Optional.empty(), Optional.empty());
+
+        underEachFault(statement, List.of("day=1 old", "day=2 new", "day=3 new", "day=3 newer"));
+    }
+
+    @Test
+    void anAppendThatIsRunAgainUnlessCompleteAddsItsRowsOnce() throws IOException {
+        underEachFault(appending("same"), Stream.concat(OLD.stream(), NEW.stream()).sorted().toList());
+    }
+
+    @Test
+    void anotherAppendLeavesTheRowsOfAnInterruptedOne() throws IOException {
+        for (int changes = 0; failsAfter(changes, appending("one")) != null; changes++) {
+            List<String> expected = new ArrayList<>(visible());
+            expected.add("day=4 other");
+
+            commit(appending("other"), List.of("day=4 other"));
+
+            assertThat(visible()).isEqualTo(expected);
+        }
+    }
+
+    private void underEachFault(Statement statement, List<String> expected) throws IOException {
+        int partial = 0;
+        for (int changes = 0; ; changes++) {
+            Throwable failure = failsAfter(changes, statement);
+            List<String> visible = visible();
+            assertThat(visible.containsAll(OLD) || visible.containsAll(NEW)).as("%s", visible).isTrue();
+            assertThat(visible).doesNotContain("day=2 loser");
+            if (!visible.equals(OLD) && failure != null) {
+                assertThat(failure).hasMessageContaining("[COMMIT_UNKNOWN]");
+            }
+            if (!visible.equals(expected)) {
+                partial += visible.equals(OLD) ? 0 : 1;
+                commit(statement, NEW);
+            }
+            assertThat(visible()).isEqualTo(expected);
+            if (failure == null) {
+                break;
+            }
+        }
+        assertThat(partial).isPositive();
+        assertThat(out.toFile().list()).containsExactlyInAnyOrder("_SUCCESS", "day=1", "day=2", "day=3");
+    }
+
+    /** Commits the new files to a new copy of the old. Returns the failure, or null. */
+    private Throwable failsAfter(int changes, Statement statement) throws IOException {
+        out = Files.createTempDirectory(scratch, "out");
+        CHANGES_LEFT.set(Integer.MAX_VALUE);
+        commit(appending("old"), OLD);
+        CHANGES_LEFT.set(changes);
+        Throwable failure = catchThrowable(() -> commit(statement, NEW));
+        CHANGES_LEFT.set(Integer.MAX_VALUE);
+        return failure;
+    }
+
+    private static Statement appending(String digest) {
+        return new Statement(files -> List.of(), folders -> Optional.of(digest), Optional.empty());
+    }
+
+    /** @param contents for each file, its folder, a space and its text */
+    private void commit(Statement statement, List<String> contents) throws IOException {
+        Configuration hadoop = new Configuration();
+        hadoop.set("fs.bucket.impl", Bucket.class.getName());
+        Output output = new CommitterOutput(hadoop, new Path("bucket://" + out), statement, "");
+        try (PendingCommit commit = (PendingCommit) output.begin(CommitFixture.job("any"), IfExists.OVERWRITE)) {
+            write(commit, "00000-99", "day=2 loser");
+            List<DataFile> files = new ArrayList<>();
+            for (String content : contents) {
+                files.add(write(commit, "00000-" + files.size(), content));
+            }
+            commit.publish(files, CommitFixture.report(files.size()), step -> {});
+        }
+    }
+
+    private static DataFile write(PendingCommit commit, String attempt, String content) throws IOException {
+        String[] folderAndText = content.split(" ", -1);
+        NewFile file = commit.staging().filesOf(FileKind.PLAIN, attempt).in(folderAndText[0]).create();
+        try (OutputStream stream = file.stream()) {
+            stream.write(folderAndText[1].getBytes(UTF_8));
+        }
+        return new DataFile(file.name(), 1, folderAndText[1].length()).in(folderAndText[0]);
+    }
+
+    private List<String> visible() throws IOException {
+        List<String> contents = new ArrayList<>();
+        try (Stream<java.nio.file.Path> all = Files.walk(out, 2)) {
+            for (java.nio.file.Path file : all.filter(path -> path.toString().endsWith(".parquet")).toList()) {
+                contents.add(file.getParent().getFileName() + " " + Files.readString(file));
+            }
+        }
+        return contents.stream().sorted().toList();
+    }
+}
