@@ -25,7 +25,7 @@ def content(table, hives_reader):
 
 
 for table in "ours", "sparks":
-    run(f"CREATE TABLE {table} (a BIGINT, b STRING, c DECIMAL(12, 3), d DATE, e ARRAY<BIGINT>) PARTITIONED BY (dt STRING, day INT) STORED AS PARQUET")
+    run(f"CREATE TABLE {table} (a BIGINT, b STRING, c DECIMAL(22, 3), d DATE, e ARRAY<BIGINT>) PARTITIONED BY (dt STRING, day INT) STORED AS PARQUET")
 for statement in (
     f"INSERT INTO {{0}} PARTITION (dt = 'mon', day) SELECT {COLUMNS}, coalesce(day, 0) {FROM}",
     f"INSERT OVERWRITE {{0}} PARTITION (dt = 'mon', day = 1) SELECT {COLUMNS} {FROM} WHERE a + b > 900",

@@ -34,3 +34,33 @@ SELECT ${COLUMNS}, clicked_at > shown_at AS later FROM ${JOIN}
 
 -- form: both-filter
 SELECT ${COLUMNS} FROM ${JOIN} WHERE click_campaign IS DISTINCT FROM shown_campaign
+
+-- form: static-partition
+-- before: DROP TABLE IF EXISTS t
+-- before: CREATE TABLE t USING parquet PARTITIONED BY (dt) LOCATION '${OUT}' AS SELECT ${COLUMNS}, 'mon' AS dt FROM ${JOIN} LIMIT 0
+-- before: INSERT INTO t PARTITION (dt = 'mon') (click_id) VALUES (-1)
+-- write: INSERT OVERWRITE t PARTITION (dt = 'mon')
+SELECT ${COLUMNS} FROM ${JOIN}
+
+-- form: insert-into
+-- before: DROP TABLE IF EXISTS t
+-- before: CREATE TABLE t USING parquet PARTITIONED BY (dt) LOCATION '${OUT}' AS SELECT ${COLUMNS}, 'mon' AS dt FROM ${JOIN} LIMIT 0
+-- write: INSERT INTO t
+SELECT ${COLUMNS}, 'mon' AS dt FROM ${JOIN}
+
+-- form: create-table
+-- before: DROP TABLE IF EXISTS t
+-- write: CREATE TABLE t USING parquet LOCATION '${OUT}' AS
+SELECT ${COLUMNS} FROM ${JOIN}
+
+-- form: dynamic-day
+-- before: DROP TABLE IF EXISTS t
+-- before: CREATE TABLE t USING parquet OPTIONS (partitionOverwriteMode 'dynamic') PARTITIONED BY (dt) LOCATION '${OUT}' AS SELECT ${COLUMNS}, 1 AS dt FROM ${JOIN} LIMIT 0
+-- write: INSERT OVERWRITE t
+SELECT ${COLUMNS}, coalesce(day(clicked_at), 0) AS dt FROM ${JOIN}
+
+-- form: dynamic-hours
+-- before: DROP TABLE IF EXISTS t
+-- before: CREATE TABLE t USING parquet OPTIONS (partitionOverwriteMode 'dynamic') PARTITIONED BY (hr) LOCATION '${OUT}' AS SELECT ${COLUMNS}, 1 AS hr FROM ${JOIN} LIMIT 0
+-- write: INSERT OVERWRITE t
+SELECT ${COLUMNS}, coalesce(hour(clicked_at), 24) AS hr FROM ${JOIN}

@@ -13,6 +13,8 @@ import org.apache.spark.sql.SparkSession;
 public final class StockProgram {
     static final String NAME = "io.evenjoin.harness.faults.client.StockProgram";
 
+    private static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
+
     private StockProgram() {}
 
     /** Takes the request, and the number of executors to wait for. */
@@ -48,7 +50,18 @@ public final class StockProgram {
             case PARTITIONED_OVERWRITES ->
                 rows.write().mode("overwrite").partitionBy("day").parquet(out);
             case INSERT_OVERWRITE -> replacePartition(rows, out);
+            case NEW_PARTITION, INSERT_OVERWRITES -> insertOverwrite(rows, out.replace("/" + Store.PARTITION, ""));
         }
+    }
+
+    private static void insertOverwrite(Dataset<Row> rows, String table) {
+        SparkSession spark = rows.sparkSession();
+        spark.sql("CREATE TABLE IF NOT EXISTS target (%s, night INT) USING parquet PARTITIONED BY (night) LOCATION '%s'"
+                .formatted(rows.schema().asNullable().toDDL(), table));
+        rows.createOrReplaceTempView("joined");
+        boolean dynamic = spark.conf().get(OVERWRITE_MODE).equalsIgnoreCase("dynamic");
+        spark.sql(dynamic ? "INSERT OVERWRITE target SELECT *, 1 FROM joined" : "INSERT OVERWRITE target PARTITION (night = 1) SELECT * FROM joined");
+        spark.conf().set(OVERWRITE_MODE, dynamic ? "static" : "dynamic");
     }
 
     /** The partition holds a row beforehand, which must be gone afterwards. */

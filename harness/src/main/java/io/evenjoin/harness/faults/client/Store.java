@@ -26,6 +26,9 @@ import org.apache.hadoop.fs.Path;
 public final class Store implements AutoCloseable {
     public static final String CLICKS = "/faults/clicks";
     public static final String IMPRESSIONS = "/faults/impressions";
+    /** The folder, within its table, of the partition that a statement writes. */
+    public static final String PARTITION = "night=1";
+
     public static final int NAME_NODE_PORT = 7002;
     static final String PACKED = "/faults/packed";
     static final String RESULTS = "/faults/results";

@@ -8,12 +8,16 @@ public enum Sink {
     SLOW_EXPRESSION,
     /** {@code write.parquet} to a new folder. */
     WRITE,
-    /** {@code INSERT OVERWRITE} of one partition of a table in the catalog, which is Spark's own write. */
+    /** {@code INSERT OVERWRITE} of a partition that has a location of its own, which is Spark's own write. */
     INSERT_OVERWRITE,
     /** One {@code write.parquet} after another, each replacing the last. */
     OVERWRITES,
     /** The same with {@code partitionBy}. Each version has one partition more. */
-    PARTITIONED_OVERWRITES;
+    PARTITIONED_OVERWRITES,
+    /** {@code INSERT OVERWRITE} of a new partition of a table in the catalog. The partition's folder is the result. */
+    NEW_PARTITION,
+    /** One such statement after another, static and dynamic in turn, each replacing the last. */
+    INSERT_OVERWRITES;
 
     public boolean stores() {
         return this != AGGREGATE && this != SLOW_EXPRESSION;
@@ -25,6 +29,10 @@ public enum Sink {
     }
 
     public boolean overwrites() {
-        return this == OVERWRITES || this == PARTITIONED_OVERWRITES;
+        return this == OVERWRITES || this == PARTITIONED_OVERWRITES || this == INSERT_OVERWRITES;
+    }
+
+    public boolean writesOwnPartition() {
+        return this == NEW_PARTITION || this == INSERT_OVERWRITES;
     }
 }

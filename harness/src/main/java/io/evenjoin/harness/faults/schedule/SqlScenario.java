@@ -19,6 +19,8 @@ public enum SqlScenario {
     OVERWRITES,
     /** The same with a partitioned folder. */
     PARTITIONED_OVERWRITES,
+    /** The same with a partition of a table in the catalog. */
+    INSERT_OVERWRITES,
     /** No machine fails. An input is replaced under {@code evenjoin join}, or under our write in a stock Spark. */
     CHANGING_INPUT
 }
