@@ -39,7 +39,7 @@ for statement in (
     assert content("ours", False) == content("sparks", False) == content("ours", True), statement
 
 run(f"CREATE TABLE created STORED AS PARQUET AS SELECT a, b {FROM}")
-assert os.path.exists("spark-warehouse/created/_manifest.json"), "the write was Spark's"
+assert not glob.glob("spark-warehouse/created/*snappy*"), "the write was Spark's"
 
 run("CREATE TABLE timed (a BIGINT, at TIMESTAMP) STORED AS PARQUET")
 plan = run(f"EXPLAIN INSERT INTO timed SELECT a, timestamp_seconds(b) {FROM}").first()[0]

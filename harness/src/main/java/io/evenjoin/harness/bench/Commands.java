@@ -40,19 +40,36 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
         };
     }
 
-    /** A local stock Spark with our jar, which reads its statements from its input. */
-    static List<String> session(RunOptions options, Scratch scratch, Peers peers)
+    /** A local stock Spark, with our jar unless the engine is a peer. It reads its statements from its input. */
+    static List<String> session(RunOptions options, Scratch scratch, Peers peers, Engine engine)
             throws IOException, InterruptedException {
-        return session(options, scratch, peers, Optional.of(Shell.HOME), Site.LOCAL_SPARK);
+        return session(
+                options,
+                scratch,
+                peers,
+                engine,
+                Optional.of(Shell.HOME).filter(any -> !engine.isPeer()),
+                Site.LOCAL_SPARK);
     }
 
     /** The same with the jar of any checkout, or with none, and on any master. */
     static List<String> session(
             RunOptions options, Scratch scratch, Peers peers, Optional<Path> checkout, List<String> where)
             throws IOException, InterruptedException {
+        return session(
+                options, scratch, peers, checkout.isPresent() ? Engine.EVENJOIN_SQL : Engine.SPARK, checkout, where);
+    }
+
+    private static List<String> session(
+            RunOptions options,
+            Scratch scratch,
+            Peers peers,
+            Engine engine,
+            Optional<Path> checkout,
+            List<String> where)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of("env", "SPARK_HOME=" + scratch.sparkHome()));
-        command.addAll(
-                spark(options, scratch, peers, checkout.isPresent() ? Engine.EVENJOIN_SQL : Engine.SPARK, where));
+        command.addAll(spark(options, scratch, peers, engine, where));
         command.addAll(submitted(checkout));
         return command;
     }

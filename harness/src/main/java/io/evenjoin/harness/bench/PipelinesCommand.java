@@ -37,6 +37,15 @@ public final class PipelinesCommand implements Callable<Integer> {
                     "Each form's first result is counted, and compared with DuckDB's for one click in this many. 1 compares all rows.")
     private int checkOneIn = 101;
 
+    @Option(names = "--workload", description = "One with the columns of nightly, such as uniform.")
+    private String workload = "nightly";
+
+    @Option(
+            names = "--engine",
+            converter = BenchOptions.EngineByLabel.class,
+            description = "Another Spark to compare with, such as spark-tuned.")
+    private Engine engine = Engine.EVENJOIN_SQL;
+
     @Mixin
     private RunOptions options;
 
@@ -55,7 +64,9 @@ public final class PipelinesCommand implements Callable<Integer> {
             duckDb = new DuckDb(scratch.spill());
             compare(forms());
         }
-        System.out.printf("nightly %s, seed %d: seconds, their ratio, CPU seconds, MB%n", options.scale, options.seed);
+        System.out.printf(
+                "%s %s, seed %d, %s: seconds, their ratio, CPU seconds, MB%n",
+                workload, options.scale, options.seed, engine);
         timings.forEach(this::print);
         return 0;
     }
@@ -74,7 +85,7 @@ public final class PipelinesCommand implements Callable<Integer> {
     /** The first round warms the session up, and is checked but not timed. */
     private void compare(List<Form> forms) throws IOException, InterruptedException, SQLException {
         generate();
-        List<String> command = Commands.session(options, scratch, new Peers(shell));
+        List<String> command = Commands.session(options, scratch, new Peers(shell), engine);
         try (WarmSession spark = new WarmSession(command, scratch.root().resolve("spark.log"))) {
             for (String table : TABLES) {
                 spark.run("CREATE TEMP VIEW %s USING parquet OPTIONS (path '%s')".formatted(table, folderOf(table)));
@@ -96,7 +107,7 @@ public final class PipelinesCommand implements Callable<Integer> {
         shell.require(List.of(
                 Shell.HOME + "/evenjoin",
                 "generate",
-                "nightly",
+                workload,
                 "--scale=" + options.scale,
                 "--seed=" + options.seed,
                 "--out=" + scratch.root().resolve("data")));

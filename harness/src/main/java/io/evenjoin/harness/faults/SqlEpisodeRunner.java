@@ -80,7 +80,8 @@ record SqlEpisodeRunner(
     private void play(Run run, SqlRequest request) throws IOException, InterruptedException {
         client.stock().awaitIdle();
         ResultReader reader = new ResultReader(cluster.store(), request.out(), recorder, SLOW_LISTING);
-        RunningCommand command = client.submit(request, logFolder.resolve(request.out().replace('/', '-') + "-" + run.frontend()));
+        RunningCommand command =
+                client.submit(request, logFolder.resolve(request.out().replace('/', '-') + "-" + run.frontend()));
         List<CompletableFuture<?>> beside = new ArrayList<>();
         run.plannedFaults().forEach(planned -> beside.add(Background.start(() -> inject(planned, command))));
         if (request.sink().ourWrite() && run.frontend() != Frontend.CONTROL) {

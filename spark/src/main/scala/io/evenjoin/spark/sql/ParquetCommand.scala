@@ -61,7 +61,7 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
 
   /** A class of the site's own that commits Spark's files. Spark's classes defer to Hadoop's committers, as we do. */
   def ownCommitter: Option[String] =
-    Seq(conf.fileCommitProtocolClass, conf.parquetOutputCommitterClass).find(!_.matches("org\\.apache\\.(spark|parquet)\\..*"))
+    Seq(conf.fileCommitProtocolClass, conf.getConfString("spark.sql.parquet.output.committer.class")).find(!_.matches("org\\.apache\\.(spark|parquet)\\..*"))
 
   /** Why our files or folders would differ from Spark's. */
   def unsupported: Option[String] = unsupportedFormat.orElse(unsupportedColumns)

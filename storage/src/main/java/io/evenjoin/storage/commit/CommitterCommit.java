@@ -140,7 +140,8 @@ final class CommitterCommit implements PendingCommit {
         }
         Path record = pathOf(RECORD + statement.orElse("") + "-" + staging.jobId());
         try (OutputStream list = files.create(record)) {
-            list.write(written.stream().map(DataFile::name).collect(joining("\n")).getBytes(UTF_8));
+            list.write(
+                    written.stream().map(DataFile::name).collect(joining("\n")).getBytes(UTF_8));
         }
         return record;
     }
@@ -149,7 +150,10 @@ final class CommitterCommit implements PendingCommit {
     private void undo(Path record) throws IOException {
         String jobId = record.getName().substring(record.getName().lastIndexOf('-'));
         try (InputStream list = files.open(record)) {
-            List<String> names = new String(list.readAllBytes(), UTF_8).lines().filter(name -> name.endsWith(jobId + ".parquet")).toList();
+            List<String> names = new String(list.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(name -> name.endsWith(jobId + ".parquet"))
+                    .toList();
             Concurrently.map(names, name -> files.delete(pathOf(name), false));
         } catch (FileNotFoundException finishedMeanwhile) {
             return;
@@ -158,24 +162,33 @@ final class CommitterCommit implements PendingCommit {
     }
 
     private void commitWinners(List<DataFile> written) throws IOException {
-        Concurrently.map(written.stream().map(CommitterStaging::attemptOf).distinct().toList(), attempt -> {
-            Task task = staging.task(attempt);
-            task.committer().commitTask(task.context());
-            return attempt;
-        });
+        Concurrently.map(
+                written.stream().map(CommitterStaging::attemptOf).distinct().toList(), attempt -> {
+                    Task task = staging.task(attempt);
+                    task.committer().commitTask(task.context());
+                    return attempt;
+                });
         driver.committer().commitJob(driver.context());
         committed = true;
     }
 
     /** A committer reports no error if another job's clean-up has removed its files. */
     private void requireExactly(List<DataFile> written) throws IOException {
-        Set<DataFile> found = Concurrently.map(foldersOf(written), folder -> list(pathOf(folder)).stream()
-                        .filter(file -> file.getPath().getName().endsWith(staging.jobId() + ".parquet"))
-                        .map(file -> new DataFile((folder.isEmpty() ? "" : folder + "/") + file.getPath().getName(), 0, file.getLen())))
+        Set<DataFile> found = Concurrently.map(
+                        foldersOf(written),
+                        folder -> list(pathOf(folder)).stream()
+                                .filter(file -> file.getPath().getName().endsWith(staging.jobId() + ".parquet"))
+                                .map(file -> new DataFile(
+                                        (folder.isEmpty() ? "" : folder + "/")
+                                                + file.getPath().getName(),
+                                        0,
+                                        file.getLen())))
                 .stream()
                 .flatMap(inFolder -> inFolder)
                 .collect(toSet());
-        if (!found.equals(written.stream().map(file -> new DataFile(file.name(), 0, file.bytes())).collect(toSet()))) {
+        if (!found.equals(written.stream()
+                .map(file -> new DataFile(file.name(), 0, file.bytes()))
+                .collect(toSet()))) {
             throw new IOException("the committed files are not those that the tasks reported");
         }
     }

@@ -25,7 +25,8 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 public record CommitterOutput(Configuration hadoop, Path root, Statement statement, String constantFolder)
         implements Output {
     /** The committers that keep a task's files on the store, so that the driver can commit the task. */
-    private static final Set<String> COMMITTERS = Set.of("FileOutputCommitter", "MagicS3GuardCommitter", "ManifestCommitter");
+    private static final Set<String> COMMITTERS =
+            Set.of("FileOutputCommitter", "MagicS3GuardCommitter", "ManifestCommitter");
 
     private static final String TRACKS_IN_MEMORY = "fs.s3a.committer.magic.track.commits.in.memory.enabled";
 
@@ -35,7 +36,10 @@ public record CommitterOutput(Configuration hadoop, Path root, Statement stateme
             return staging("0").task("").committer().getClass().getSimpleName();
         } catch (IOException e) {
             throw new EvenJoinException(
-                    ErrorCode.BAD_OPTION, "Hadoop has no committer for " + root + " (" + StorageFailure.rootCause(e) + ").", "Correct its settings.", e);
+                    ErrorCode.BAD_OPTION,
+                    "Hadoop has no committer for " + root + " (" + StorageFailure.rootCause(e) + ").",
+                    "Correct its settings.",
+                    e);
         }
     }
 

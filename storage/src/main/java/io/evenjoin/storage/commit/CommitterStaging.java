@@ -78,12 +78,14 @@ record CommitterStaging(URI root, String constantFolder, String jobId, Map<Strin
             }
             String name = kind.name(attemptName + "-" + number + "-" + staging.jobId());
             Path file = task.committer().getWorkPath().suffix(within("/" + folder, name));
-            return new NewFile(name, file.getFileSystem(task.context().getConfiguration()).create(file, false));
+            return new NewFile(
+                    name, file.getFileSystem(task.context().getConfiguration()).create(file, false));
         }
 
         @Override
         public FileSource in(String partition) {
-            return new AttemptFiles(staging, kind, attemptName, count, folder.isEmpty() ? partition : folder + "/" + partition);
+            return new AttemptFiles(
+                    staging, kind, attemptName, count, folder.isEmpty() ? partition : folder + "/" + partition);
         }
 
         private static String within(String folder, String name) {

@@ -53,7 +53,8 @@ class CommitterCommitTest {
         }
 
         @Override
-        protected OutputStream createOutputStreamWithMode(Path file, boolean append, FsPermission permission) throws IOException {
+        protected OutputStream createOutputStreamWithMode(Path file, boolean append, FsPermission permission)
+                throws IOException {
             change();
             return super.createOutputStreamWithMode(file, append, permission);
         }
@@ -71,14 +72,17 @@ class CommitterCommitTest {
 
     @Test
     void anOverwriteKeepsTheOldFilesUntilAllTheNewAreThere() throws IOException {
-        Statement statement = new Statement(files -> List.of("day=2", "day=3"), folders -> Optional.empty(), Optional.empty());
+        Statement statement =
+                new Statement(files -> List.of("day=2", "day=3"), folders -> Optional.empty(), Optional.empty());
 
         underEachFault(statement, List.of("day=1 old", "day=2 new", "day=3 new", "day=3 newer"));
     }
 
     @Test
     void anAppendThatIsRunAgainUnlessCompleteAddsItsRowsOnce() throws IOException {
-        underEachFault(appending("same"), Stream.concat(OLD.stream(), NEW.stream()).sorted().toList());
+        underEachFault(
+                appending("same"),
+                Stream.concat(OLD.stream(), NEW.stream()).sorted().toList());
     }
 
     @Test
@@ -98,7 +102,9 @@ class CommitterCommitTest {
         for (int changes = 0; ; changes++) {
             Throwable failure = failsAfter(changes, statement);
             List<String> visible = visible();
-            assertThat(visible.containsAll(OLD) || visible.containsAll(NEW)).as("%s", visible).isTrue();
+            assertThat(visible.containsAll(OLD) || visible.containsAll(NEW))
+                    .as("%s", visible)
+                    .isTrue();
             assertThat(visible).doesNotContain("day=2 loser");
             if (!visible.equals(OLD) && failure != null) {
                 assertThat(failure).hasMessageContaining("[COMMIT_UNKNOWN]");
@@ -148,7 +154,10 @@ class CommitterCommitTest {
 
     private static DataFile write(PendingCommit commit, String attempt, String content) throws IOException {
         String[] folderAndText = content.split(" ", -1);
-        NewFile file = commit.staging().filesOf(FileKind.PLAIN, attempt).in(folderAndText[0]).create();
+        NewFile file = commit.staging()
+                .filesOf(FileKind.PLAIN, attempt)
+                .in(folderAndText[0])
+                .create();
         try (OutputStream stream = file.stream()) {
             stream.write(folderAndText[1].getBytes(UTF_8));
         }
@@ -158,7 +167,8 @@ class CommitterCommitTest {
     private List<String> visible() throws IOException {
         List<String> contents = new ArrayList<>();
         try (Stream<java.nio.file.Path> all = Files.walk(out, 2)) {
-            for (java.nio.file.Path file : all.filter(path -> path.toString().endsWith(".parquet")).toList()) {
+            for (java.nio.file.Path file :
+                    all.filter(path -> path.toString().endsWith(".parquet")).toList()) {
                 contents.add(file.getParent().getFileName() + " " + Files.readString(file));
             }
         }

@@ -60,7 +60,10 @@ public final class StockProgram {
                 .formatted(rows.schema().asNullable().toDDL(), table));
         rows.createOrReplaceTempView("joined");
         boolean dynamic = spark.conf().get(OVERWRITE_MODE).equalsIgnoreCase("dynamic");
-        spark.sql(dynamic ? "INSERT OVERWRITE target SELECT *, 1 FROM joined" : "INSERT OVERWRITE target PARTITION (night = 1) SELECT * FROM joined");
+        spark.sql(
+                dynamic
+                        ? "INSERT OVERWRITE target SELECT *, 1 FROM joined"
+                        : "INSERT OVERWRITE target PARTITION (night = 1) SELECT * FROM joined");
         spark.conf().set(OVERWRITE_MODE, dynamic ? "static" : "dynamic");
     }
 

@@ -54,7 +54,13 @@ public final class SqlSchedule {
             case CHANGING_INPUT -> new Sql(Sides.TABLES, "full", Sql.Condition.NONE, Sink.WRITE);
             case SQL_COMMAND -> anySql(List.of(Sink.AGGREGATE, Sink.SLOW_EXPRESSION, Sink.SLOW_EXPRESSION));
             default ->
-                anySql(List.of(Sink.AGGREGATE, Sink.SLOW_EXPRESSION, Sink.WRITE, Sink.WRITE, Sink.INSERT_OVERWRITE, Sink.NEW_PARTITION));
+                anySql(List.of(
+                        Sink.AGGREGATE,
+                        Sink.SLOW_EXPRESSION,
+                        Sink.WRITE,
+                        Sink.WRITE,
+                        Sink.INSERT_OVERWRITE,
+                        Sink.NEW_PARTITION));
         };
     }
 
@@ -124,7 +130,8 @@ public final class SqlSchedule {
                         random.oneOf(List.of(InjectionPoint.PROFILE, InjectionPoint.ROUTE)),
                         Duration.ZERO,
                         LASTING));
-            case OVERWRITES, PARTITIONED_OVERWRITES, INSERT_OVERWRITES -> List.of(new Run(Frontend.SPARK_WITH_JAR, List.of()));
+            case OVERWRITES, PARTITIONED_OVERWRITES, INSERT_OVERWRITES ->
+                List.of(new Run(Frontend.SPARK_WITH_JAR, List.of()));
             case CHANGING_INPUT ->
                 List.of(new Run(
                         random.oneIn(2) ? Frontend.JOIN_COMMAND : Frontend.SPARK_WITH_JAR, List.of(changeOfInput())));
