@@ -27,7 +27,7 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 
 /** The scans of both inputs as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
-record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> knownSizes) {
+record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> knownSizes, Both<Boolean> filtered) {
     static InputScan of(
             SparkContext spark, Both<JoinInput> inputs, Both<SideLayout> layouts, JoinSpec spec, Coverage coverage) {
         Tuning tuning = spec.tuning();
@@ -39,14 +39,18 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
         return new InputScan(
                 new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()),
                 sides.left().getNumPartitions(),
-                knownSizes);
+                knownSizes,
+                inputs.map(JoinInput::isFiltered));
     }
 
     /** The scan of all the rows of one side alone. */
     static InputScan of(Side side, JoinInput input, SideLayout layout, JoinSpec spec) {
         RDD<Rows> partitions = scan(side, input, layout, spec, Coverage.ALL);
         return new InputScan(
-                partitions, side.of(partitions.getNumPartitions(), 0), knownSizes(input, partitions, spec.tuning()));
+                partitions,
+                side.of(partitions.getNumPartitions(), 0),
+                knownSizes(input, partitions, spec.tuning()),
+                Both.of(any -> input.isFiltered()));
     }
 
     /** An input with no rows has no split, and yet Spark gives it a partition. */
@@ -57,7 +61,12 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
                 .orElseGet(() -> Collections.nCopies(partitions.getNumPartitions(), Optional.empty()));
     }
 
-    Optional<Long> knownRows(int partition) {
+    /** How many rows a sample of the partition stands for. Empty if the sample has them all. */
+    Optional<Long> sampledRows(int partition) {
+        return filtered.on(partition < leftTasks ? Side.LEFT : Side.RIGHT) ? Optional.empty() : knownRows(partition);
+    }
+
+    private Optional<Long> knownRows(int partition) {
         return knownSizes.get(partition).map(size -> (long) size.rows());
     }
 

@@ -15,7 +15,7 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 public interface JoinInput {
     enum Coverage {
         ALL,
-        /** An input that knows its {@link JoinInput#sizesByPartition} may leave out rows, evenly over each partition. */
+        /** An input that knows its {@link JoinInput#sizesByPartition} and is not filtered may leave out rows, evenly over each partition. */
         SAMPLE
     }
     /**
@@ -35,6 +35,11 @@ public interface JoinInput {
 
     /** How many rows each partition has, and about how many bytes, if that is known without reading them. */
     Optional<List<Volume>> sizesByPartition(Tuning tuning);
+
+    /** Whether a filter leaves fewer rows than {@link #sizesByPartition} says. */
+    default boolean isFiltered() {
+        return false;
+    }
 
     /** The input's size in files, or zero if that is unknown. */
     long storedBytes();

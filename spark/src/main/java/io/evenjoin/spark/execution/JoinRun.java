@@ -144,7 +144,8 @@ public final class JoinRun implements AutoCloseable {
             return sampler.profile();
         }));
         for (int task = 0; task < parts.size(); task++) {
-            parts.set(task, scan.knownRows(task).map(parts.get(task)::scaledTo).orElse(parts.get(task)));
+            parts.set(
+                    task, scan.sampledRows(task).map(parts.get(task)::scaledTo).orElse(parts.get(task)));
         }
         rowsByScanTask = parts.stream()
                 .map(part -> part.rows().left() + part.rows().right())

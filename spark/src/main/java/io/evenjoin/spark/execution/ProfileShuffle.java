@@ -98,7 +98,7 @@ final class ProfileShuffle {
         mappers = scan.partitions().getNumPartitions();
         merges = mappers / SAMPLES_PER_MERGE + 1;
         List<Long> knownRows = IntStream.range(0, mappers)
-                .mapToObj(task -> scan.knownRows(task).orElse(0L))
+                .mapToObj(task -> scan.sampledRows(task).orElse(0L))
                 .toList();
         Sampling sampling = new Sampling(spec, layouts, copied, knownRows, merges);
         shuffle = runner.shuffle(

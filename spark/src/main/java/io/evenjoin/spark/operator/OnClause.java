@@ -6,6 +6,7 @@ import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.spark.operator.BandFinder.Inequality;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.rows.Infallible;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.CatalystRules;

@@ -46,7 +46,7 @@ final class RowMapper implements Projection {
     record Spec(RowFunction function, Both<List<Attribute>> input, Side side, boolean ofPairs)
             implements ProjectionPlan.Step {
         @Override
-        public Projection open(ProjectionPlan.Task task) {
+        public RowMapper open(ProjectionPlan.Task task) {
             return new RowMapper(this, task);
         }
     }
@@ -90,6 +90,21 @@ final class RowMapper implements Projection {
             ((Tile) rows).expand(task.batchRows, pairs -> map(pairs, next));
         } else {
             map((Tile) rows, next);
+        }
+    }
+
+    /** Evaluates a function of pairs that has one result for each. */
+    void forEachResult(RowPairs pairs, Consumer<InternalRow> consumer) {
+        int[] rows = pairs.positions(side);
+        int[] partners = pairs.positions(side.other());
+        for (int i = 0; i < pairs.count(); i++) {
+            if (i == 0 || rows[i] != rows[i - 1]) {
+                joined.withLeft(views.on(side).at(pairs.batch(side), rows[i]));
+            }
+            if (i == 0 || partners[i] != partners[i - 1]) {
+                joined.withRight(views.on(side.other()).at(pairs.batch(side.other()), partners[i]));
+            }
+            consumer.accept(first(joined));
         }
     }
 

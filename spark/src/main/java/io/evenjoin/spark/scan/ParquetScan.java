@@ -15,6 +15,7 @@ import io.evenjoin.spark.scan.ScanEligibility.Checked;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.storage.scan.DictionaryRows;
 import io.evenjoin.storage.scan.DictionarySampler;
+import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.PrunedFile;
@@ -25,6 +26,7 @@ import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +92,7 @@ public final class ParquetScan {
     /** The rows of the same files that are not pruned, with the sizes of their largest row groups refined by page. */
     private final List<FileRows> measuredFiles;
 
-    private ParquetScan(FileSourceScanExec scan, ScanEligibility eligibility, RowGroupFilter filter) {
+    private ParquetScan(FileSourceScanExec scan, ScanEligibility eligibility, Function<Footer, BitSet> filter) {
         this.scan = scan;
 
         context = JavaSparkContext.fromSparkContext(scan.session().sparkContext());
@@ -124,15 +126,15 @@ public final class ParquetScan {
 
     /** Reads every footer, and is empty if the whole table needs Spark's scan. */
     public static Optional<ParquetScan> of(FileSourceScanExec scan) {
-        return of(scan, RowGroupFilter.NONE);
+        return of(scan, footer -> new BitSet());
     }
 
     /** The same without the row groups that the scan's filters rule out. The caller must still apply those filters. */
     public static Optional<ParquetScan> pruned(FileSourceScanExec scan) {
-        return of(scan, RowGroupFilter.of(scan));
+        return of(scan, new RowGroupFilter(scan));
     }
 
-    private static Optional<ParquetScan> of(FileSourceScanExec scan, RowGroupFilter filter) {
+    private static Optional<ParquetScan> of(FileSourceScanExec scan, Function<Footer, BitSet> filter) {
         return ScanEligibility.of(scan)
                 .map(eligibility -> new ParquetScan(scan, eligibility, filter))
                 .filter(ours ->

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.catalyst.expressions.PlanExpression;
 import org.apache.spark.sql.catalyst.util.RebaseDateTime.RebaseSpec;
@@ -86,7 +87,7 @@ record ScanEligibility(
     }
 
     /** Reads a file's footer. Empty if the footer is encrypted. */
-    Optional<Checked> check(InputFile file, RowGroupFilter filter, Configuration hadoop) {
+    Optional<Checked> check(InputFile file, Function<Footer, BitSet> filter, Configuration hadoop) {
         return InputParquetFile.inspect(
                 file,
                 hadoop,
@@ -96,7 +97,7 @@ record ScanEligibility(
                                 .filter(column -> !footer.canRead(column) || needsRebase(column, footer))
                                 .map(ScanColumn::name)
                                 .toList(),
-                        filter.pruned(footer))));
+                        filter.apply(footer))));
     }
 
     /** Old writers use the hybrid Julian calendar, whose dates Spark rebases or refuses. */

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.batch.Side
-import io.evenjoin.spark.operator.Infallible
+import io.evenjoin.spark.rows.Infallible
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.operator.Infallible
+import io.evenjoin.spark.rows.Infallible
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 

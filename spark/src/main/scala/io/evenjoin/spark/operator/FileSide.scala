@@ -4,7 +4,7 @@ import scala.annotation.tailrec
 import scala.jdk.OptionConverters._
 
 import io.evenjoin.spark.projection.{Pipeline, ScanProjection}
-import io.evenjoin.spark.rows.Expressions
+import io.evenjoin.spark.rows.{Expressions, Infallible}
 import io.evenjoin.spark.scan.ParquetScan
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._

@@ -26,7 +26,6 @@ import org.apache.spark.sql.types.StructType
 final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends JoinInput {
   private val side = FileSide.of(child, droppedIfNull)
   private val files = side.filter(_.isPlain).map(_.scan)
-  private val keepsRows = side.exists(_.keepsRows)
   private lazy val parquet = side.flatMap(_.open())
 
   override def scan(
@@ -38,7 +37,7 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     case Some(reader) =>
       val projection = side.get.projection(columns.asScala.toSeq)
       // A sample is scaled to the rows in the footers, which a filter would reduce.
-      val read = if (keepsRows) coverage else JoinInput.Coverage.ALL
+      val read = if (isFiltered) JoinInput.Coverage.ALL else coverage
       reader.batches(projection.stored, projection.byStoredColumn(dictionaries), tuning, read)
         .mapPartitions(batches => projection(batches.asJava).asScala)
     case None => throughSpark(if (files.isEmpty) columns else stored(columns), tuning.batchRows, coverage)
@@ -48,7 +47,9 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     parquet.map(_.dictionaries(stored(columns), key, tuning)).getOrElse(java.util.Map.of())
 
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
-    parquet.filter(_ => keepsRows).map(_.sizesByTask(tuning)).toJava
+    parquet.map(_.sizesByTask(tuning)).toJava
+
+  override def isFiltered: Boolean = side.exists(!_.keepsRows)
 
   override def isComputed: Boolean = files.isEmpty && parquet.isEmpty
 

@@ -2,12 +2,13 @@ package io.evenjoin.spark.projection
 
 import scala.collection.mutable
 
-import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.core.batch.{Both, ColumnType, Side}
 import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.spark.projection.Pipeline.{Count, Define, Keep, LookUp}
-import io.evenjoin.spark.rows.{Expressions, SideLayout, ValueEncoding}
+import io.evenjoin.spark.rows.{Expressions, Infallible, SideLayout, ValueEncoding}
 import io.evenjoin.spark.shim.BroadcastTable
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.types.StringType
 
@@ -25,14 +26,14 @@ import org.apache.spark.sql.types.StringType
  * }}}
  *
  * A value is computed as late as it can be, after the filters that do not need it. One that is not deterministic is
- * computed where the query has it, once for each pair.
+ * computed once for each pair.
  */
 final class ProjectionPlanner private (layouts: Both[SideLayout]) {
   private val columns = layouts.map[mutable.Buffer[Attribute]] { layout =>
     (Expressions.seq(layout.scanned) ++ Expressions.seq(layout.computed).map(Alias(_, "key")().toAttribute)).toBuffer
   }
   private val steps = mutable.Buffer.empty[ProjectionPlan.Step]
-  private val pending = mutable.Map.empty[ExprId, Alias]
+  private val pending = mutable.LinkedHashMap.empty[ExprId, Alias]
 
   private def addIndicator(): Attribute = {
     val indicator = AttributeReference("indicator", StringType)()
@@ -47,13 +48,20 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
   }
 
   private def add(operation: Pipeline.Operation): Unit = operation match {
-    case Define(column) if column.deterministic => pending(column.exprId) = column
-    case Define(column) => compute(Seq(column))
-    case Keep(conjunct) => add(new RowFunction.Filter(conjunct))
+    case Define(column) => pending(column.exprId) = column
     case Count(rows) => steps += new CountRows(rows)
+    case Keep(conjunct) =>
+      computeInputs(Seq(conjunct))
+      changeRows(new RowFunction.Filter(withOneSidedParts(conjunct)))
     case LookUp(joinType, keys, condition, table, used) =>
       val all = Expressions.list(table.output)
-      add(new Lookup(joinType, Expressions.list(keys), condition, new BroadcastTable(table), all, Expressions.list(used)))
+      changeRows(new Lookup(joinType, Expressions.list(keys), condition, new BroadcastTable(table), all, Expressions.list(used)))
+  }
+
+  /** A value that is not deterministic is computed for the rows that the query gives it, before any are dropped or repeated. */
+  private def changeRows(function: RowFunction): Unit = {
+    computeInputs(pending.values.filterNot(_.deterministic).map(_.toAttribute).toSeq)
+    add(function)
   }
 
   private def add(function: RowFunction): Unit = {
@@ -66,13 +74,30 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
   }
 
   /** Adds at most three steps, those of one side first. Constants go with a side that has a step anyway. */
-  private def compute(values: Seq[Alias]): Unit = {
+  private def compute(all: Seq[Alias]): Unit = {
+    computeInputs(all)
+    val values = all.map(value => Alias(withOneSidedParts(value.child), value.name)(value.exprId))
     computeInputs(values)
     val oneSided = values.map(value => sidesOf(Seq(value))).find(_.size == 1).getOrElse(Set.empty[Side])
     val bySides = values.groupBy(value => Some(sidesOf(Seq(value))).filter(_.nonEmpty).getOrElse(oneSided))
     for ((_, group) <- bySides.toSeq.sortBy { case (sides, _) => (sides.size, sides.headOption) })
       add(new RowFunction.Columns(Expressions.list(group.map(_.child)), Expressions.list(group.map(_.toAttribute))))
   }
+
+  /**
+   * Takes out of an expression over both sides the parts that one side decides, so that they are not computed for each pair.
+   * Only a part that cannot fail may leave its branch, and only one that reads more than numbers is worth a column.
+   */
+  private def withOneSidedParts(expression: Expression): Expression =
+    if (sidesOf(Seq(expression)).size < 2) expression
+    else expression.transformDown {
+      case test @ (_: IsNull | _: IsNotNull) => test
+      case part if part.children.nonEmpty && sidesOf(Seq(part)).size == 1 && Infallible(part) &&
+          part.references.exists(column => !CodeGenerator.isPrimitiveType(column.dataType)) =>
+        val column = Alias(part, "part")()
+        pending(column.exprId) = column
+        column.toAttribute
+    }
 
   /** Computes the pending values that these expressions read, each after those that it reads itself. */
   private def computeInputs(expressions: Seq[Expression]): Unit = {
@@ -92,9 +117,13 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
     }
     pending ++= named.collect { case value: Alias => value.exprId -> value }
     computeInputs(named.map(_.toAttribute))
+    steps.lastOption.collect { case last: RowMapper.Spec if extendsTiles(last) => steps(steps.size - 1) = new TileExtender.Spec(last) }
     val located = named.map(column => locate(column.toAttribute).get)
     new ProjectionPlan(Expressions.list(steps), attributes, Expressions.list(located), keepsRows)
   }
+
+  private def extendsTiles(step: RowMapper.Spec): Boolean =
+    step.ofPairs && step.function.isInstanceOf[RowFunction.Columns] && !ValueEncoding.columnTypes(step.function.output).contains(ColumnType.BYTES)
 
   /** The columns of a lookup's table count for nothing here: they are on no side until the lookup has run. */
   private def sidesOf(expressions: Seq[Expression]): Set[Side] =

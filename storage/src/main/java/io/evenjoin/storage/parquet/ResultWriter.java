@@ -4,6 +4,7 @@ import static io.evenjoin.core.batch.Side.LEFT;
 import static io.evenjoin.core.batch.Side.RIGHT;
 
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.ExtendedTile;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.RowPairs;
@@ -78,6 +79,10 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     @Override
     public void accept(OutputBatch output) {
         if (output.rows() == 0) {
+            return;
+        }
+        if (output instanceof ExtendedTile extended) {
+            extended.columns().expand(extended.tile(), this::accept);
             return;
         }
         files.expect(output.rows());

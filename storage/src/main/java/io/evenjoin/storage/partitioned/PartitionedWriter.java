@@ -2,6 +2,7 @@ package io.evenjoin.storage.partitioned;
 
 import static io.evenjoin.core.result.RowPairs.PADDING;
 
+import io.evenjoin.core.result.ExtendedTile;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.RowPairs;
@@ -63,6 +64,8 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     public void accept(OutputBatch output) {
         if (output instanceof Tile tile) {
             partition(tile.left(), tile.right());
+        } else if (output instanceof ExtendedTile extended) {
+            extended.columns().expand(extended.tile(), this::accept);
         } else {
             partition((RowPairs) output);
         }

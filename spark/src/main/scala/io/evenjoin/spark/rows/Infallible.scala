@@ -1,4 +1,4 @@
-package io.evenjoin.spark.operator
+package io.evenjoin.spark.rows
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.types._
@@ -22,6 +22,7 @@ object Infallible {
   }
 
   private def cannotFail(from: DataType, to: DataType): Boolean = (from, to) match {
+    case (_: NumericType, FloatType | DoubleType | StringType) => true
     case (_: NumericType, _: NumericType) => Cast.canUpCast(from, to)
     case (TimestampType | TimestampNTZType, DateType) => true
     case _ => false

@@ -1,0 +1,47 @@
+package io.evenjoin.core.result;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Side;
+import java.util.function.Consumer;
+
+/**
+ * A tile with further columns, each of fixed width, that depend on both rows of a pair. They are numbered as if they
+ * followed the columns of one side, but have no values yet. A writer computes them, and need expand only them.
+ */
+public record ExtendedTile(Tile tile, Side side, PairColumns columns) implements OutputBatch {
+    /** Computes the further columns. Each pair must be given to one of its methods, once. */
+    public interface PairColumns {
+        int count();
+
+        /** Returns them alone, with a row for each pair. The batch is valid until the next call. */
+        Batch of(RowPairs pairs);
+
+        /** Lists the pairs of some part of the tile, with the further columns in their place. */
+        void expand(Tile part, Consumer<OutputBatch> lists);
+    }
+
+    /** The index that the first of the further columns has on their side. */
+    public int firstColumn() {
+        return tile.batch(side).columns().size();
+    }
+
+    @Override
+    public Batch batch(Side wanted) {
+        return tile.batch(wanted);
+    }
+
+    @Override
+    public ExtendedTile withBatch(Side replaced, Batch batch) {
+        return new ExtendedTile(tile.withBatch(replaced, batch), side, columns);
+    }
+
+    @Override
+    public long rows() {
+        return tile.rows();
+    }
+
+    @Override
+    public double bytes() {
+        return tile.bytes() + (double) rows() * Long.BYTES * columns.count();
+    }
+}

@@ -1,0 +1,57 @@
+package io.evenjoin.spark.projection;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.result.ExtendedTile;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.Projection;
+import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.Tile;
+import io.evenjoin.spark.rows.RowBatcher;
+import java.util.function.Consumer;
+
+/** The last step of a projection, if that adds columns of fixed width from both sides. It leaves a tile's to the writer. */
+final class TileExtender implements Projection, ExtendedTile.PairColumns {
+    record Spec(RowMapper.Spec step) implements ProjectionPlan.Step {
+        @Override
+        public Projection open(ProjectionPlan.Task task) {
+            return new TileExtender(step, task);
+        }
+    }
+
+    private final RowMapper.Spec spec;
+    private final RowMapper mapper;
+    private final RowBatcher values;
+
+    private TileExtender(RowMapper.Spec spec, ProjectionPlan.Task task) {
+        this.spec = spec;
+        mapper = spec.open(task);
+        values = RowBatcher.of(spec.function().output(), task.batchRows);
+    }
+
+    @Override
+    public void apply(OutputBatch rows, Consumer<OutputBatch> next) {
+        if (rows instanceof Tile tile) {
+            next.accept(new ExtendedTile(tile, spec.side(), this));
+        } else {
+            mapper.apply(rows, next);
+        }
+    }
+
+    @Override
+    public int count() {
+        return spec.function().output().size();
+    }
+
+    /** It shares the mapper's compiled expressions, so that a random one continues its sequence. */
+    @Override
+    public Batch of(RowPairs pairs) {
+        values.begin();
+        mapper.forEachResult(pairs, values::append);
+        return values.build();
+    }
+
+    @Override
+    public void expand(Tile part, Consumer<OutputBatch> lists) {
+        mapper.apply(part, lists);
+    }
+}

@@ -1,0 +1,52 @@
+package io.evenjoin.spark.scan
+
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+import io.evenjoin.spark.shim.FileScans
+import io.evenjoin.storage.scan.Footer
+import java.util.BitSet
+import org.apache.parquet.filter2.predicate.{FilterApi, FilterPredicate, LogicalInverseRewriter}
+import org.apache.parquet.filter2.statisticslevel.StatisticsFilter
+import org.apache.parquet.schema.MessageType
+import org.apache.spark.sql.execution.FileSourceScanExec
+import org.apache.spark.sql.execution.datasources.DataSourceUtils
+import org.apache.spark.sql.execution.datasources.parquet.{ParquetFilters, ParquetOptions}
+
+/**
+ * Finds the row groups whose statistics rule out a scan's filters. Spark translates the filters and parquet-java judges
+ * the statistics, as in Spark's own reader, so their rules for NaN, signs, calendars and old writers are ours too.
+ *
+ * @param scan its subqueries must have finished
+ */
+private final class RowGroupFilter(scan: FileSourceScanExec) extends java.util.function.Function[Footer, BitSet] {
+  private val session = scan.relation.sparkSession.sessionState
+  private val conf = session.conf
+  private val rebaseMode = new ParquetOptions(scan.relation.options, conf).datetimeRebaseModeInRead
+  private val isEnabled =
+    conf.parquetFilterPushDown && session.newHadoopConfWithOptions(scan.relation.options).getBoolean("parquet.filter.stats.enabled", true)
+  private val filters = if (isEnabled) FileScans.pushedFilters(scan) else Nil
+
+  override def apply(footer: Footer): BitSet = {
+    val pruned = new BitSet
+    for {
+      file <- if (filters.isEmpty) None else footer.withStatistics.toScala
+      predicate <- predicateFor(footer, file.getFileMetaData.getSchema)
+      (group, index) <- file.getBlocks.asScala.zipWithIndex
+    } pruned.set(index, StatisticsFilter.canDrop(predicate, group.getColumns))
+    pruned
+  }
+
+  private def predicateFor(footer: Footer, schema: MessageType): Option[FilterPredicate] = {
+    val translator = new ParquetFilters(
+      schema,
+      conf.parquetFilterPushDownDate,
+      conf.parquetFilterPushDownTimestamp,
+      conf.parquetFilterPushDownDecimal,
+      conf.parquetFilterPushDownStringPredicate,
+      conf.parquetFilterPushDownInFilterThreshold,
+      conf.caseSensitiveAnalysis,
+      DataSourceUtils.datetimeRebaseSpec(footer.property(_).orElse(null), rebaseMode))
+    filters.flatMap(translator.createFilter).reduceOption(FilterApi.and).map(LogicalInverseRewriter.rewrite)
+  }
+}
