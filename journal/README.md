@@ -14,6 +14,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Tiles from exact counts](tiles-from-exact-counts.md): a hot key's grid is planned after the map stage, not from estimates.
 - [How many chunks](chunk-rule.md): a hot key is cut by load, not by the cube root of its rows.
 - [A small side](broadcast-join.md): it is broadcast, and the large one never shuffled, where exact counts show that the load stays even.
+- [Running once](running-once.md): a copy of each side that Spark computes, and a profile good enough that a lazy join needs no dry run.
 - [Outer joins](outer-padding.md): bitmaps decide which one task pads an unmatched row of a split key.
 - [What every task guarantees](task-guarantees.md): counted pairs, a quick stop, encrypted spills and charged memory.
 

@@ -23,7 +23,7 @@ broke it. These runs are on eight one-core workers on one busy machine, one run 
 
 ## Output that counts cannot predict
 
-A task must stop at a point that a replay can find again with other memory, since [a join that feeds other operators](spark-sql.md) runs twice.
+A task must stop at a point that the next round's mappers can find again, with other memory.
 
 | option | why not |
 | --- | --- |

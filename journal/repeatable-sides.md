@@ -83,4 +83,7 @@ pandas-on-Spark lines two evaluations of a query up by row number, and `sample` 
 | the order in a bucket that spills, which followed the arrival of blocks | The frames are put in order first, for one more pass over the disk. |
 | how a task divides its rows, which follows the memory that it is granted | It asks only for the quarter of its share that Spark guarantees. |
 
+With PySpark 4.3 and a million keys a side, both examples now come out right on our operator. If the two evaluations read different columns, as with
+`m[["x"]]` in pandas-on-Spark, they are different queries, and were misaligned on stock Spark too (999,996 rows of a million).
+
 What is left: the number of buckets and tiles follows the cluster's cores, so a cluster that changes its size between two evaluations changes the order.

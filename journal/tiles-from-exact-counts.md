@@ -45,6 +45,5 @@ A Spark task cannot both return a result and write a shuffle. That has two conse
 
 - A bucket's task cannot write its result rows and forward a heavy key in one go. It reports the key instead, and the next round's
   map task reads that bucket again, from [a copy on the same worker](many-hot-keys.md).
-- When the operator feeds other Spark operators, it must be a lazy RDD. It first runs its tiles as a dry run without output, to
-  learn the rounds and the padding, and the RDD then runs them again. The alternative was to do without further rounds under SQL,
-  which would have been a second join path.
+- When the operator feeds other Spark operators, it must be a lazy RDD. Its plan must then be final before its first row,
+  so [it defers nothing](running-once.md).

@@ -33,8 +33,6 @@ Spark this works by luck. Our operator asks Spark for no shuffle, so all of it r
 
 ## Left as it is
 
-- `randomSplit` could have kept our operator if the contents of our partitions did not depend on task placement. But that
-  dependence is what lets a hot side stay on the worker that read it.
-- `LIMIT 5` over a giant key with a general condition takes Spark under a second, and us over 25, because all tiles have [a dry
-  run](tiles-from-exact-counts.md#what-it-costs) before the first row. [The docs](../docs/spark.md) say so.
+- `randomSplit` could keep our operator while the cluster keeps its size, since [a query then repeats its partitions](repeatable-sides.md#a-query-that-is-evaluated-twice).
+  After a loss it would put rows in two splits, so it stays Spark's.
 - Of several appends that race to create a folder, all but one fail with `OUTPUT_EXISTS`, and add nothing.

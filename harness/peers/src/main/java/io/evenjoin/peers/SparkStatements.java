@@ -7,10 +7,12 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
 
 /**
  * Runs each argument, or else each line of its input, as a Spark SQL statement, and times it.
- * Settings arrive as {@code -Dspark.*} system properties.
+ * Settings arrive as {@code -Dspark.*} system properties. The UDF {@code costly} stands for one that scores or parses a row.
  */
 public final class SparkStatements {
     private SparkStatements() {}
@@ -18,6 +20,7 @@ public final class SparkStatements {
     public static void main(String[] arguments) {
         SparkSession spark = SparkSession.builder().appName("peer").getOrCreate();
         spark.sparkContext().setLogLevel("WARN");
+        spark.udf().register("costly", (UDF1<Long, Long>) SparkStatements::costly, DataTypes.LongType);
         Stream<String> statements =
                 arguments.length > 0 ? Stream.of(arguments) : new BufferedReader(new InputStreamReader(System.in)).lines();
         try {
@@ -35,5 +38,14 @@ public final class SparkStatements {
         } finally {
             spark.stop();
         }
+    }
+
+    /** Takes a few microseconds. */
+    private static long costly(long id) {
+        long value = id;
+        for (int round = 0; round < 2000; round++) {
+            value = (value ^ value >>> 31) * 0x9E3779B97F4A7C15L + round;
+        }
+        return value >>> 40;
     }
 }

@@ -18,7 +18,9 @@ enum Suite {
     /** A quarter of the values of three foreign keys are one of five. */
     TPCH_SKEWED,
     /** The workload nightly with deduplicated clicks, into a write and into a report. */
-    DEDUPLICATED;
+    DEDUPLICATED,
+    /** The same tables without their giant key, in queries that pay dearly if a side or a join is computed twice. */
+    COSTLY;
 
     /** Begins a statement that writes into the folder {@code ${OUT}}. */
     static final String WRITE = "INSERT OVERWRITE DIRECTORY '${OUT}' USING parquet ";
@@ -28,7 +30,7 @@ enum Suite {
     /** Makes a folder in {@code data} for each table. */
     void generate(Path data, RunOptions options, Shell shell, Peers peers, DuckDb duckDb)
             throws IOException, InterruptedException, SQLException {
-        if (this == DEDUPLICATED) {
+        if (this == DEDUPLICATED || this == COSTLY) {
             shell.require(List.of(
                     Shell.HOME + "/evenjoin",
                     "generate",
@@ -70,6 +72,23 @@ enum Suite {
                         name + "-report",
                         "SELECT click_campaign, count(*), sum(cost), max(bid)" + join + " GROUP BY ALL");
             });
+            return statements;
+        }
+        if (this == COSTLY) {
+            String join =
+                    " FULL JOIN (SELECT * FROM impressions WHERE device_id <> 'unknown-device') USING (device_id)";
+            String scored = " FROM (SELECT *, costly(click_id) AS score FROM clicks)" + join;
+            String sum = "SELECT count(*), sum(hash(click_id, cost, country, bid, publisher%s))";
+            statements.put("udf-write", WRITE + "SELECT *" + scored);
+            statements.put(
+                    "udf-filter-write",
+                    WRITE + "SELECT * FROM (SELECT * FROM clicks WHERE costly(click_id) % 10 > 0)" + join);
+            statements.put("udf-rows", sum.formatted(", score") + scored);
+            statements.put("rows", sum.formatted("") + " FROM clicks" + join);
+            statements.put(
+                    "chain",
+                    sum.formatted(", other") + " FROM clicks" + join
+                            + " LEFT JOIN (SELECT click_id, click_campaign AS other FROM clicks) USING (click_id)");
             return statements;
         }
         try (Stream<Path> files = Files.list(peers.tpcQueries().resolve(tpcName()))) {
