@@ -11,6 +11,8 @@ import polars
 import pyarrow.parquet
 from polars.testing import assert_frame_equal
 
+ENCODINGS = {"PLAIN", "RLE", "RLE_DICTIONARY", "DELTA_BINARY_PACKED", "DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"}
+
 
 def with_duckdb(files):
     return polars.from_arrow(duckdb.read_parquet(files).to_arrow_table())
@@ -21,10 +23,21 @@ def with_pyarrow(files):
 
 
 def with_pyarrow_dictionaries(files):
-    """Arrow keeps these columns encoded, which goes wrong if a dictionary holds a string twice."""
+    """Arrow keeps these columns encoded, which goes wrong if a dictionary holds a string twice.
+
+    It cannot do that with the delta encodings, so only a chunk whose strings hardly recur may have one.
+    """
     schema = pyarrow.parquet.read_schema(files[0])
-    strings = [field.name for field in schema if field.type == pyarrow.string()]
-    return polars.from_arrow(pyarrow.parquet.read_table(files, read_dictionary=strings).cast(schema))
+    strings = {field.name for field in schema if field.type == pyarrow.string()}
+    parts = []
+    for file in files:
+        footer = pyarrow.parquet.read_metadata(file)
+        for group in range(footer.num_row_groups):
+            chunks = map(footer.row_group(group).column, range(footer.num_columns))
+            delta = {chunk.path_in_schema for chunk in chunks if any("DELTA" in name for name in chunk.encodings)}
+            parts.append(pyarrow.parquet.ParquetFile(file, read_dictionary=strings - delta).read_row_group(group).cast(schema))
+            assert all(len(parts[-1][name].unique()) > 500 for name in strings & delta), (file, group)
+    return polars.from_arrow(pyarrow.concat_tables(parts))
 
 
 def with_polars(files):
@@ -43,7 +56,7 @@ def assert_every_path_was_written(files):
         for group in map(footer.row_group, range(footer.num_row_groups)):
             encodings.update(*(group.column(i).encodings for i in range(group.num_columns)))
             own_row_groups += group.num_rows > 500_000
-    assert encodings == {"PLAIN", "RLE", "RLE_DICTIONARY", "DELTA_BINARY_PACKED"}, encodings
+    assert encodings == ENCODINGS, encodings
     assert own_row_groups, "no tile was large enough for a row group of its own"
 
 

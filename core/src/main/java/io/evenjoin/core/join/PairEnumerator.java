@@ -22,6 +22,9 @@ import io.evenjoin.core.spec.JoinSpec;
 final class PairEnumerator implements OutputBatches {
     private static final int FIRST_TRIES = 8;
 
+    /** Enough that a repeat costs little, and so few that the compressor still finds it. */
+    private static final int MAX_KEYS_TOGETHER = 64;
+
     private final JoinSpec spec;
     private final PairFilter filter;
     private final Both<LoadedSlice> sides;
@@ -93,40 +96,55 @@ final class PairEnumerator implements OutputBatches {
     }
 
     /**
-     * Lists small products while they fit, each with its shorter side as the outer one, so that the writer gets the
-     * longest runs. Returns false if it listed none.
+     * Lists small products while they fit, and returns false if it listed none. Keys with the same numbers of rows are
+     * listed together, one pair of each key at a time. Then whole stretches of a side's rows repeat, rather than single
+     * ones, and cost the compressor little time and hardly any bytes:
+     *
+     * <pre>
+     *   key      1    2    3          left    a1 a2 a3   b1 b2 b3   a1 a2 a3   b1 b2 b3
+     *   left     a b  a b  a b        right   x1 x2 x3   x1 x2 x3   y1 y2 y3   y1 y2 y3
+     *   right    x y  x y  x y
+     * </pre>
      */
     private boolean listWholeProducts() {
         int first = group;
-        int next = group;
-        int at = listed;
-        for (; !spec.conditional() && outerDone + innerDone == 0 && next < groups.count(); next++) {
-            long pairs = (long) outer.rows(next) * inner.rows(next);
-            if (pairs >= minTilePairs || pairs > listLimit - at) {
+        while (!spec.conditional() && outerDone + innerDone == 0 && group < groups.count()) {
+            long pairs = groups.pairs(group);
+            if (pairs >= minTilePairs || pairs > listLimit - listed) {
                 break;
             }
-            if (outer.rows(next) <= inner.rows(next)) {
-                listProduct(outer, inner, next, outerRows, innerRows, at);
+            int keys = keysOfOneShape((listLimit - listed) / (int) pairs);
+            if (outer.rows(group) <= inner.rows(group)) {
+                listProducts(outer, inner, keys, outerRows, innerRows);
             } else {
-                listProduct(inner, outer, next, innerRows, outerRows, at);
+                listProducts(inner, outer, keys, innerRows, outerRows);
             }
-            at += (int) pairs;
+            group += keys;
+            listed += keys * (int) pairs;
         }
-        group = next;
-        listed = at;
-        return next > first;
+        return group > first;
     }
 
-    private static void listProduct(Members few, Members many, int group, int[] fewRows, int[] manyRows, int first) {
-        int fewAt = few.starts()[group];
-        int manyFrom = many.starts()[group];
-        int manyAt = manyFrom;
-        for (int at = first; fewAt < few.starts()[group + 1]; at++) {
-            fewRows[at] = few.positions()[fewAt];
-            manyRows[at] = many.positions()[manyAt];
-            if (++manyAt == many.starts()[group + 1]) {
-                manyAt = manyFrom;
-                fewAt++;
+    /** Counts the groups, from the current one on, that have as many rows on each side as it has. */
+    private int keysOfOneShape(int atMost) {
+        int limit = Math.min(groups.count(), group + Math.min(atMost, MAX_KEYS_TOGETHER));
+        int end = group + 1;
+        while (end < limit && outer.rows(end) == outer.rows(group) && inner.rows(end) == inner.rows(group)) {
+            end++;
+        }
+        return end - group;
+    }
+
+    private void listProducts(Members few, Members many, int keys, int[] fewRows, int[] manyRows) {
+        int fewCount = few.rows(group);
+        int manyCount = many.rows(group);
+        int at = listed;
+        for (int fewAt = few.starts()[group]; fewAt < few.starts()[group + 1]; fewAt++) {
+            for (int manyAt = many.starts()[group]; manyAt < many.starts()[group + 1]; manyAt++) {
+                for (int key = 0; key < keys; key++, at++) {
+                    fewRows[at] = few.positions()[fewAt + key * fewCount];
+                    manyRows[at] = many.positions()[manyAt + key * manyCount];
+                }
             }
         }
     }

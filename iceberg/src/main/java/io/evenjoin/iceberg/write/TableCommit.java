@@ -91,6 +91,7 @@ final class TableCommit implements PendingCommit {
     @Override
     public ResultLayout adaptLayout(ResultLayout layout) {
         return layout.withStatistics()
+                .withVersion1Encodings()
                 .annotated(schema -> ParquetSchemaUtil.applyNameMapping(
                         schema, MappingUtil.create(pending.table().schema())));
     }

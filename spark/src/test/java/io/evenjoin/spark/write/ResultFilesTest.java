@@ -47,6 +47,7 @@ class ResultFilesTest {
             "concat('é', h % 7)",
             "hex(h)",
             "unhex(hex(h))",
+            "concat('https://shop.example/a/long/prefix/that/all/have/', hex(h))",
             "slice(array(h, NULL, 1), 1, int(id % 4))",
             "named_struct('a b', h % 2 = 0, 'c', if(id % 3 = 0, NULL, array(string(h))))");
 

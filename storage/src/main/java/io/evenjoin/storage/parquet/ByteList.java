@@ -29,7 +29,7 @@ final class ByteList extends OutputStream {
         int start = size;
         long needed = size + bytes + SLACK_BYTES;
         if (needed > array.length) {
-            long capacity = Math.min(MAX_BYTES, Math.max(2L * size, needed + needed / 8));
+            long capacity = Math.min(MAX_BYTES, Math.max(size + size / 2L, needed + needed / 8));
             array = Arrays.copyOf(array, Math.toIntExact(Math.max(needed, capacity)));
         }
         size += (int) bytes;

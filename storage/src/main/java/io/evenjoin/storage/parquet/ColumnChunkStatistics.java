@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 
 /**
@@ -25,15 +26,15 @@ final class ColumnChunkStatistics {
         bounds.incrementNumNulls(nulls);
     }
 
-    void add(PlainValues values) {
-        if (values.count() == 0) {
+    /** Adds the values at {@code indexes[0 .. count)}. */
+    void add(Values values, int[] indexes, int count) {
+        if (count == 0) {
             return;
         }
         switch (values.type().getPrimitiveTypeName()) {
-            case BOOLEAN, INT32, INT64 -> addIntegers(values);
-            case FLOAT, DOUBLE -> addFloats(values);
-            case BINARY -> addBinaries(values);
-            case FIXED_LEN_BYTE_ARRAY, INT96 -> addEach(values);
+            case BOOLEAN, INT32, INT64 -> addIntegers(values.numbers(), indexes, count);
+            case FLOAT, DOUBLE -> addFloats(values, indexes, count);
+            case BINARY, FIXED_LEN_BYTE_ARRAY, INT96 -> addBinaries(values, indexes, count);
         }
     }
 
@@ -44,12 +45,12 @@ final class ColumnChunkStatistics {
                 : ParquetMetadataConverter.toParquetStatistics(bounds, MAX_BOUND_BYTES);
     }
 
-    private void addIntegers(PlainValues values) {
+    private void addIntegers(long[] numbers, int[] indexes, int count) {
         long min = Long.MAX_VALUE;
         long max = Long.MIN_VALUE;
-        for (int i = 0; i < values.count(); i++) {
-            min = Math.min(min, values.number(i));
-            max = Math.max(max, values.number(i));
+        for (int i = 0; i < count; i++) {
+            min = Math.min(min, numbers[indexes[i]]);
+            max = Math.max(max, numbers[indexes[i]]);
         }
         addInteger(min);
         addInteger(max);
@@ -63,12 +64,12 @@ final class ColumnChunkStatistics {
         }
     }
 
-    private void addFloats(PlainValues values) {
+    private void addFloats(Values values, int[] indexes, int count) {
         boolean single = values.type().getPrimitiveTypeName() == PrimitiveType.PrimitiveTypeName.FLOAT;
         double min = Double.POSITIVE_INFINITY;
         double max = Double.NEGATIVE_INFINITY;
-        for (int i = 0; i < values.count(); i++) {
-            long bits = values.number(i);
+        for (int i = 0; i < count; i++) {
+            long bits = values.numbers()[indexes[i]];
             double value = single ? Float.intBitsToFloat((int) bits) : Double.longBitsToDouble(bits);
             min = Math.min(min, value);
             max = Math.max(max, value);
@@ -85,18 +86,22 @@ final class ColumnChunkStatistics {
     }
 
     /** Finds the bounds of binaries. Most values are ruled out by their first eight bytes. */
-    private void addBinaries(PlainValues values) {
-        int min = 0;
-        int max = 0;
-        long minPrefix = prefix(values, 0);
+    private void addBinaries(Values values, int[] indexes, int count) {
+        // A decimal's first byte has a sign. Its width is fixed, so the rest of it sorts as any other binary does.
+        long flip =
+                bounds.type().getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation ? 0 : Long.MIN_VALUE;
+        int min = indexes[0];
+        int max = min;
+        long minPrefix = prefix(values, min) ^ flip;
         long maxPrefix = minPrefix;
-        for (int i = 1; i < values.count(); i++) {
-            long prefix = prefix(values, i);
-            if (prefix <= minPrefix && compare(values, i, min) < 0) {
-                min = i;
+        for (int i = 1; i < count; i++) {
+            int index = indexes[i];
+            long prefix = prefix(values, index) ^ flip;
+            if (prefix < minPrefix || (prefix == minPrefix && compare(values, index, min) < 0)) {
+                min = index;
                 minPrefix = prefix;
-            } else if (prefix >= maxPrefix && compare(values, i, max) > 0) {
-                max = i;
+            } else if (prefix > maxPrefix || (prefix == maxPrefix && compare(values, index, max) > 0)) {
+                max = index;
                 maxPrefix = prefix;
             }
         }
@@ -104,33 +109,21 @@ final class ColumnChunkStatistics {
         addBinary(values, max);
     }
 
-    private void addEach(PlainValues values) {
-        for (int i = 0; i < values.count(); i++) {
-            addBinary(values, i);
-        }
+    private void addBinary(Values values, int index) {
+        int from = values.offsets()[index];
+        bounds.updateStats(Binary.fromReusedByteArray(values.bytes(), from, values.offsets()[index + 1] - from));
     }
 
-    private void addBinary(PlainValues values, int index) {
-        int from = values.contentOffset(index);
-        bounds.updateStats(Binary.fromReusedByteArray(values.array(), from, values.offset(index + 1) - from));
+    /** A value's first eight bytes as a big-endian number. */
+    private static long prefix(Values values, int index) {
+        int from = values.offsets()[index];
+        int length = values.offsets()[index + 1] - from;
+        return Long.reverseBytes(Words.get(values.bytes(), from) & Words.mask(Math.min(length, Long.BYTES)));
     }
 
-    /** A value's first eight bytes as a signed number, whose order agrees with that of the unsigned bytes. */
-    private static long prefix(PlainValues values, int index) {
-        int from = values.contentOffset(index);
-        int length = values.offset(index + 1) - from;
-        long mask = Words.mask(Math.min(length, Long.BYTES));
-        return Long.reverseBytes(Words.get(values.array(), from) & mask) ^ Long.MIN_VALUE;
-    }
-
-    private static int compare(PlainValues values, int one, int other) {
-        byte[] bytes = values.array();
-        return Arrays.compareUnsigned(
-                bytes,
-                values.contentOffset(one),
-                values.offset(one + 1),
-                bytes,
-                values.contentOffset(other),
-                values.offset(other + 1));
+    private static int compare(Values values, int one, int other) {
+        byte[] bytes = values.bytes();
+        int[] offsets = values.offsets();
+        return Arrays.compareUnsigned(bytes, offsets[one], offsets[one + 1], bytes, offsets[other], offsets[other + 1]);
     }
 }

@@ -17,30 +17,33 @@ import org.apache.parquet.schema.PrimitiveType;
  *             ids    000 111 010 001 110 100 011 101
  * </pre>
  *
- * <p>Row {@code i} gets the {@code i}-th such id, whether or not its value is new, and spare entries are zero. That is
- * only done to numbers: Arrow misreads a dictionary of strings that has duplicates, when asked to keep it encoded.
+ * <p>Row {@code i} gets the {@code i}-th such id, whether or not its value is new, and spare entries repeat the first
+ * value. That is only done to numbers: Arrow misreads a dictionary of strings that has duplicates, when asked to keep it encoded.
  */
-final class DeBruijnDictionary implements ColumnDictionary {
-    private final PlainValues entries;
+final class DeBruijnDictionary implements ChunkDictionary {
+    private final Values entries;
 
     DeBruijnDictionary(PrimitiveType type) {
-        entries = new PlainValues(type);
+        entries = new Values(type);
     }
 
     /** Called once, for all of the chunk's values. */
     @Override
-    public void lookUp(PlainValues values, int[] ids) {
-        int[] walk = walk(RleBitPackingEncoder.bitWidth(values.count() - 1) | 1);
+    public void lookUp(Values values, int[] indexes, int count, int[] ids) {
+        int[] walk = walk(RleBitPackingEncoder.bitWidth(count - 1) | 1);
         long[] numbers = new long[walk.length];
-        for (int i = 0; i < values.count(); i++) {
-            ids[i] = walk[i];
-            numbers[walk[i]] = values.number(i);
+        Arrays.fill(numbers, values.numbers()[indexes[0]]);
+        for (int i = 0; i < count; i++) {
+            ids[indexes[i]] = walk[i];
+            numbers[walk[i]] = values.numbers()[indexes[i]];
         }
-        Arrays.stream(numbers).forEach(entries::addNumber);
+        for (long number : numbers) {
+            entries.addNumber(number);
+        }
     }
 
     @Override
-    public PlainValues entries() {
+    public Values entries() {
         return entries;
     }
 

@@ -9,13 +9,13 @@ import org.apache.parquet.format.ColumnMetaData;
  *
  * @param columns one for each leaf column, in the schema's order
  */
-record EncodedRowGroup(long rows, List<Chunk> columns) {
+record EncodedRowGroup(long rows, List<ColumnChunk> columns) {
     /**
      * A column chunk.
      *
      * @param pages beginning with the dictionary page, if there is one
      */
-    record Chunk(ColumnMetaData metadata, boolean hasDictionary, List<Page> pages) {}
+    record ColumnChunk(ColumnMetaData metadata, boolean hasDictionary, List<Page> pages) {}
 
     /** A page's header and compressed body. {@code rawBytes} is their size without compression. */
     record Page(byte[] bytes, int rawBytes) {

@@ -1,135 +1,252 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
+import io.evenjoin.storage.parquet.EncodingChooser.Candidate;
+import io.evenjoin.storage.parquet.EncodingChooser.Choice;
+import io.evenjoin.storage.parquet.PageCompressor.Effort;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /**
- * Chooses a column chunk's encoding by trying the candidates on its first buffer of rows. Their size after zstd is hard
- * to predict, and a chunk has many buffers, so the trial costs little.
+ * Tries the encodings that may suit a column on a sample of its buffer. Their size after zstd is hard to predict: two
+ * columns of one type often want different ones. The times are nanoseconds on one core, and only their ratios matter.
  */
 final class EncodingTrial {
-    /** Values that repeat more often than this are never expanded, not even for a trial. */
-    private static final int MAX_EXPANSION = 32;
+    private static final int SAMPLE_ROWS = 4096;
+    private static final int SAMPLE_BYTES = 256 << 10;
 
-    /** With fewer distinct values, their own ids are cheaper than a {@link DeBruijnDictionary} of all rows. */
-    private static final int MIN_DE_BRUIJN_VALUES = 256;
+    /** A sample comes from this many places, because the join lists similar keys together. */
+    private static final int WINDOWS = 4;
 
-    private static final int SAMPLE_VALUES = 1000;
+    /** With fewer rows in the sample, its size says little. */
+    private static final int MIN_SAMPLE_ROWS = 16;
 
-    /** The CPU cost of compressing one byte. Costs are measured in stored bytes. */
-    private static final double RAW_BYTE_COST = 0.03;
+    private static final int TYPICAL_BUFFERS_PER_CHUNK = 32;
 
-    /** A look-up in a larger dictionary misses the CPU cache, and takes as long as compressing ten bytes. */
-    private static final int CACHED_ENTRIES = 16_384;
+    /** The values in each window of the first look at whether a column's values recur. */
+    private static final int WINDOW_VALUES = 512;
 
-    private static final double CACHE_MISS_COST = 10 * RAW_BYTE_COST;
+    private static final int MIN_WINDOW_VALUES = 128;
 
-    /** An encoder, its pages for the first buffer, and its cost for each buffer, in bytes. */
-    record Choice(ValueEncoder encoder, List<Page> pages, double cost) {
-        Choice orCheaper(Choice other) {
-            return other.cost < cost ? other : this;
-        }
-    }
+    /** If a smaller part of its distinct values is in several windows, a column is one of ids or free text. */
+    private static final double MIN_RECURRING = 0.005;
 
+    /** A look-up in a larger dictionary misses the CPU's cache. */
+    private static final int CACHED_ENTRIES = 16 << 10;
+
+    /** No dictionary is begun that is expected to grow larger than this. */
+    private static final int MAX_ENTRIES = 128 << 10;
+
+    /** The time to checksum a stored byte and to hand it to the kernel. */
+    private static final double NANOS_PER_STORED_BYTE = 0.6;
+
+    private static final Choice FORCED_DICTIONARY =
+            new Choice(ValueEncoding.DICTIONARY, Effort.HUFFMAN, CACHED_ENTRIES);
+
+    private final ChunkEncoder chunk;
+    private final PageEncoder encoder;
+    private final boolean version2;
     private final LeafBuffer leaf;
-    private final PlainValues values;
-    private final List<RepeatedEntries> ranges;
-    private final PageEncoder pageEncoder;
-    private final ColumnChunkSpec spec;
+    private final Values values;
+    private final IndexList rows;
+    private final int buffers;
+    private final IndexList sample = new IndexList();
+    private final List<Candidate> candidates = new ArrayList<>();
 
-    EncodingTrial(LeafBuffer leaf, List<RepeatedEntries> ranges, PageEncoder pageEncoder, ColumnChunkSpec spec) {
-        this.leaf = leaf;
+    /** @param last whether no further buffer will follow in the chunk */
+    EncodingTrial(ChunkEncoder chunk, PageEncoder encoder, boolean version2, boolean last) {
+        this.chunk = chunk;
+        this.encoder = encoder;
+        this.version2 = version2;
+        this.leaf = chunk.leaf();
         this.values = leaf.values();
-        this.ranges = ranges;
-        this.pageEncoder = pageEncoder;
-        this.spec = spec;
+        this.rows = chunk.rows();
+        this.buffers = last ? 1 : TYPICAL_BUFFERS_PER_CHUNK;
     }
 
-    /** Whether the values repeat so much that only an encoding with runs will do. */
-    static boolean needsRuns(PlainValues values, List<RepeatedEntries> ranges) {
-        return expandedBytes(values, ranges) > (long) MAX_EXPANSION * values.offset(values.count());
+    /** Returns the candidates, of which at least one has a usual encoding. */
+    List<Candidate> run() {
+        if (values.is(PrimitiveTypeName.BOOLEAN)) {
+            return only(version2 ? new Choice(ValueEncoding.BOOLEAN_RUNS, Effort.HUFFMAN, 0) : Choice.PLAIN);
+        }
+        if (chunk.isNew() && chunk.needsDictionary()) {
+            return only(FORCED_DICTIONARY);
+        }
+        values.decode();
+        takeSample();
+        if (sample.expandedSize() < MIN_SAMPLE_ROWS) {
+            return only(chunk.isNew() && rows.expandedSize() > leaf.rows() ? FORCED_DICTIONARY : Choice.PLAIN);
+        }
+        boolean recurring = mayRecur();
+        if (version2 && (values.is(PrimitiveTypeName.INT32) || values.is(PrimitiveTypeName.INT64))) {
+            attempt(ValueEncoding.PLAIN, Effort.HUFFMAN);
+            attempt(ValueEncoding.DELTA, Effort.NONE);
+            attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.MATCHES, Effort.HUFFMAN);
+        } else if (version2 && values.is(PrimitiveTypeName.BINARY) && !recurring) {
+            // Arrow cannot read these as a dictionary, which its users ask for if a column has few values.
+            attempt(ValueEncoding.DELTA_LENGTHS, Effort.NONE, Effort.HUFFMAN);
+            attempt(ValueEncoding.DELTA_STRINGS, Effort.HUFFMAN);
+        } else {
+            attempt(
+                    ValueEncoding.PLAIN,
+                    rows.hasCycles() ? Effort.THOROUGH : Effort.NONE,
+                    Effort.MATCHES,
+                    Effort.HUFFMAN);
+        }
+        if (recurring && chunk.isNew() && !chunk.hasOverflowed()) {
+            attemptDictionary();
+        }
+        return candidates;
     }
 
-    /** Whether expanding the values is so costly that it is better to start a new row group. */
-    static boolean needsNewRowGroup(PlainValues values, List<RepeatedEntries> ranges, ColumnChunkSpec spec) {
-        return needsRuns(values, ranges) && expandedBytes(values, ranges) > spec.pageBytes();
+    private static List<Candidate> only(Choice choice) {
+        return List.of(new Candidate(choice, 0, 0));
     }
 
-    Choice choose() {
-        PrimitiveTypeName type = values.type().getPrimitiveTypeName();
-        if (type == PrimitiveTypeName.BOOLEAN) {
-            return attempt(new BooleanEncoder(pageEncoder.ids()));
+    private void takeSample() {
+        int windows = rows.expandedSize() > SAMPLE_ROWS ? WINDOWS : 1;
+        for (int window = 0, next = 0; window < windows; window++) {
+            int start = (int) ((long) rows.indexes().size() * window / windows);
+            next = addWindow(Math.max(next, start), SAMPLE_ROWS / windows, SAMPLE_BYTES / windows);
         }
-        HashDictionary dictionary = new HashDictionary(values.type());
-        DictionaryEncoder ids = new DictionaryEncoder(dictionary, pageEncoder.ids());
-        if (needsRuns(values, ranges)) {
-            return attempt(suitsDeBruijn(ids) ? deBruijnEncoder() : ids);
-        }
-        Choice best = attempt(new PlainEncoder());
-        if (mayRepeat()) {
-            best = withDictionaryCost(attempt(ids), dictionary).orCheaper(best);
-        }
-        boolean integers = type == PrimitiveTypeName.INT32 || type == PrimitiveTypeName.INT64;
-        // Deltas must be computed again for every repeat, whereas the other encoders copy bytes.
-        boolean repeats = expandedBytes(values, ranges) > 2L * values.offset(values.count());
-        return integers && !repeats ? best.orCheaper(attempt(new DeltaEncoder())) : best;
     }
 
     /**
-     * Whether a dictionary, the slowest candidate, is worth trying. It is not if the first values are mostly distinct,
-     * and repeat only within runs.
+     * Samples the rows from that index of the list on, and returns where it stopped. Of a span that repeats it takes
+     * fewer, so that they repeat as often in the sample.
      */
-    private boolean mayRepeat() {
-        if (values.count() < 2 * SAMPLE_VALUES) {
+    private int addWindow(int start, int maxRows, long maxBytes) {
+        int[] indexes = rows.indexes().array();
+        int next = start;
+        int roomRows = maxRows;
+        long roomBytes = maxBytes;
+        for (int span = 0; span < rows.spans() && next >= rows.from(span) && roomRows > 0; span++) {
+            int times = Math.min(rows.times(span), roomRows);
+            for (int count = Math.min(rows.to(span) - next, roomRows / times); count > 0; count /= 2) {
+                long bytes = times * encoder.bytesOf(leaf, ValueEncoding.PLAIN, indexes, next, next + count);
+                if (bytes <= roomBytes) {
+                    sample.addSpan(indexes, next, next + count, times);
+                    next += count;
+                    roomRows -= count * times;
+                    roomBytes -= bytes;
+                    break;
+                }
+            }
+        }
+        return next;
+    }
+
+    private void attempt(ValueEncoding encoding, Effort... efforts) {
+        attempt(encoding, new Candidate(Choice.PLAIN, 0, 0), 1, efforts);
+    }
+
+    /**
+     * @param dictionary the costs and the limit of the dictionary itself
+     * @param growth by how much the ids of later pages will be wider
+     */
+    private void attempt(ValueEncoding encoding, Candidate dictionary, double growth, Effort... efforts) {
+        double scale = growth * (double) rows.expandedSize() / (double) sample.expandedSize();
+        double rawBytes = scale * encoder.encodeBody(leaf, sample, encoding);
+        double encoded = encoding.hasRuns() ? rows.indexes().size() : (double) rows.expandedSize();
+        double nanos = dictionary.nanos() + encoded * values.count() / leaf.rows() * nanosPerValue(encoding);
+        for (Effort effort : efforts) {
+            double pageBytes = scale * encoder.compressedSize(effort);
+            double bytes = dictionary.bytes() + pageBytes;
+            candidates.add(new Candidate(
+                    new Choice(encoding, effort, dictionary.choice().maxEntries()),
+                    bytes,
+                    nanos + zstdNanos(encoding, effort, rawBytes, pageBytes) + NANOS_PER_STORED_BYTE * bytes));
+        }
+    }
+
+    /** Looks at a few windows, with gaps between them that keep the rows of one key out of two. */
+    private boolean mayRecur() {
+        int stride = leaf.definedCount() / WINDOWS;
+        int length = Math.min(WINDOW_VALUES, stride / 2);
+        if (length < MIN_WINDOW_VALUES || values.jobDictionary() != null) {
             return true;
         }
-        int[] ids = pageEncoder.ids().scratch(SAMPLE_VALUES);
-        HashDictionary sample = new HashDictionary(values.type());
-        sample.lookUp(values, ids, SAMPLE_VALUES);
-        return sample.entries().count() <= SAMPLE_VALUES / MAX_EXPANSION
-                || HashDictionary.coverage(ids, SAMPLE_VALUES) > 0;
-    }
-
-    private boolean suitsDeBruijn(DictionaryEncoder ids) {
-        if (spec.buffers() > 1 || ranges.size() > 1 || !values.areNumbers()) {
-            return false;
+        int[] defined = encoder.definedEntries(leaf);
+        IntList windows = new IntList();
+        for (int window = 0; window < WINDOWS; window++) {
+            windows.addAll(defined, window * stride, window * stride + length);
         }
-        ids.load(values);
-        return ids.dictionary().orElseThrow().entries().count() > MIN_DE_BRUIJN_VALUES;
-    }
-
-    private ValueEncoder deBruijnEncoder() {
-        return new DictionaryEncoder(new DeBruijnDictionary(values.type()), pageEncoder.ids());
+        HashDictionary dictionary = new HashDictionary(values.type());
+        return countByWindows(dictionary, windows.array(), windows.size())[1]
+                < (1 - MIN_RECURRING) * dictionary.entries().count();
     }
 
     /**
-     * Adds the cost of the dictionary page. A dictionary that already has most of the column's values is paid for once;
-     * one that does not is paid for again in every buffer.
+     * Looks up these values, divides them into windows, and counts those that occur in one, in two, and so on. Repeats
+     * within a window do not count, since they are likely to be rows of one key.
      */
-    private Choice withDictionaryCost(Choice ids, ColumnDictionary dictionary) {
-        double coverage = HashDictionary.coverage(pageEncoder.ids().array(), values.count());
-        double cost = costOf(List.of(pageEncoder.dictionaryPage(dictionary)));
-        double buffersServed = Math.max(1, coverage * spec.buffers());
-        double entries = dictionary.entries().count() * spec.buffers() / buffersServed;
-        double misses = entries > CACHED_ENTRIES ? values.count() * CACHE_MISS_COST : 0;
-        return new Choice(ids.encoder(), ids.pages(), ids.cost() + cost / buffersServed + misses);
-    }
-
-    private Choice attempt(ValueEncoder encoder) {
-        List<Page> pages = pageEncoder.dataPages(leaf, ranges, encoder, spec.pageBytes());
-        return new Choice(encoder, pages, costOf(pages));
-    }
-
-    private static double costOf(List<Page> pages) {
-        return (double) Page.bytesOf(pages) + RAW_BYTE_COST * (double) Page.rawBytesOf(pages);
-    }
-
-    private static long expandedBytes(PlainValues values, List<RepeatedEntries> ranges) {
-        long bytes = 0;
-        for (RepeatedEntries range : ranges) {
-            bytes += (long) values.bytesOf(range) * range.repeats();
+    private double[] countByWindows(HashDictionary dictionary, int[] indexes, int count) {
+        int[] ids = encoder.lookUp(dictionary, values, indexes, count);
+        byte[] windowsOfId = new byte[dictionary.entries().count()];
+        for (int window = 0, i = 0; window < WINDOWS; window++) {
+            for (long end = (long) count * (window + 1) / WINDOWS; i < end; i++) {
+                windowsOfId[ids[indexes[i]]] |= (byte) (1 << window);
+            }
         }
-        return bytes;
+        double[] valuesIn = new double[WINDOWS + 1];
+        for (byte windows : windowsOfId) {
+            valuesIn[Integer.bitCount(windows)]++;
+        }
+        return valuesIn;
+    }
+
+    private void attemptDictionary() {
+        HashDictionary dictionary = new HashDictionary(values.type());
+        double[] valuesIn = countByWindows(dictionary, encoder.definedEntries(leaf), leaf.definedCount());
+        // The values seen once and twice tell how many were not seen (Chao's estimator), and how soon those will come.
+        double unseen = 1 + valuesIn[1] * valuesIn[1] / (2 * valuesIn[2] + 0.1);
+        double entries = dictionary.entries().count() - unseen * Math.expm1(-valuesIn[1] * (buffers - 1) / unseen);
+        if (entries > MAX_ENTRIES) {
+            return;
+        }
+        Candidate own = costOf(dictionary, entries);
+        double growth = (double) RleBitPackingEncoder.bitWidth((int) entries - 1)
+                / RleBitPackingEncoder.bitWidth(dictionary.entries().count() - 1);
+        attempt(ValueEncoding.DICTIONARY, own, growth, Effort.NONE, Effort.HUFFMAN);
+        attempt(ValueEncoding.DICTIONARY_IN_WHOLE_BYTES, own, growth, Effort.MATCHES, Effort.HUFFMAN);
+    }
+
+    /** One buffer's part of the costs of a dictionary that grows to that size. */
+    private Candidate costOf(HashDictionary dictionary, double entries) {
+        int sampled = Math.min(dictionary.entries().count(), WINDOW_VALUES);
+        Page page = encoder.dictionaryPage(dictionary.entries(), sampled);
+        double scale = entries / sampled / buffers;
+        double lookUpNanos = values.jobDictionary() != null ? 1.5 : values.areNumbers() ? 6 : 16;
+        double nanos = lookUpNanos * (entries > CACHED_ENTRIES ? 2 : 1) * leaf.definedCount()
+                + scale
+                        * (30.0 * sampled
+                                + zstdNanos(ValueEncoding.PLAIN, Effort.HUFFMAN, page.rawBytes(), page.bytes().length));
+        Choice limit =
+                new Choice(ValueEncoding.DICTIONARY, Effort.HUFFMAN, (int) Math.max(CACHED_ENTRIES, 4 * entries));
+        return new Candidate(limit, scale * page.bytes().length, nanos);
+    }
+
+    private double nanosPerValue(ValueEncoding encoding) {
+        return switch (encoding) {
+            case PLAIN -> values.areNumbers() ? 1 : 6;
+            case DELTA_IN_WHOLE_BYTES -> 1.5;
+            case DICTIONARY, DICTIONARY_IN_WHOLE_BYTES, BOOLEAN_RUNS -> 2;
+            case DELTA -> 2.5;
+            case DELTA_LENGTHS -> 3;
+            case DELTA_STRINGS -> 12;
+        };
+    }
+
+    /** Plain integers and lengths have high bytes that repeat, and each is a match that costs zstd much time. */
+    private double zstdNanos(ValueEncoding encoding, Effort effort, double rawBytes, double bytes) {
+        boolean floats = values.is(PrimitiveTypeName.FLOAT) || values.is(PrimitiveTypeName.DOUBLE);
+        double shortMatches = encoding == ValueEncoding.PLAIN && !floats ? 5 * bytes : 0;
+        return switch (effort) {
+            case NONE -> 0;
+            case MATCHES -> 0.3 * rawBytes + shortMatches;
+            case HUFFMAN -> 0.3 * rawBytes + 1.2 * bytes + shortMatches;
+            case THOROUGH -> rawBytes + 2 * bytes + 2 * shortMatches;
+        };
     }
 }

@@ -2,15 +2,25 @@ package io.evenjoin.storage.parquet;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.evenjoin.storage.parquet.EncodedRowGroup.Chunk;
+import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
-import java.io.BufferedOutputStream;
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import org.apache.parquet.format.ColumnChunk;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -18,11 +28,18 @@ import org.apache.parquet.format.Util;
 
 /**
  * Writes encoded row groups to Parquet files, and starts a new file when one reaches its limit of rows, bytes or footer
- * size. An I/O failure is thrown as an {@link UncheckedIOException}.
+ * size. An I/O failure is thrown as an {@link UncheckedIOException}, by a later call.
+ *
+ * <p>The caller's thread creates the files and keeps their footers. One background thread writes and closes them, so
+ * that the task computes while it waits for a disk or for other machines.
+ *
+ * <pre>
+ *   task         encode 1 | encode 2 | encode 3 | wait       | finish
+ *   background            | write 1  | write 2 ... | write 3, footer, close
+ * </pre>
  */
 final class FileWriter implements AutoCloseable {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
-    private static final int BUFFER_BYTES = 1 << 17;
 
     /** Bounds the footer, which takes about 500 bytes of memory for each column chunk, here and in every reader. */
     private static final int MAX_FILE_CHUNKS = 20_000;
@@ -32,6 +49,7 @@ final class FileWriter implements AutoCloseable {
     private final WriterLimits limits;
     private final List<List<String>> columnPaths;
     private final List<DataFile> finished = new ArrayList<>();
+    private final Background background = new Background();
 
     /** Null between files. */
     private OpenFile open;
@@ -45,69 +63,65 @@ final class FileWriter implements AutoCloseable {
 
     /** Writes one file with the schema and no rows. */
     DataFile writeEmpty() {
-        try {
-            open = new OpenFile();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        startFile();
         return finish().get(0);
     }
 
+    /** Returns without waiting. The caller bounds the memory with {@link #awaitUnwrittenAtMost}. */
     void append(EncodedRowGroup group) {
-        try {
-            if (open != null && !open.hasRoomFor(group)) {
-                finishFile();
-            }
-            if (open == null) {
-                open = new OpenFile();
-            }
-            open.append(group);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (open != null && !open.hasRoomFor(group)) {
+            finishFile();
         }
+        if (open == null) {
+            startFile();
+        }
+        open.append(group);
     }
 
+    /** Waits until the row groups that are still to be written take no more than that much memory. */
+    void awaitUnwrittenAtMost(long bytes) {
+        background.awaitAtMost(bytes);
+    }
+
+    /** Returns once every file is closed. */
     List<DataFile> finish() {
-        try {
-            if (open != null) {
-                finishFile();
-            }
-            return finished;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (open != null) {
+            finishFile();
         }
+        background.awaitAtMost(-1);
+        return finished;
     }
 
-    /** Closes an unfinished file without a footer, so that no reader takes it for Parquet. */
+    /** Closes unfinished files without a footer, so that no reader takes them for Parquet. */
     @Override
     public void close() {
+        background.abandon();
+    }
+
+    private void startFile() {
         try {
-            if (open != null) {
-                open.file.stream().close();
-            }
+            open = new OpenFile(source.create());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        } finally {
-            open = null;
         }
     }
 
-    private void finishFile() throws IOException {
+    private void finishFile() {
         finished.add(open.finish());
         open = null;
     }
 
     private final class OpenFile {
         private final NewFile file;
-        private final OutputStream out;
         private final FileMetaData footer = layout.newFooter();
+        private final List<byte[]> unsent = new ArrayList<>();
         private long bytes;
-        private long reportedBytes;
+        private long sentBytes;
 
-        OpenFile() throws IOException {
-            file = source.create();
-            out = new BufferedOutputStream(file.stream(), BUFFER_BYTES);
-            write(MAGIC);
+        OpenFile(NewFile file) {
+            this.file = file;
+            background.opened(file.stream());
+            add(MAGIC);
         }
 
         boolean hasRoomFor(EncodedRowGroup group) {
@@ -116,51 +130,148 @@ final class FileWriter implements AutoCloseable {
                     && (long) footer.getRow_groupsSize() * columnPaths.size() < MAX_FILE_CHUNKS;
         }
 
-        void append(EncodedRowGroup encoded) throws IOException {
+        void append(EncodedRowGroup encoded) {
             RowGroup group = new RowGroup(new ArrayList<>(), 0, encoded.rows()).setFile_offset(bytes);
             for (int column = 0; column < columnPaths.size(); column++) {
-                ColumnMetaData metadata = write(encoded.columns().get(column));
-                group.addToColumns(
-                        new ColumnChunk(0).setMeta_data(metadata.setPath_in_schema(columnPaths.get(column))));
+                ColumnMetaData metadata = add(encoded.columns().get(column)).setPath_in_schema(columnPaths.get(column));
+                group.addToColumns(new org.apache.parquet.format.ColumnChunk(0).setMeta_data(metadata));
                 group.setTotal_byte_size(group.getTotal_byte_size() + metadata.getTotal_uncompressed_size());
             }
             footer.addToRow_groups(group.setTotal_compressed_size(bytes - group.getFile_offset()));
             footer.setNum_rows(footer.getNum_rows() + encoded.rows());
-            report(encoded.rows());
+            send(encoded.rows(), false);
         }
 
-        DataFile finish() throws IOException {
+        DataFile finish() {
             ByteList tail = new ByteList();
-            Util.writeFileMetaData(footer, tail);
+            try {
+                Util.writeFileMetaData(footer, tail);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
             tail.writeNumber(tail.size(), Integer.BYTES);
-            write(tail.toArray());
-            write(MAGIC);
-            out.flush();
-            file.stream().close();
-            report(0);
+            add(tail.toArray());
+            add(MAGIC);
+            send(0, true);
             return new DataFile(file.name(), footer.getNum_rows(), bytes, List.of(), layout.statisticsOf(footer));
         }
 
-        private ColumnMetaData write(Chunk chunk) throws IOException {
+        private ColumnMetaData add(ColumnChunk chunk) {
             ColumnMetaData metadata = chunk.metadata().deepCopy().setData_page_offset(bytes);
             if (chunk.hasDictionary()) {
                 metadata.setDictionary_page_offset(bytes)
                         .setData_page_offset(bytes + chunk.pages().get(0).bytes().length);
             }
             for (Page page : chunk.pages()) {
-                write(page.bytes());
+                add(page.bytes());
             }
             return metadata;
         }
 
-        private void write(byte[] content) throws IOException {
-            out.write(content);
+        private void add(byte[] content) {
+            unsent.add(content);
             bytes += content.length;
         }
 
-        private void report(long rows) {
-            source.written(rows, bytes - reportedBytes);
-            reportedBytes = bytes;
+        private void send(long rows, boolean last) {
+            background.write(file.stream(), List.copyOf(unsent), bytes - sentBytes, last);
+            source.written(rows, bytes - sentBytes);
+            unsent.clear();
+            sentBytes = bytes;
+        }
+    }
+
+    /** Does one write after another. After a failure it does no more, so that no file has a footer and a gap. */
+    private static final class Background {
+        /** Bounds the files that are open at once, since those of a large tile are small and many. */
+        private static final int MAX_WAITING_WRITES = 8;
+
+        private record Write(Future<Void> done, long bytes) {}
+
+        private final ExecutorService thread = new ThreadPoolExecutor(
+                0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), DaemonThreads.named("evenjoin-file-writer"));
+        private final Deque<Write> writes = new ArrayDeque<>();
+        private final Deque<OutputStream> unclosed = new ConcurrentLinkedDeque<>();
+        private long unwrittenBytes;
+        private volatile boolean stopped;
+
+        void opened(OutputStream stream) {
+            unclosed.add(stream);
+        }
+
+        void write(OutputStream stream, List<byte[]> parts, long bytes, boolean thenClose) {
+            while (writes.size() >= MAX_WAITING_WRITES) {
+                awaitOldest();
+            }
+            writes.add(new Write(thread.submit(() -> run(stream, parts, thenClose)), bytes));
+            unwrittenBytes += bytes;
+        }
+
+        /** Throws the failure of any write that has ended. */
+        void awaitAtMost(long bytes) {
+            while (!writes.isEmpty()
+                    && (unwrittenBytes > bytes || writes.peek().done().isDone())) {
+                awaitOldest();
+            }
+        }
+
+        /** Waits for the write in progress, since a stream is not safe for two threads, and closes all that are open. */
+        void abandon() {
+            stopped = true;
+            if (!thread.isShutdown()) {
+                CompletableFuture<Void> idle = CompletableFuture.runAsync(() -> {}, thread);
+                thread.shutdown();
+                idle.join();
+            }
+            closeRemaining();
+        }
+
+        private void closeRemaining() {
+            try (OutputStream stream = unclosed.poll()) {
+                if (stream != null) {
+                    closeRemaining();
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private Void run(OutputStream stream, List<byte[]> parts, boolean thenClose) throws IOException {
+            boolean succeeded = false;
+            try {
+                for (int i = 0; i < parts.size() && !stopped; i++) {
+                    stream.write(parts.get(i));
+                }
+                if (thenClose && !stopped) {
+                    unclosed.remove(stream);
+                    stream.close();
+                }
+                succeeded = true;
+                return null;
+            } finally {
+                if (!succeeded) {
+                    stopped = true;
+                }
+            }
+        }
+
+        private void awaitOldest() {
+            try {
+                writes.element().done().get();
+                unwrittenBytes -= writes.remove().bytes();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new UncheckedIOException(
+                        new InterruptedIOException("Interrupted while a file was being written"));
+            } catch (ExecutionException e) {
+                if (e.getCause() instanceof IOException failure) {
+                    throw new UncheckedIOException(failure);
+                }
+                if (e.getCause() instanceof Error error) {
+                    throw error;
+                }
+                throw (RuntimeException) e.getCause();
+            }
         }
     }
 }

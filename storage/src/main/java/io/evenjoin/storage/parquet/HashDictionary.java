@@ -1,5 +1,7 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Words;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
@@ -10,8 +12,11 @@ import org.apache.parquet.schema.PrimitiveType;
  * A dictionary that holds each distinct value once, in order of first occurrence. It is a hash table with 64-bit keys.
  * A number is its own key, and so is a binary of up to seven bytes. A longer binary's key is a negative hash, and only
  * then are bytes compared.
+ *
+ * <p>A value that comes as an id in the job's dictionary is hashed only the first time. After that, an array translates
+ * its id.
  */
-final class HashDictionary implements ColumnDictionary {
+final class HashDictionary implements ChunkDictionary {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     /**
@@ -29,115 +34,133 @@ final class HashDictionary implements ColumnDictionary {
     /** The table is sparse, because that has fewer mispredicted probes. */
     private static final int SLOTS_PER_ENTRY = 4;
 
-    /** A repeat of one of the newest entries most likely comes from another row of the same join key. */
-    private static final int RECENT_ENTRIES = 16;
-
     private static final int STRIDE = 256;
 
     private final long[] probeKeys = new long[STRIDE];
-    private final PlainValues entries;
+    private final int[] probeIds = new int[STRIDE];
+    private final Values entries;
     private final boolean numbers;
     private long[] keys = new long[INITIAL_ENTRIES];
 
     /** For each slot of the hash table, an id plus one, or zero if it is free. */
     private int[] slots = new int[SLOTS_PER_ENTRY * INITIAL_ENTRIES];
 
-    /** Only keeps the compiler from dropping the reads of {@link #prefetchEntries}. */
-    @SuppressWarnings("unused")
-    private int prefetched;
+    /** The dictionary whose ids {@link #ownIds} translates, or null. */
+    private Dictionary jobDictionary;
+
+    /** By a job's id plus one, the id here plus one, or zero if there is none yet. */
+    private int[] ownIds = new int[0];
 
     HashDictionary(PrimitiveType type) {
-        entries = new PlainValues(type);
+        entries = new Values(type);
         numbers = entries.areNumbers();
     }
 
-    /** Estimates the share of a column's distinct values that are among these ids, from how often older ids recur. */
-    static double coverage(int[] ids, int count) {
-        int distinct = 0;
-        int recurrences = 0;
-        for (int i = 0; i < count; i++) {
-            recurrences += (ids[i] + RECENT_ENTRIES - distinct) >>> 31;
-            distinct = Math.max(distinct, ids[i] + 1);
-        }
-        return (double) recurrences / (recurrences + distinct);
-    }
-
     @Override
-    public PlainValues entries() {
+    public Values entries() {
         return entries;
     }
 
     @Override
     public long heldBytes() {
-        return entries.heldBytes() + (long) Long.BYTES * keys.length + (long) Integer.BYTES * slots.length;
-    }
-
-    @Override
-    public void lookUp(PlainValues values, int[] ids) {
-        lookUp(values, ids, values.count());
+        return entries.heldBytes()
+                + (long) Long.BYTES * keys.length
+                + (long) Integer.BYTES * (slots.length + ownIds.length);
     }
 
     /**
-     * Looks up the first {@code count} values. A look-up is a chain of dependent reads that mostly miss the CPU cache,
-     * so each step is done for many values at once, which lets their misses overlap.
+     * A look-up is a chain of dependent reads that may miss the CPU cache, so each step is done for many values at
+     * once, which lets their misses overlap.
      */
-    void lookUp(PlainValues values, int[] ids, int count) {
+    @Override
+    public void lookUp(Values values, int[] indexes, int count, int[] ids) {
+        if (values.jobDictionary() != null) {
+            translate(values, indexes, count, ids);
+            return;
+        }
         for (int from = 0; from < count; from += STRIDE) {
             int size = Math.min(STRIDE, count - from);
+            computeKeys(values, indexes, from, size);
+            probeFirstSlots(size);
+            resolveMisses(values, indexes, from, size, ids);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A dictionary is one object throughout a task.
+    private void translate(Values values, int[] indexes, int count, int[] ids) {
+        if (values.jobDictionary() != jobDictionary) {
+            jobDictionary = values.jobDictionary();
+            ownIds = new int[jobDictionary.size() + 1];
+        }
+        int[] jobIds = values.jobIds();
+        int[] known = ownIds;
+        for (int i = 0; i < count; i++) {
+            int index = indexes[i];
+            int id = known[jobIds[index] + 1] - 1;
+            ids[index] = id >= 0 ? id : translateNew(values, index, jobIds[index]);
+        }
+    }
+
+    private int translateNew(Values values, int index, int jobId) {
+        if (jobId == Dictionary.ABSENT) {
+            return idOf(values.bytes(), values.offsets(), index);
+        }
+        BytesColumn known = jobDictionary.entries();
+        int id = idOf(known.bytes(), known.offsets(), jobId);
+        ownIds[jobId + 1] = id + 1;
+        return id;
+    }
+
+    private void computeKeys(Values values, int[] indexes, int from, int size) {
+        if (numbers) {
+            long[] source = values.numbers();
             for (int i = 0; i < size; i++) {
-                probeKeys[i] = numbers ? values.number(from + i) : keyOf(values, from + i);
+                probeKeys[i] = source[indexes[from + i]];
             }
-            probeFirstSlots(ids, from, size);
-            if (!numbers && entries.count() > STRIDE) {
-                prefetchEntries(ids, from, size);
-            }
-            resolveMisses(values, ids, from, size);
-        }
-    }
-
-    /** Stores the id in each key's first slot, or -1 if that belongs to another key. */
-    private void probeFirstSlots(int[] ids, int from, int size) {
-        for (int i = 0; i < size; i++) {
-            ids[from + i] = slots[slotOf(probeKeys[i])] - 1;
-        }
-        for (int i = 0; i < size; i++) {
-            ids[from + i] = keys[Math.max(0, ids[from + i])] == probeKeys[i] ? ids[from + i] : -1;
-        }
-    }
-
-    private void prefetchEntries(int[] ids, int from, int size) {
-        byte[] bytes = entries.array();
-        int sum = 0;
-        for (int i = 0; i < size; i++) {
-            sum += bytes[entries.contentOffset(Math.max(0, ids[from + i]))];
-        }
-        prefetched = sum;
-    }
-
-    private void resolveMisses(PlainValues values, int[] ids, int from, int size) {
-        for (int i = 0; i < size; i++) {
-            int id = ids[from + i];
-            if (id < 0 || !(numbers || probeKeys[i] >= 0 || entryEquals(id, values, from + i))) {
-                ids[from + i] = idOf(values, from + i, probeKeys[i]);
+        } else {
+            for (int i = 0; i < size; i++) {
+                probeKeys[i] = keyOf(values.bytes(), values.offsets(), indexes[from + i]);
             }
         }
     }
 
-    private int idOf(PlainValues values, int index, long key) {
+    /** Stores the id in each key's first slot, or -1 if that is free. */
+    private void probeFirstSlots(int size) {
+        for (int i = 0; i < size; i++) {
+            probeIds[i] = slots[slotOf(probeKeys[i])] - 1;
+        }
+    }
+
+    private void resolveMisses(Values values, int[] indexes, int from, int size, int[] ids) {
+        byte[] bytes = values.bytes();
+        int[] offsets = values.offsets();
+        for (int i = 0; i < size; i++) {
+            int index = indexes[from + i];
+            int id = probeIds[i];
+            ids[index] = id >= 0 && matches(id, probeKeys[i], bytes, offsets, index)
+                    ? id
+                    : idOf(probeKeys[i], bytes, offsets, index);
+        }
+    }
+
+    private int idOf(byte[] bytes, int[] offsets, int index) {
+        return idOf(keyOf(bytes, offsets, index), bytes, offsets, index);
+    }
+
+    /** Finds or adds the value with that key. Only for a binary do the other arguments matter. */
+    private int idOf(long key, byte[] bytes, int[] offsets, int index) {
         int slot = slotOf(key);
         for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
-            int id = slots[slot] - 1;
-            if (keys[id] == key && (numbers || key >= 0 || entryEquals(id, values, index))) {
-                return id;
+            if (matches(slots[slot] - 1, key, bytes, offsets, index)) {
+                return slots[slot] - 1;
             }
         }
-        return add(values, index, key, slot);
-    }
-
-    private int add(PlainValues values, int index, long key, int slot) {
         int id = entries.count();
-        int from = values.contentOffset(index);
-        entries.addBytes(values.array(), from, values.offset(index + 1) - from);
+        if (numbers) {
+            entries.addNumber(key);
+        } else {
+            entries.addBytes(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+        }
         keys[id] = key;
         slots[slot] = id + 1;
         if (entries.count() == keys.length) {
@@ -163,18 +186,19 @@ final class HashDictionary implements ColumnDictionary {
                 >>> Long.numberOfLeadingZeros(slots.length - 1));
     }
 
-    private boolean entryEquals(int id, PlainValues values, int index) {
-        int from = values.contentOffset(index);
-        int entry = entries.contentOffset(id);
-        int length = values.offset(index + 1) - from;
-        return entries.offset(id + 1) - entry == length
-                && Words.equal(entries.array(), entry, values.array(), from, length);
+    private boolean matches(int id, long key, byte[] bytes, int[] offsets, int index) {
+        if (keys[id] != key || numbers || key >= 0) {
+            return keys[id] == key;
+        }
+        int entry = entries.offsets()[id];
+        int length = offsets[index + 1] - offsets[index];
+        return entries.offsets()[id + 1] - entry == length
+                && Words.equal(entries.bytes(), entry, bytes, offsets[index], length);
     }
 
-    private static long keyOf(PlainValues values, int index) {
-        byte[] bytes = values.array();
-        int from = values.contentOffset(index);
-        int length = values.offset(index + 1) - from;
+    private static long keyOf(byte[] bytes, int[] offsets, int index) {
+        int from = offsets[index];
+        int length = offsets[index + 1] - from;
         if (length < Long.BYTES) {
             return (long) length << 56 | (Words.get(bytes, from) & Words.mask(length));
         }

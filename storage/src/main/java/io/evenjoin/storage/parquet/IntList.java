@@ -21,7 +21,7 @@ final class IntList {
         int start = size;
         size += count;
         if (size > array.length) {
-            array = Arrays.copyOf(array, Math.max(size + size / 8, 2 * start));
+            array = Arrays.copyOf(array, Math.max(size + size / 8, start + start / 2));
         }
         return start;
     }
@@ -31,9 +31,29 @@ final class IntList {
         array[at] = value;
     }
 
-    void addAll(IntList other) {
-        int at = extend(other.size);
-        System.arraycopy(other.array, 0, array, at, other.size);
+    void addAll(int[] source, int from, int to) {
+        int at = extend(to - from);
+        System.arraycopy(source, from, array, at, to - from);
+    }
+
+    /** Appends the numbers {@code [from, to)}. */
+    void addRange(int from, int to) {
+        int shift = extend(to - from) - from;
+        for (int value = from; value < to; value++) {
+            array[shift + value] = value;
+        }
+    }
+
+    /** Appends that value until the list has that size. */
+    void fillUpTo(int newSize, int value) {
+        if (size < newSize) {
+            int at = extend(newSize - size);
+            Arrays.fill(array, at, newSize, value);
+        }
+    }
+
+    boolean hasSameContent(IntList other) {
+        return Arrays.equals(array, 0, size, other.array, 0, other.size);
     }
 
     void truncate(int newSize) {

@@ -1,30 +1,46 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Column;
-import java.util.ArrayList;
-import java.util.List;
 import org.apache.parquet.column.ColumnDescriptor;
 
 /**
- * The buffered rows of one leaf column. As in Parquet, a row is one entry, or several within a list. Each entry has its
- * repetition and definition levels, and a fully defined entry has a value.
+ * The buffered rows of one leaf column. As in Parquet, a row is one entry, or several within a list, and each entry has
+ * a repetition and a definition level. Unlike in Parquet, every entry has a value, which for a null is a placeholder.
+ * So one index finds an entry's levels and its value.
+ *
+ * <pre>
+ *   rows           [5, 7]    null    [null, 2]
+ *   rowStarts       0         2       3
+ *   repetitions     0   1     0       0     1
+ *   definitions     3   3     0       2     3
+ *   values          5   7     -       -     2
+ * </pre>
  */
 final class LeafBuffer {
     private final ColumnDescriptor descriptor;
-    private final PlainValues values;
+    private final int defined;
+    private final boolean repeated;
+    private final Values values;
     private final IntList repetitions = new IntList();
+    private final IntList rowStarts = new IntList();
+
+    /** The levels of the first entries. All later ones are defined, so a column without nulls has none here. */
     private final IntList definitions = new IntList();
+
+    private int nulls;
 
     LeafBuffer(ColumnDescriptor descriptor) {
         this.descriptor = descriptor;
-        this.values = new PlainValues(descriptor.getPrimitiveType());
+        this.defined = descriptor.getMaxDefinitionLevel();
+        this.repeated = descriptor.getMaxRepetitionLevel() > 0;
+        this.values = new Values(descriptor.getPrimitiveType());
     }
 
     ColumnDescriptor descriptor() {
         return descriptor;
     }
 
-    PlainValues values() {
+    Values values() {
         return values;
     }
 
@@ -33,74 +49,117 @@ final class LeafBuffer {
     }
 
     int[] definitions() {
+        definitions.fillUpTo(values.count(), defined);
         return definitions.array();
     }
 
     boolean isRepeated() {
-        return descriptor.getMaxRepetitionLevel() > 0;
+        return repeated;
     }
 
     boolean hasNulls() {
-        return values.count() < definitions.size();
+        return nulls > 0;
+    }
+
+    /** The number of entries that are not null. */
+    int definedCount() {
+        return values.count() - nulls;
+    }
+
+    int rows() {
+        return repeated ? rowStarts.size() : values.count();
+    }
+
+    /** The index of a row's first entry, which is also the end of the previous row. */
+    int firstEntry(int row) {
+        if (!repeated) {
+            return row;
+        }
+        return row < rowStarts.size() ? rowStarts.array()[row] : values.count();
     }
 
     long heldBytes() {
-        return values.heldBytes() + (long) Integer.BYTES * (repetitions.size() + definitions.size());
+        return values.heldBytes() + (long) Integer.BYTES * (repetitions.size() + rowStarts.size() + definitions.size());
     }
 
     void clear() {
         values.clear();
         repetitions.truncate(0);
+        rowStarts.truncate(0);
         definitions.truncate(0);
+        nulls = 0;
     }
 
-    void addEntry(int repetition, int definition) {
-        if (isRepeated()) {
+    /** Starts an entry, whose value the caller then adds. */
+    void startEntry(int repetition) {
+        if (repeated) {
             repetitions.add(repetition);
+            if (repetition == 0) {
+                rowStarts.add(values.count());
+            }
         }
+    }
+
+    void addNull(int repetition, int definition) {
+        startEntry(repetition);
+        definitions.fillUpTo(values.count(), defined);
         definitions.add(definition);
+        values.addPlaceholder();
+        nulls++;
     }
 
     /** Adds rows to a top-level leaf. */
-    void gather(Column column, DefinitionLevels levels) {
-        definitions.addAll(levels.levels());
-        values.gather(column, levels.positions().array(), levels.positions().size());
-    }
-
-    /** Translates row ranges, which must cover all buffered rows, into ranges of this leaf's entries and values. */
-    List<RepeatedEntries> entryRanges(List<RepeatedRows> rowRanges) {
-        List<RepeatedEntries> ranges = new ArrayList<>(rowRanges.size());
-        int entry = 0;
-        int value = 0;
-        for (RepeatedRows rowRange : rowRanges) {
-            int entries = isRepeated() ? entriesOfRows(entry, rowRange.rows()) : rowRange.rows();
-            boolean last = entry + entries == definitions.size();
-            int defined = last ? values.count() - value : hasNulls() ? valuesAmong(entry, entries) : entries;
-            ranges.add(new RepeatedEntries(entry, entries, value, defined, rowRange.repeats()));
-            entry += entries;
-            value += defined;
+    void gather(Column column, int[] rows, int from, int to) {
+        if (column.nulls() != null) {
+            gatherLevels(column.nulls(), rows, from, to);
         }
-        return ranges;
+        values.gather(column, rows, from, to);
     }
 
-    private int entriesOfRows(int first, int rows) {
-        int[] levels = repetitions.array();
-        int end = first;
-        for (int row = 0; row < rows; row++) {
-            do {
-                end++;
-            } while (end < repetitions.size() && levels[end] != 0);
+    /** Stores the entries of these rows in {@code entries}, in the same order and with the same repeats. */
+    void listEntries(IndexList rows, IndexList entries) {
+        entries.clear();
+        int[] row = rows.indexes().array();
+        for (int span = 0; span < rows.spans(); span++) {
+            for (int i = rows.from(span); i < rows.to(span); i++) {
+                entries.indexes().addRange(firstEntry(row[i]), firstEntry(row[i] + 1));
+            }
+            entries.endSpan(rows.times(span));
         }
-        return end - first;
     }
 
-    private int valuesAmong(int first, int entries) {
+    /** Stores those of the entries that are not null in {@code kept}. */
+    void listDefined(IndexList entries, IndexList kept) {
+        kept.clear();
+        for (int span = 0; span < entries.spans(); span++) {
+            addDefined(entries.indexes().array(), entries.from(span), entries.to(span), kept.indexes());
+            kept.endSpan(entries.times(span));
+        }
+    }
+
+    /** Appends those of {@code entries[from .. to)} that are not null. */
+    void addDefined(int[] entries, int from, int to, IntList kept) {
+        int[] levels = definitions();
+        int belowDefined = defined - 1;
+        int count = kept.extend(to - from);
+        int[] target = kept.array();
+        for (int i = from; i < to; i++) {
+            target[count] = entries[i];
+            count += (belowDefined - levels[entries[i]]) >>> 31;
+        }
+        kept.truncate(count);
+    }
+
+    private void gatherLevels(boolean[] isNull, int[] rows, int from, int to) {
+        definitions.fillUpTo(values.count(), defined);
+        int shift = definitions.extend(to - from) - from;
         int[] levels = definitions.array();
-        int defined = descriptor.getMaxDefinitionLevel();
-        int count = 0;
-        for (int entry = first; entry < first + entries; entry++) {
-            count += (defined - 1 - levels[entry]) >>> 31;
+        int present = 0;
+        for (int i = from; i < to; i++) {
+            int level = isNull[rows[i]] ? 0 : 1;
+            levels[shift + i] = level;
+            present += level;
         }
-        return count;
+        nulls += to - from - present;
     }
 }

@@ -14,47 +14,113 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
 
-/** Compresses a page's body with zstd, and adds the page header with its checksum. */
+/**
+ * Compresses a page's body with zstd, and adds the page header with its checksum.
+ *
+ * <p>A body that zstd would hardly shrink is stored as it is, in a zstd frame of raw blocks. Every zstd reader copies
+ * those. Parquet has one codec for a whole column chunk, and in this way each page can still decide for itself.
+ */
 final class PageCompressor implements AutoCloseable {
-    /** The fastest zstd level with Huffman coding of literals. On most columns, no higher level does better. */
-    static final int LEVEL = 1;
+    /** How hard zstd tries. */
+    enum Effort {
+        /** The body is stored as it is. */
+        NONE(0),
+
+        /** Only repeated bytes are removed, which takes little time if they come in long stretches. */
+        MATCHES(-1),
+
+        /** The remaining bytes get Huffman codes as well. On most columns, no higher level does better. */
+        HUFFMAN(1),
+
+        /** For long repeats among many short ones, such as numbers' high bytes, which the lower levels miss. */
+        THOROUGH(3);
+
+        private final int level;
+
+        Effort(int level) {
+            this.level = level;
+        }
+    }
 
     /**
-     * The level for pages of repeated values. Level 1 takes short matches, such as numbers' high bytes, and misses the
-     * long ones.
+     * Zstd's choice for large inputs. On a small one it would take shorter matches, each of which costs as much time as
+     * twenty other bytes, and a sample would not compress as its page does.
      */
-    static final int LEVEL_FOR_REPEATS = 3;
+    private static final int MIN_MATCH_BYTES = 7;
+
+    /** A page up to this size gets a hash table that fits in the first-level cache. */
+    private static final int SMALL_PAGE_BYTES = 256 << 10;
+
+    private static final int SMALL_HASH_BITS = 12;
+
+    /** The magic number; a descriptor that announces four bytes of content size; and a window of one block. */
+    private static final byte[] FRAME_HEADER = {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD, (byte) 0x80, 0x38};
+
+    private static final int MAX_BLOCK_BYTES = 128 << 10;
+    private static final int BLOCK_HEADER_BYTES = 3;
 
     private final ZstdCompressCtx zstd = new ZstdCompressCtx();
-    private final ByteList compressed = new ByteList();
+    private final ByteList frame = new ByteList();
     private final ByteList headerBytes = new ByteList();
+    private final CRC32 crc = new CRC32();
 
-    Page dataPage(ByteList body, int entries, Encoding encoding, int level) {
+    Page dataPage(ByteList body, int entries, Encoding encoding, Effort effort) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DATA_PAGE)
                 .setData_page_header(new DataPageHeader(entries, encoding, Encoding.RLE, Encoding.RLE));
-        return page(header, body.array(), body.size(), level);
+        return page(header, body, effort);
     }
 
-    Page dictionaryPage(PlainValues entries) {
+    Page dictionaryPage(ByteList body, int entries) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DICTIONARY_PAGE)
-                .setDictionary_page_header(new DictionaryPageHeader(entries.count(), Encoding.PLAIN));
-        return page(header, entries.array(), entries.offset(entries.count()), LEVEL);
+                .setDictionary_page_header(new DictionaryPageHeader(entries, Encoding.PLAIN));
+        return page(header, body, Effort.HUFFMAN);
     }
 
-    private Page page(PageHeader header, byte[] body, int bodyBytes, int level) {
-        compressed.truncate(0);
-        compressed.extend(Zstd.compressBound(bodyBytes));
-        int size = zstd.setLevel(level).compressByteArray(compressed.array(), 0, compressed.size(), body, 0, bodyBytes);
-        CRC32 crc = new CRC32();
-        crc.update(compressed.array(), 0, size);
-        serialize(header.setUncompressed_page_size(bodyBytes)
+    /** Returns the size of the compressed body. */
+    int compress(ByteList body, Effort effort) {
+        frame.truncate(0);
+        if (effort == Effort.NONE) {
+            store(body);
+        } else {
+            frame.extend(Zstd.compressBound(body.size()));
+            boolean thorough = effort == Effort.THOROUGH;
+            // Zero stands for the level's own setting.
+            zstd.setLevel(effort.level)
+                    .setMinMatch(thorough ? 0 : MIN_MATCH_BYTES)
+                    .setHashLog(thorough || body.size() > SMALL_PAGE_BYTES ? 0 : SMALL_HASH_BITS);
+            frame.truncate(zstd.compressByteArray(frame.array(), 0, frame.size(), body.array(), 0, body.size()));
+        }
+        return frame.size();
+    }
+
+    @Override
+    public void close() {
+        zstd.close();
+    }
+
+    private void store(ByteList body) {
+        frame.write(FRAME_HEADER, 0, FRAME_HEADER.length);
+        frame.writeNumber(body.size(), Integer.BYTES);
+        for (int from = 0, size; from < body.size(); from += size) {
+            size = Math.min(MAX_BLOCK_BYTES, body.size() - from);
+            int isLast = from + size == body.size() ? 1 : 0;
+            frame.writeNumber((long) size << 3 | isLast, BLOCK_HEADER_BYTES);
+            frame.write(body.array(), from, size);
+        }
+    }
+
+    private Page page(PageHeader header, ByteList body, Effort effort) {
+        int size = compress(body, effort);
+        crc.reset();
+        crc.update(frame.array(), 0, size);
+        serialize(header.setUncompressed_page_size(body.size())
                 .setCompressed_page_size(size)
                 .setCrc((int) crc.getValue()));
         byte[] bytes = Arrays.copyOf(headerBytes.array(), headerBytes.size() + size);
-        System.arraycopy(compressed.array(), 0, bytes, headerBytes.size(), size);
-        return new Page(bytes, headerBytes.size() + bodyBytes);
+        System.arraycopy(frame.array(), 0, bytes, headerBytes.size(), size);
+        return new Page(bytes, headerBytes.size() + body.size());
     }
 
     private void serialize(PageHeader header) {
@@ -64,10 +130,5 @@ final class PageCompressor implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    @Override
-    public void close() {
-        zstd.close();
     }
 }

@@ -1,108 +1,286 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.Words;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
-import java.util.ArrayList;
-import java.util.List;
+import io.evenjoin.storage.parquet.PageCompressor.Effort;
+import java.util.function.Consumer;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /**
- * Encodes a leaf buffer as data pages. A range that repeats too often for one page fills several identical pages, which
- * are encoded and compressed once.
+ * Encodes buffered rows of a leaf column as pages. One serves all columns of a writer, so that its scratch space stays
+ * in the CPU cache.
+ *
+ * <pre>
+ *                            +--> repetition levels ------+
+ *   rows --> their entries --+--> definition levels ------+--> body --> PageCompressor
+ *                            +--> values, without nulls --+
+ * </pre>
  */
 final class PageEncoder implements AutoCloseable {
+    record DataPage(Page page, Encoding encoding, int entries, int nulls) {}
+
     private final PageCompressor compressor = new PageCompressor();
     private final ByteList body = new ByteList();
+    private final RleBitPackingEncoder rle = new RleBitPackingEncoder();
+    private final DeltaEncoder delta = new DeltaEncoder();
+    private final IndexList entries = new IndexList();
+    private final IndexList defined = new IndexList();
+    private final IntList expanded = new IntList();
+    private final IntList identity = new IntList();
+    private final IntList definedOnce = new IntList();
+
+    /** The dictionary id of each buffered entry, from the latest {@link #lookUp}. */
     private final IntList ids = new IntList();
 
-    /** Scratch space for the dictionary ids of the leaf column that is being encoded. */
-    IntList ids() {
-        return ids;
+    private int idBits;
+    private ValueEncoding bodyEncoding;
+
+    /** The rows of the page that is being cut, and of the one before it. */
+    private IndexList page = new IndexList();
+
+    private IndexList previousPage = new IndexList();
+
+    /** Returns an array that begins with the numbers from zero to that count. */
+    int[] identity(int count) {
+        identity.addRange(identity.size(), Math.max(identity.size(), count));
+        return identity.array();
     }
 
-    Page dictionaryPage(ColumnDictionary dictionary) {
-        return compressor.dictionaryPage(dictionary.entries());
-    }
-
-    List<Page> dataPages(LeafBuffer leaf, List<RepeatedEntries> ranges, ValueEncoder encoder, int pageBytes) {
-        encoder.load(leaf.values());
-        List<Page> pages = new ArrayList<>();
-        List<RepeatedEntries> previous = List.of();
-        for (List<RepeatedEntries> page : splitIntoPages(leaf, ranges, encoder, pageBytes)) {
-            pages.add(page.equals(previous) ? pages.get(pages.size() - 1) : encode(leaf, page, encoder));
-            previous = page;
+    /** Lists the indexes of the leaf's entries that are not null. */
+    int[] definedEntries(LeafBuffer leaf) {
+        int count = leaf.values().count();
+        if (!leaf.hasNulls()) {
+            return identity(count);
         }
-        return pages;
+        definedOnce.truncate(0);
+        leaf.addDefined(identity(count), 0, count, definedOnce);
+        return definedOnce.array();
+    }
+
+    /** Looks up the values at {@code indexes[0 .. count)}, for the next pages, and returns the id of each value. */
+    int[] lookUp(ChunkDictionary dictionary, Values values, int[] indexes, int count) {
+        dictionary.lookUp(values, indexes, count, ids.scratch(values.count()));
+        idBits = RleBitPackingEncoder.bitWidth(dictionary.entries().count() - 1);
+        return ids.array();
+    }
+
+    /** Encodes the first of these entries. */
+    Page dictionaryPage(Values entries, int count) {
+        body.truncate(0);
+        writePlain(entries, identity(count), count);
+        return compressor.dictionaryPage(body, count);
     }
 
     /**
-     * Divides the ranges into pages. A range is split only between repeats, and only if it fits in no page, because
-     * each part stores the values again.
+     * Encodes the rows as pages of about that size, before compression. A span is divided between its repeats, and only
+     * if it fits in no page, because each part stores the values again.
      */
-    private static List<List<RepeatedEntries>> splitIntoPages(
-            LeafBuffer leaf, List<RepeatedEntries> ranges, ValueEncoder encoder, int pageBytes) {
-        List<List<RepeatedEntries>> pages = new ArrayList<>();
-        long free = 0;
-        for (RepeatedEntries range : ranges) {
-            long bytes = bytesPerRepeat(leaf, range, encoder);
-            int maxRepeats = (int) Math.max(1, bytes == 0 ? range.repeats() : pageBytes / bytes);
-            for (int left = range.repeats(); left > 0; left -= maxRepeats) {
-                int repeats = Math.min(left, maxRepeats);
-                if (pages.isEmpty() || bytes * repeats > free) {
-                    pages.add(new ArrayList<>());
-                    free = pageBytes;
-                }
-                pages.get(pages.size() - 1).add(range.repeated(repeats));
-                free -= bytes * repeats;
+    void encodePages(
+            LeafBuffer leaf, IndexList rows, EncodingChooser.Choice choice, int pageBytes, Consumer<DataPage> pages) {
+        new PageCutter(leaf, choice, pageBytes, pages).cut(rows);
+    }
+
+    /** About the bytes that the rows at {@code rows[from .. to)} take once in a page. */
+    long bytesOf(LeafBuffer leaf, ValueEncoding encoding, int[] rows, int from, int to) {
+        Values values = leaf.values();
+        boolean varying = values.width() == 0 && !encoding.hasRuns();
+        long count = (long) to - from;
+        long bytes = 0;
+        if (leaf.isRepeated() || varying) {
+            count = 0;
+            int[] offsets = values.offsets();
+            for (int i = from; i < to; i++) {
+                int first = leaf.firstEntry(rows[i]);
+                int end = leaf.firstEntry(rows[i] + 1);
+                count += end - first;
+                bytes += varying ? offsets[end] - offsets[first] : 0;
             }
         }
-        return pages;
-    }
-
-    private static long bytesPerRepeat(LeafBuffer leaf, RepeatedEntries range, ValueEncoder encoder) {
-        if (range.entries() == 1) {
-            return encoder.hasRuns() ? 0 : encoder.bytes(range);
+        if (!encoding.hasRuns()) {
+            return bytes + count * Math.max(Integer.BYTES, values.width());
         }
         // One byte for each entry covers a list's levels, and also keeps a page's entry count within an int.
-        long levelBytes = leaf.isRepeated() ? range.entries() : range.entries() / Byte.SIZE;
-        return 1 + levelBytes + encoder.bytes(range);
+        int bits = (leaf.isRepeated() ? Byte.SIZE : 1) + (encoding.isDictionary() ? idBits(encoding) : 1);
+        return count == 1 ? 0 : 1 + count * bits / Byte.SIZE;
     }
 
-    private Page encode(LeafBuffer leaf, List<RepeatedEntries> page, ValueEncoder encoder) {
-        int entries = 0;
-        for (RepeatedEntries range : page) {
-            entries = Math.addExact(entries, range.entries() * range.repeats());
-        }
+    /** Encodes the rows as one page's body, which stays valid until the next call, and returns its size. */
+    int encodeBody(LeafBuffer leaf, IndexList rows, ValueEncoding encoding) {
         body.truncate(0);
+        IndexList all = rows;
         if (leaf.isRepeated()) {
-            writeLevels(leaf.repetitions(), leaf.descriptor().getMaxRepetitionLevel(), page);
+            leaf.listEntries(rows, entries);
+            all = entries;
+            rle.writeWithLength(leaf.repetitions(), all, leaf.descriptor().getMaxRepetitionLevel(), body);
         }
+        int maxLevel = leaf.descriptor().getMaxDefinitionLevel();
+        IndexList notNull = all;
         if (leaf.hasNulls()) {
-            writeLevels(leaf.definitions(), leaf.descriptor().getMaxDefinitionLevel(), page);
+            rle.writeWithLength(leaf.definitions(), all, maxLevel, body);
+            leaf.listDefined(all, defined);
+            notNull = defined;
         } else {
-            writeAllDefined(leaf.descriptor().getMaxDefinitionLevel(), entries);
+            RleBitPackingEncoder.writeRunWithLength(maxLevel, Math.toIntExact(all.expandedSize()), body);
         }
-        encoder.write(page, body);
-        boolean repeats = page.stream().anyMatch(range -> range.entries() > 1 && range.repeats() > 1);
-        int level = repeats && !encoder.hasRuns() ? PageCompressor.LEVEL_FOR_REPEATS : PageCompressor.LEVEL;
-        return compressor.dataPage(body, entries, encoder.encoding(), level);
+        // Not every reader takes a delta page without values. But a dictionary's pages must follow each other.
+        bodyEncoding = notNull.expandedSize() > 0 || encoding.hasRuns() ? encoding : ValueEncoding.PLAIN;
+        writeValues(leaf.values(), notNull, bodyEncoding);
+        return body.size();
     }
 
-    private void writeLevels(int[] levels, int maxLevel, List<RepeatedEntries> page) {
-        int lengthAt = body.extend(Integer.BYTES);
-        RleBitPackingEncoder rle = new RleBitPackingEncoder(body, RleBitPackingEncoder.bitWidth(maxLevel));
-        for (RepeatedEntries range : page) {
-            rle.write(levels, range.firstEntry(), range.entries(), range.repeats());
-        }
-        body.writeLengthAt(lengthAt);
-    }
-
-    private void writeAllDefined(int maxLevel, int entries) {
-        int lengthAt = body.extend(Integer.BYTES);
-        new RleBitPackingEncoder(body, RleBitPackingEncoder.bitWidth(maxLevel)).writeRun(maxLevel, entries);
-        body.writeLengthAt(lengthAt);
+    /** The size of the latest body after compression. */
+    int compressedSize(Effort effort) {
+        return compressor.compress(body, effort);
     }
 
     @Override
     public void close() {
         compressor.close();
+    }
+
+    private DataPage encodePage(LeafBuffer leaf, IndexList rows, EncodingChooser.Choice choice) {
+        encodeBody(leaf, rows, choice.encoding());
+        int count = Math.toIntExact((leaf.isRepeated() ? entries : rows).expandedSize());
+        int nulls = leaf.hasNulls() ? count - (int) defined.expandedSize() : 0;
+        Encoding encoding = bodyEncoding.inParquet();
+        return new DataPage(compressor.dataPage(body, count, encoding, choice.effort()), encoding, count, nulls);
+    }
+
+    private int idBits(ValueEncoding encoding) {
+        return encoding == ValueEncoding.DICTIONARY ? idBits : (idBits + Byte.SIZE - 1) & -Byte.SIZE;
+    }
+
+    private void writeValues(Values values, IndexList order, ValueEncoding encoding) {
+        int count = (int) order.expandedSize();
+        switch (encoding) {
+            case PLAIN -> writePlain(values, order.expand(expanded), count);
+            case DICTIONARY, DICTIONARY_IN_WHOLE_BYTES -> {
+                body.write(idBits(encoding));
+                rle.write(ids.array(), order, idBits(encoding), body);
+            }
+            case BOOLEAN_RUNS -> rle.writeWithLength(bitsOf(values), order, 1, body);
+            case DELTA -> delta.writeIntegers(values, order.expand(expanded), count, body);
+            case DELTA_IN_WHOLE_BYTES -> {
+                int bytes = DeltaEncoder.differenceBytes(
+                        values, order.indexes().array(), order.indexes().size());
+                DeltaEncoder.writeIntegersInBytes(values, order.expand(expanded), count, bytes, body);
+            }
+            case DELTA_LENGTHS -> delta.writeLengthsAndContents(values, order.expand(expanded), count, body);
+            case DELTA_STRINGS -> delta.writePrefixesAndSuffixes(values, order.expand(expanded), count, body);
+        }
+    }
+
+    private int[] bitsOf(Values booleans) {
+        int[] bits = ids.scratch(booleans.count());
+        long[] numbers = booleans.numbers();
+        for (int i = 0; i < booleans.count(); i++) {
+            bits[i] = (int) numbers[i];
+        }
+        return bits;
+    }
+
+    private void writePlain(Values values, int[] indexes, int count) {
+        if (values.is(PrimitiveTypeName.BOOLEAN)) {
+            writePlainBooleans(values.numbers(), indexes, count);
+        } else if (values.areNumbers()) {
+            writePlainNumbers(values.numbers(), values.width(), indexes, count);
+        } else {
+            writePlainBytes(values, indexes, count);
+        }
+    }
+
+    private void writePlainBooleans(long[] bits, int[] indexes, int count) {
+        for (int from = 0; from < count; from += Long.SIZE) {
+            int size = Math.min(Long.SIZE, count - from);
+            long word = 0;
+            for (int i = 0; i < size; i++) {
+                word |= bits[indexes[from + i]] << i;
+            }
+            body.writeNumber(word, (size + Byte.SIZE - 1) / Byte.SIZE);
+        }
+    }
+
+    /** Writes a whole word for each value. For an int, the next value overwrites the extra bytes. */
+    private void writePlainNumbers(long[] numbers, int width, int[] indexes, int count) {
+        int at = body.extend((long) count * width);
+        byte[] target = body.array();
+        for (int i = 0; i < count; i++, at += width) {
+            Words.put(target, at, numbers[indexes[i]]);
+        }
+    }
+
+    private void writePlainBytes(Values values, int[] indexes, int count) {
+        int[] offsets = values.offsets();
+        int lengthBytes = values.width() == 0 ? Integer.BYTES : 0;
+        long bytes = (long) count * lengthBytes;
+        for (int i = 0; i < count; i++) {
+            bytes += offsets[indexes[i] + 1] - offsets[indexes[i]];
+        }
+        int at = body.extend(bytes);
+        byte[] source = values.bytes();
+        byte[] target = body.array();
+        for (int i = 0; i < count; i++) {
+            int from = offsets[indexes[i]];
+            int length = offsets[indexes[i] + 1] - from;
+            Words.put(target, at, length);
+            Words.copyWithSlack(source, from, target, at + lengthBytes, length);
+            at += lengthBytes + length;
+        }
+    }
+
+    /** Divides one buffer into pages. */
+    private final class PageCutter {
+        private final LeafBuffer leaf;
+        private final EncodingChooser.Choice choice;
+        private final int pageBytes;
+        private final Consumer<DataPage> pages;
+        private long usedBytes;
+        private DataPage previous;
+
+        PageCutter(LeafBuffer leaf, EncodingChooser.Choice choice, int pageBytes, Consumer<DataPage> pages) {
+            this.leaf = leaf;
+            this.choice = choice;
+            this.pageBytes = pageBytes;
+            this.pages = pages;
+        }
+
+        void cut(IndexList rows) {
+            page.clear();
+            for (int span = 0; span < rows.spans(); span++) {
+                add(rows.indexes().array(), rows.from(span), rows.to(span), rows.times(span));
+            }
+            endPage();
+        }
+
+        private void add(int[] rows, int from, int to, int times) {
+            long bytes = bytesOf(leaf, choice.encoding(), rows, from, to);
+            if (times == 1 && bytes > 2L * pageBytes && to - from > 1) {
+                add(rows, from, (from + to) >>> 1, 1);
+                add(rows, (from + to) >>> 1, to, 1);
+                return;
+            }
+            int maxTimes = (int) Math.max(1, bytes == 0 ? times : pageBytes / bytes);
+            for (int left = times; left > 0; left -= maxTimes) {
+                int repeats = Math.min(left, maxTimes);
+                if (page.spans() > 0 && usedBytes + bytes * repeats > pageBytes) {
+                    endPage();
+                }
+                page.addSpan(rows, from, to, repeats);
+                usedBytes += bytes * repeats;
+            }
+        }
+
+        private void endPage() {
+            if (previous == null || !page.hasSameSpans(previousPage)) {
+                previous = encodePage(leaf, page, choice);
+            }
+            pages.accept(previous);
+            IndexList ended = page;
+            page = previousPage;
+            previousPage = ended;
+            page.clear();
+            usedBytes = 0;
+        }
     }
 }

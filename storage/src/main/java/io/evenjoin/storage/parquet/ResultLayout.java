@@ -27,14 +27,19 @@ public final class ResultLayout implements Serializable {
     private final List<ResultField> fields;
     private final int leaves;
     private final boolean reportsStatistics;
+    private final boolean version2Encodings;
 
     /** Takes one of {@code fields} for each top-level field of the schema. Those are all optional, for padding. */
     public ResultLayout(MessageType schema, Map<String, String> metadata, List<ResultField> fields) {
-        this(schema, metadata, fields, false);
+        this(schema, metadata, fields, false, true);
     }
 
     private ResultLayout(
-            MessageType schema, Map<String, String> metadata, List<ResultField> fields, boolean reportsStatistics) {
+            MessageType schema,
+            Map<String, String> metadata,
+            List<ResultField> fields,
+            boolean reportsStatistics,
+            boolean version2Encodings) {
         if (schema.getFieldCount() != fields.size()
                 || !schema.getFields().stream().allMatch(field -> field.isRepetition(Type.Repetition.OPTIONAL))) {
             throw new IllegalArgumentException("Expected " + fields.size() + " optional fields: " + schema);
@@ -45,13 +50,14 @@ public final class ResultLayout implements Serializable {
         this.fields = List.copyOf(fields);
         this.leaves = schema.getPaths().size();
         this.reportsStatistics = reportsStatistics;
+        this.version2Encodings = version2Encodings;
     }
 
     /**
      * Returns this layout with an annotated schema. The function may add field ids, and must change no name or type.
      */
     public ResultLayout annotated(UnaryOperator<MessageType> annotate) {
-        return new ResultLayout(annotate.apply(schema()), metadata(), fields, reportsStatistics);
+        return new ResultLayout(annotate.apply(schema()), metadata(), fields, reportsStatistics, version2Encodings);
     }
 
     /**
@@ -59,7 +65,15 @@ public final class ResultLayout implements Serializable {
      * driver holds about 150 bytes for each column of each file.
      */
     public ResultLayout withStatistics() {
-        return new ResultLayout(schema(), metadata(), fields, true);
+        return new ResultLayout(schema(), metadata(), fields, true, version2Encodings);
+    }
+
+    /**
+     * Returns this layout for files whose readers may know only the plain and the dictionary encoding, as Iceberg's
+     * vectorised reader did until 1.10. Such files take longer to write.
+     */
+    public ResultLayout withVersion1Encodings() {
+        return new ResultLayout(schema(), metadata(), fields, reportsStatistics, false);
     }
 
     /** The heap that one {@link ResultWriter} takes at most, apart from a few copies of the largest row. */
@@ -69,6 +83,10 @@ public final class ResultLayout implements Serializable {
 
     WriterLimits limits() {
         return WriterLimits.forLeaves(leaves);
+    }
+
+    boolean allowsVersion2Encodings() {
+        return version2Encodings;
     }
 
     List<ResultField> fields() {

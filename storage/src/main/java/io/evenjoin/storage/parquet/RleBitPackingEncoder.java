@@ -3,117 +3,128 @@ package io.evenjoin.storage.parquet;
 import io.evenjoin.core.batch.Words;
 
 /**
- * Parquet's hybrid of RLE and bit packing, for levels, dictionary ids and booleans. Each call's output ends on a byte
- * boundary and has no filler values, so copying its bytes repeats its values.
+ * Parquet's hybrid of runs and bit packing, for levels, dictionary ids and booleans. Each stretch of values takes the
+ * form that is shorter. A span's bytes have no filler values, so copying them repeats the span.
  */
 final class RleBitPackingEncoder {
     private static final int GROUP = 8;
+    private static final int STRETCH = 512;
 
-    /** Shorter runs compress better when left among their bit-packed neighbours. */
-    private static final int MIN_RUN = 32;
+    /** Bit-packed values wait here, so that neighbouring stretches get one header. */
+    private static final int MAX_PACKED = 16 * STRETCH;
 
-    private final ByteList out;
-    private final int bitWidth;
-
-    RleBitPackingEncoder(ByteList out, int bitWidth) {
-        this.out = out;
-        this.bitWidth = bitWidth;
-    }
+    private final long[] values = new long[MAX_PACKED];
+    private final int[] runEnds = new int[STRETCH];
 
     /** The bits that hold every value up to this one. Some readers reject a width of zero. */
     static int bitWidth(int maxValue) {
         return Integer.SIZE - Integer.numberOfLeadingZeros(maxValue | 1);
     }
 
-    /** Writes {@code values[from .. from + count)}, {@code repeats} times. */
-    void write(int[] values, int from, int count, int repeats) {
-        int to = from + count;
-        if (count > 0 && endOfRun(values, from, to) == to) {
-            writeRun(values[from], count * repeats);
-        } else {
-            int start = out.size();
-            writeOnce(values, from, to);
-            out.repeatFrom(start, repeats);
-        }
+    /** Writes levels that all have the highest value. */
+    static void writeRunWithLength(int maxValue, int length, ByteList out) {
+        int lengthAt = out.extend(Integer.BYTES);
+        writeRun(maxValue, length, bitWidth(maxValue), out);
+        out.writeLengthAt(lengthAt);
     }
 
-    void writeRun(int value, int length) {
-        out.writeVarint((long) length << 1);
-        out.writeNumber(value, (bitWidth + 7) / 8);
+    /** Writes levels or booleans, which follow their length in bytes. */
+    void writeWithLength(int[] table, IndexList order, int maxValue, ByteList out) {
+        int lengthAt = out.extend(Integer.BYTES);
+        write(table, order, bitWidth(maxValue), out);
+        out.writeLengthAt(lengthAt);
     }
 
-    private void writeOnce(int[] values, int from, int to) {
-        int start = from;
-        while (start < to) {
-            int run = nextRun(values, start, to);
-            if (run > start) {
-                writePacked(values, start, run);
+    /** Writes the table's value for each index of the list. */
+    void write(int[] table, IndexList order, int width, ByteList out) {
+        int[] indexes = order.indexes().array();
+        for (int span = 0; span < order.spans(); span++) {
+            int from = order.from(span);
+            int to = order.to(span);
+            if (isOneRun(table, indexes, from, to)) {
+                writeRun(table[indexes[from]], (to - from) * order.times(span), width, out);
+            } else {
+                int start = out.size();
+                writeOnce(table, indexes, from, to, width, out);
+                out.repeatFrom(start, order.times(span));
             }
-            start = endOfRun(values, run, to);
-            if (run < to) {
-                writeRun(values[run], start - run);
-            }
         }
     }
 
-    /** Skips whole groups, up to a long run or to the last few values. */
-    private static int nextRun(int[] values, int from, int to) {
-        int start = from;
-        while (start + GROUP <= to && !startsLongRun(values, start, to)) {
-            start += GROUP;
-        }
-        return start;
-    }
-
-    private static boolean startsLongRun(int[] values, int start, int to) {
-        int end = start + MIN_RUN;
-        return end <= to && values[start] == values[end - 1] && endOfRun(values, start, end) == end;
-    }
-
-    /** The index after the run of equal values that begins at {@code start}. */
-    static int endOfRun(int[] values, int start, int to) {
-        int end = start;
-        while (end < to && values[end] == values[start]) {
+    private static boolean isOneRun(int[] table, int[] indexes, int from, int to) {
+        int end = from + 1;
+        while (end < to && table[indexes[end]] == table[indexes[from]]) {
             end++;
         }
-        return end;
+        return end == to;
     }
 
-    private void writePacked(int[] values, int from, int to) {
-        int groups = (to - from) / GROUP;
-        out.writeVarint((long) groups << 1 | 1);
-        int at = out.extend((long) groups * bitWidth);
-        if (bitWidth <= Byte.SIZE) {
-            packNarrow(values, from, to, at);
-        } else {
-            packWide(values, from, to, at);
-        }
-    }
-
-    /** Packs values of up to 8 bits, for which a whole group fits in one word. */
-    private void packNarrow(int[] values, int from, int to, int start) {
-        byte[] target = out.array();
-        for (int group = from, at = start; group < to; group += GROUP, at += bitWidth) {
-            long word = 0;
-            for (int i = 0; i < GROUP; i++) {
-                word |= (long) values[group + i] << (i * bitWidth);
+    private void writeOnce(int[] table, int[] indexes, int from, int to, int width, ByteList out) {
+        int waiting = 0;
+        for (int start = from, count; start < to; start += count) {
+            // The last few values cannot be packed without filler.
+            count = to - start < GROUP ? to - start : Math.min(STRETCH, (to - start) & -GROUP);
+            int runs = gather(table, indexes, start, count, waiting);
+            if (count < GROUP || runs * (1 + valueBytes(width)) < count / GROUP * width) {
+                writePacked(waiting, width, out);
+                writeRuns(waiting, runs, width, out);
+                waiting = 0;
+            } else if (waiting + count + STRETCH > MAX_PACKED) {
+                writePacked(waiting + count, width, out);
+                waiting = 0;
+            } else {
+                waiting += count;
             }
-            Words.put(target, at, word);
+        }
+        writePacked(waiting, width, out);
+    }
+
+    /** Copies a stretch to {@code values[at ..]}, notes where its runs end, and returns their number. */
+    private int gather(int[] table, int[] indexes, int from, int count, int at) {
+        long[] target = values;
+        int[] ends = runEnds;
+        int previous = table[indexes[from]];
+        int run = 0;
+        for (int i = 0; i < count; i++) {
+            int value = table[indexes[from + i]];
+            target[at + i] = value;
+            run += -(value ^ previous) >>> 31;
+            ends[run & (STRETCH - 1)] = i + 1;
+            previous = value;
+        }
+        return run + 1;
+    }
+
+    private void writePacked(int count, int width, ByteList out) {
+        if (count > 0) {
+            out.writeVarint((long) (count / GROUP) << 1 | 1);
+            BitPacking.pack(values, 0, count, width, out);
         }
     }
 
-    private void packWide(int[] values, int from, int to, int start) {
+    /** Within a stretch, a run's header takes one byte or two. */
+    private void writeRuns(int first, int runs, int width, ByteList out) {
+        int valueBytes = valueBytes(width);
+        int at = out.extend((long) runs * (2 + valueBytes));
         byte[] target = out.array();
-        int at = start;
-        long pending = 0;
-        int pendingBits = 0;
-        for (int i = from; i < to; i++) {
-            pending |= (long) values[i] << pendingBits;
-            pendingBits += bitWidth;
-            Words.put(target, at, pending);
-            at += pendingBits >>> 3;
-            pending >>>= pendingBits & ~7;
-            pendingBits &= 7;
+        for (int run = 0, start = 0; run < runs; start = runEnds[run++]) {
+            int header = (runEnds[run] - start) << 1;
+            if (header >= 0x80) {
+                target[at++] = (byte) (header | 0x80);
+                header >>>= 7;
+            }
+            Words.put(target, at, header | values[first + start] << Byte.SIZE);
+            at += 1 + valueBytes;
         }
+        out.truncate(at);
+    }
+
+    private static void writeRun(int value, int length, int width, ByteList out) {
+        out.writeVarint((long) length << 1);
+        out.writeNumber(value, valueBytes(width));
+    }
+
+    private static int valueBytes(int width) {
+        return (width + Byte.SIZE - 1) / Byte.SIZE;
     }
 }

@@ -1,8 +1,10 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.Tile;
-import io.evenjoin.storage.parquet.EncodedRowGroup.Chunk;
+import io.evenjoin.core.result.Tile.Chunk;
+import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,30 +28,22 @@ final class TileWriter {
     /** The inner rows of a shared slice: so few that a page holds many repeats, even without a dictionary. */
     private static final int SHARED_INNER_ROWS = 1024;
 
-    private final SideWriter left;
-    private final SideWriter right;
-    private final RowGroupWriter shared;
-    private final WriterLimits limits;
-    private final RowGroups files;
+    private final RowGroups groups;
+    private final Both<SideEncoder> slices;
+    private final RowGroupEncoder shared;
 
-    TileWriter(SideWriter left, SideWriter right, RowGroupWriter shared, WriterLimits limits, RowGroups files) {
-        this.left = left;
-        this.right = right;
-        this.shared = shared;
-        this.limits = limits;
-        this.files = files;
+    TileWriter(RowGroups groups) {
+        this.groups = groups;
+        this.slices =
+                Both.of(side -> new SideEncoder(side, groups, groups.limits().tilePageBytes()));
+        this.shared = groups.newEncoder();
     }
 
     void write(Tile tile) {
         Side innerSide = tile.left().rows() >= tile.right().rows() ? Side.LEFT : Side.RIGHT;
-        Selection outer = selection(tile.chunk(innerSide.other()));
-        for (Selection inner : cut(innerSide, selection(tile.chunk(innerSide)), stripRows(files.groupRows()))) {
-            writeStrip(innerSide, inner, outer);
+        for (Chunk inner : cut(innerSide, tile.chunk(innerSide), stripRows(groups.maxRows()))) {
+            writeStrip(innerSide, inner, tile.chunk(innerSide.other()));
         }
-    }
-
-    void flush() {
-        shared.flush();
     }
 
     /**
@@ -61,51 +55,62 @@ final class TileWriter {
         return Math.min(groupRows, 1 << (log2 / 2 | 1));
     }
 
-    private void writeStrip(Side innerSide, Selection inner, Selection allOuter) {
-        int slices = (allOuter.rows() - 1) / (files.groupRows() / inner.rows()) + 1;
-        int sliceRows = (allOuter.rows() - 1) / slices + 1;
-        Map<Integer, Map<Integer, Chunk>> innerByRepeats = new HashMap<>();
-        for (Selection outer : cut(innerSide.other(), allOuter, sliceRows)) {
+    private void writeStrip(Side innerSide, Chunk inner, Chunk allOuter) {
+        int count = (allOuter.rows() - 1) / (groups.maxRows() / inner.rows()) + 1;
+        int sliceRows = (allOuter.rows() - 1) / count + 1;
+        Map<Integer, ColumnChunk[]> innerByRepeats = new HashMap<>();
+        for (Chunk outer : cut(innerSide.other(), allOuter, sliceRows)) {
             int rows = outer.rows() * inner.rows();
-            if (rows < limits.minGroupRows() / 2) {
+            if (rows < groups.limits().minGroupRows() / 2) {
                 addToSharedGroup(innerSide, inner, outer);
-            } else {
-                Map<Integer, Chunk> innerChunks = innerByRepeats.computeIfAbsent(
-                        outer.rows(), repeats -> encode(innerSide, SideRows.inner(inner, repeats)));
-                files.write(innerChunks, encode(innerSide.other(), SideRows.outer(outer, inner.rows())), rows);
+                continue;
             }
+            ColumnChunk[] innerColumns = innerByRepeats.computeIfAbsent(outer.rows(), repeats -> {
+                slices.on(innerSide).addInner(inner, repeats);
+                return encode(innerSide, groups.newColumns());
+            });
+            slices.on(innerSide.other()).addOuter(outer, inner.rows());
+            groups.write(rows, encode(innerSide.other(), innerColumns.clone()));
+            groups.keepWithinMemory();
         }
     }
 
-    private Map<Integer, Chunk> encode(Side side, SideRows sideRows) {
-        SideWriter writer = side.of(left, right);
-        writer.buffer().add(sideRows);
-        writer.encodeBuffer();
-        return writer.finishChunks();
+    /** Encodes the buffered side of a slice, and adds its chunks to the columns. */
+    private ColumnChunk[] encode(Side side, ColumnChunk[] columns) {
+        SideEncoder encoder = slices.on(side);
+        groups.chooser().choose(encoder.chunks(), true);
+        encoder.encodeBuffer();
+        encoder.finishChunks(columns);
+        return columns;
     }
 
-    private void addToSharedGroup(Side innerSide, Selection allInner, Selection outer) {
-        for (Selection rest = allInner; rest.rows() > 0; rest = rest.after(Math.min(SHARED_INNER_ROWS, rest.rows()))) {
-            Selection inner = rest.first(SHARED_INNER_ROWS);
-            SideRows innerRows = SideRows.inner(inner, outer.rows());
-            SideRows outerRows = SideRows.outer(outer, inner.rows());
+    private void addToSharedGroup(Side innerSide, Chunk allInner, Chunk outer) {
+        for (int from = allInner.from(); from < allInner.to(); from += SHARED_INNER_ROWS) {
+            Chunk inner = part(allInner, from, SHARED_INNER_ROWS);
             int rows = outer.rows() * inner.rows();
-            shared.add(innerSide.of(innerRows, outerRows), innerSide.of(outerRows, innerRows), rows);
+            shared.makeRoomFor(rows);
+            shared.side(innerSide).addInner(inner, outer.rows());
+            shared.side(innerSide.other()).addOuter(outer, inner.rows());
+            shared.added(rows);
         }
     }
 
-    private List<Selection> cut(Side side, Selection all, int maxRows) {
-        List<Selection> parts = new ArrayList<>();
-        Selection rest = all;
-        while (rest.rows() > 0) {
-            Selection part = shared.buffer(side).firstWithin(rest.first(maxRows), limits.sliceBytes());
+    /** Cuts a chunk into parts that each fit in a slice's buffer, or are a single row. */
+    private List<Chunk> cut(Side side, Chunk all, int maxRows) {
+        List<Chunk> parts = new ArrayList<>();
+        for (int from = all.from();
+                from < all.to();
+                from = parts.get(parts.size() - 1).to()) {
+            Chunk part = part(all, from, maxRows);
+            while (!slices.on(side).fits(part, groups.limits().sliceBytes())) {
+                part = part(all, from, part.rows() / 2);
+            }
             parts.add(part);
-            rest = rest.after(part.rows());
         }
         return parts;
     }
 
-    private static Selection selection(Tile.Chunk chunk) {
-        return new Selection(chunk.batch(), chunk.positions(), chunk.from(), chunk.to());
+    private static Chunk part(Chunk all, int from, int maxRows) {
+        return new Chunk(all.batch(), all.positions(), from, from + Math.min(maxRows, all.to() - from));
     }
 }

@@ -24,7 +24,6 @@ record WriterLimits(
     private static final int GROUPS_PER_ATTEMPT = 4;
     private static final int GROUPS_PER_FILE = 4;
     private static final int MIN_GROUP_BYTES = MIB;
-    private static final int TYPICAL_BUFFERS_PER_GROUP = 32;
 
     /**
      * The limits for a schema with that many leaf columns. A wide table gets larger buffers, or its pages would hold
@@ -43,9 +42,14 @@ record WriterLimits(
         if (memoryBytes() <= bytes || groupBytes <= MIN_GROUP_BYTES) {
             return this;
         }
-        int page = Math.min(tilePageBytes, half);
         return new WriterLimits(
-                        Math.min(bufferBytes, half / 4), pageBytes, page, half, minGroupRows, maxGroupRows, fileBytes)
+                        Math.min(bufferBytes, half / 4),
+                        Math.min(pageBytes, half / 8),
+                        Math.min(tilePageBytes, half / 2),
+                        half,
+                        minGroupRows,
+                        maxGroupRows,
+                        fileBytes)
                 .within(bytes);
     }
 
@@ -63,24 +67,16 @@ record WriterLimits(
         return clamp(attemptRows / GROUPS_PER_ATTEMPT, minGroupRows, maxGroupRows);
     }
 
-    ColumnChunkSpec sharedChunk() {
-        return new ColumnChunkSpec(TYPICAL_BUFFERS_PER_GROUP, pageBytes);
-    }
-
-    ColumnChunkSpec sliceChunk() {
-        return new ColumnChunkSpec(1, tilePageBytes);
-    }
-
     long fileRows() {
         return (long) GROUPS_PER_FILE * maxGroupRows;
     }
 
     /**
-     * The writer's memory: a row group each for pairs and small tiles, and twice (as arrays double) their buffers, a
-     * slice and a page.
+     * The writer's memory: two row groups (see {@link RowGroups}), four buffers and the two sides of a slice with room
+     * for their growth, a tile's page before and after compression, and the scratch space of any other page.
      */
     long memoryBytes() {
-        return 2L * groupBytes + 2 * (2L * bufferBytes + 2L * sliceBytes() + tilePageBytes);
+        return 2L * groupBytes + 6L * bufferBytes + 9L * sliceBytes() / 4 + 2L * tilePageBytes + 4L * pageBytes;
     }
 
     private static int clamp(long value, int min, int max) {

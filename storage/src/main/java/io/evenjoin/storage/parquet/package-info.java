@@ -3,12 +3,14 @@
  * {@link io.evenjoin.storage.parquet.ResultWriter}. The data flows in this order:
  *
  * <ol>
- *   <li>{@code ResultWriter} and {@code TileWriter} cut output batches into {@code SideRows}: some rows of one side,
- *       and the {@code RepeatedRows} that say how they repeat.
- *   <li>{@code SideBuffer} copies those rows, once each, into a {@code LeafBuffer} for each Parquet column.
- *   <li>{@code ColumnChunkWriter} encodes each full buffer with the {@code ValueEncoder} that an {@code EncodingTrial}
- *       chose. {@code PageEncoder} writes the repeats, as runs or as copies of encoded bytes.
- *   <li>{@code RowGroupWriter} and {@code FileWriter} end row groups and files at the {@code WriterLimits}.
+ *   <li>{@code PairWriter} and {@code TileWriter} cut output batches into parts, and give each kind of rows to a
+ *       {@code RowGroupEncoder} of its own.
+ *   <li>{@code SideEncoder} copies one side's rows, once each, into a {@code LeafBuffer} for each Parquet column. An
+ *       {@code IndexList} says where they repeat.
+ *   <li>{@code ChunkEncoder} has {@code PageEncoder} make a page of each full buffer, in the encoding that
+ *       {@code EncodingChooser} picked from the column's {@code EncodingTrial}.
+ *   <li>{@code FileWriter} writes each {@code EncodedRowGroup} in the background. {@code RowGroups} keeps the memory
+ *       within the {@code WriterLimits}.
  * </ol>
  */
 package io.evenjoin.storage.parquet;

@@ -105,7 +105,9 @@ public final class NewDataFiles implements Output {
 
         @Override
         public ResultLayout adaptLayout(ResultLayout layout) {
-            return layout.withStatistics().annotated(schema -> FieldId.annotate(schema, ids));
+            ResultLayout adapted = layout.withStatistics().annotated(schema -> FieldId.annotate(schema, ids));
+            // Iceberg reads only files with field ids, among them those of a Delta table that it shares.
+            return ids.isEmpty() ? adapted : adapted.withVersion1Encodings();
         }
 
         @Override

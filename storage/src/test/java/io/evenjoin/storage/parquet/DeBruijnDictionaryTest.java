@@ -23,23 +23,25 @@ class DeBruijnDictionaryTest {
         int[] ids = idsOfFirstNumbers(count);
 
         assertThat(IntStream.range(0, count))
-                .allMatch(row -> dictionary.entries().number(ids[row]) == row);
+                .allMatch(row -> dictionary.entries().numbers()[ids[row]] == row);
     }
 
     @Test
     void theIdsCompressToAboutABitEach() {
         ByteList page = new ByteList();
+        IndexList rows = new IndexList();
+        rows.addSpan(IntStream.range(0, 8192).toArray(), 0, 8192, 1);
 
-        new RleBitPackingEncoder(page, 13).write(idsOfFirstNumbers(8192), 0, 8192, 1);
+        new RleBitPackingEncoder().write(idsOfFirstNumbers(8192), rows, 13, page);
 
-        assertThat(Zstd.compress(page.toArray(), PageCompressor.LEVEL)).hasSizeLessThan(8192 / 8 + 100);
+        assertThat(Zstd.compress(page.toArray(), 1)).hasSizeLessThan(8192 / 8 + 100);
     }
 
     private int[] idsOfFirstNumbers(int count) {
-        PlainValues values = new PlainValues(TYPE);
+        Values values = new Values(TYPE);
         IntStream.range(0, count).forEach(values::addNumber);
         int[] ids = new int[count];
-        dictionary.lookUp(values, ids);
+        dictionary.lookUp(values, IntStream.range(0, count).toArray(), count, ids);
         return ids;
     }
 }

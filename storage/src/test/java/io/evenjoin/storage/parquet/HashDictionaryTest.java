@@ -24,7 +24,7 @@ class HashDictionaryTest {
 
     @Test
     void chosenNumbersTakeLinearTime() {
-        PlainValues values = new PlainValues(Types.required(INT64).named("n"));
+        Values values = new Values(Types.required(INT64).named("n"));
         for (long hash = 0; hash < COUNT; hash++) {
             values.addNumber(fold(fold(hash * INVERSE) * INVERSE));
         }
@@ -33,7 +33,7 @@ class HashDictionaryTest {
 
     @Test
     void chosenStringsTakeLinearTime() {
-        PlainValues values = new PlainValues(Types.required(BINARY).named("s"));
+        Values values = new Values(Types.required(BINARY).named("s"));
         int length = 2 * Long.BYTES;
         byte[] value = new byte[length + BytesColumn.SLACK_BYTES];
         for (long first = 0; first < COUNT; first++) {
@@ -44,9 +44,10 @@ class HashDictionaryTest {
         assertAllDiffer(values);
     }
 
-    private static void assertAllDiffer(PlainValues values) {
+    private static void assertAllDiffer(Values values) {
         int[] ids = new int[COUNT];
-        new HashDictionary(values.type()).lookUp(values, ids);
+        new HashDictionary(values.type())
+                .lookUp(values, IntStream.range(0, COUNT).toArray(), COUNT, ids);
         assertThat(ids).isEqualTo(IntStream.range(0, COUNT).toArray());
     }
 

@@ -71,6 +71,47 @@ class ResultWriterTest {
     }
 
     @Test
+    void matchedAndPaddedRowsHaveRowGroupsOfTheirOwn() throws Exception {
+        SampleResult sample = distinct(1000, ColumnKind.LONG, ColumnKind.LIST);
+        int[] padding = IntStream.generate(() -> -1).limit(300).toArray();
+        for (int i = 0; i < 3; i++) {
+            sample.addPairs(
+                    random.ints(100, 0, 1000).toArray(),
+                    random.ints(100, 0, 1000).toArray());
+            sample.addPairs(random.ints(200, 0, 1000).toArray(), Arrays.copyOf(padding, 200));
+            sample.addPairs(padding, random.ints(300, 0, 1000).toArray());
+        }
+
+        ReadBack result = write(sample);
+
+        assertThat(result.rowGroups())
+                .extracting(BlockMetaData::getRowCount)
+                .containsExactlyInAnyOrder(300L, 600L, 900L);
+        result.assertExact();
+    }
+
+    /** Only columns that share their chunk end a row group when they stop being equal. */
+    @Test
+    void columnsShareAChunkOnlyWhileTheirBitsAreEqual() throws Exception {
+        List<String> left = IntStream.range(0, 300)
+                .mapToObj(row -> row == 250 ? "0.0" : row + ".5")
+                .toList();
+        List<String> right =
+                left.stream().map(value -> value.equals("0.0") ? "-0.0" : value).toList();
+        SampleResult sample = new SampleResult(
+                List.of(field(ColumnKind.DOUBLE, left), new SampleResult.Field(ColumnKind.DOUBLE, RIGHT, right)));
+        for (int from : new int[] {0, 100, 200, 0, 200}) {
+            int[] rows = IntStream.range(from, from + 100).toArray();
+            sample.addPairs(rows, rows);
+        }
+
+        ReadBack result = write(sample);
+
+        assertThat(result.rowGroups()).extracting(BlockMetaData::getRowCount).containsExactly(200L, 300L);
+        result.assertExact();
+    }
+
+    @Test
     void eachColumnGetsTheEncodingThatSuitsIt() throws Exception {
         int rows = 20_000;
         SampleResult sample = new SampleResult(List.of(

@@ -23,6 +23,15 @@ class RoundTripTest {
         new ReadBack(sample, folder, sample.write(folder, randomLimits(random))).assertExact();
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void alsoIfColumnsOfTheTwoSidesAreEqualForAWhile(int seed, @TempDir Path folder) throws Exception {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        SampleResult sample = SampleResult.randomWithEqualColumns(random);
+        ResultLayout layout = seed % 4 == 0 ? sample.layout().withVersion1Encodings() : sample.layout();
+        new ReadBack(sample, folder, sample.write(folder, layout, randomLimits(random))).assertExact();
+    }
+
     private static WriterLimits randomLimits(Random random) {
         int bufferBytes = 1 << random.nextInt(11, 20);
         int pageBytes = 1 << random.nextInt(7, 14);

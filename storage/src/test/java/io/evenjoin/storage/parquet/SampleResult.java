@@ -63,6 +63,27 @@ final class SampleResult {
         return sample;
     }
 
+    /** The sides have the same columns, some with one change, and most pairs are of a row and its copy. */
+    static SampleResult randomWithEqualColumns(Random random) {
+        int batchRows = 1 + random.nextInt(2000);
+        List<Field> fields = new ArrayList<>();
+        for (int i = random.nextInt(4); i >= 0; i--) {
+            ColumnKind kind = ColumnKind.values()[random.nextInt(ColumnKind.values().length)];
+            List<String> values = randomValues(kind, batchRows, random);
+            List<String> copy = new ArrayList<>(values);
+            if (random.nextBoolean()) {
+                copy.set(random.nextInt(batchRows), random.nextBoolean() ? null : kind.value(-1, false));
+            }
+            fields.addAll(List.of(new Field(kind, LEFT, values), new Field(kind, RIGHT, copy)));
+        }
+        SampleResult sample = new SampleResult(fields);
+        for (int i = random.nextInt(12); i >= 0; i--) {
+            int[] rows = sample.randomPositions(1 + random.nextInt(700), random);
+            sample.addPairs(rows, random.nextInt(8) > 0 ? rows : sample.randomPositions(rows.length, random));
+        }
+        return sample;
+    }
+
     static Field distinct(ColumnKind kind, Side side, int rows) {
         return new Field(
                 kind,
@@ -96,7 +117,11 @@ final class SampleResult {
     }
 
     List<DataFile> write(Path folder, WriterLimits limits) throws IOException {
-        try (ResultWriter writer = new ResultWriter(layout().withStatistics(), filesIn(folder), limits)) {
+        return write(folder, layout(), limits);
+    }
+
+    List<DataFile> write(Path folder, ResultLayout layout, WriterLimits limits) throws IOException {
+        try (ResultWriter writer = new ResultWriter(layout.withStatistics(), filesIn(folder), limits)) {
             outputs.forEach(writer::accept);
             return writer.finish();
         }

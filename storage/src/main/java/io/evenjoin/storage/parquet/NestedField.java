@@ -1,15 +1,45 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.Column;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.io.api.RecordConsumer;
+import org.apache.parquet.schema.MessageType;
 
 /**
- * Lets parquet-java compute the levels of nested values, and collects them in leaf buffers instead of encoding them.
+ * Copies a nested field into the buffers of its leaf columns. The field's {@link Shredder} takes each value apart, and
+ * parquet-java computes the levels. That is done once for each row, which then repeats as cheaply as a flat one.
  */
-record LeafWriteStore(List<LeafBuffer> leaves) implements ColumnWriteStore {
+final class NestedField implements ColumnWriteStore {
+    private final List<LeafBuffer> leaves;
+    private final RecordConsumer consumer;
+    private final ObjIntConsumer<Column> shredder;
+
+    /** @param schema has only this field */
+    NestedField(MessageType schema, Shredder shredder, List<LeafBuffer> leaves) {
+        this.leaves = leaves;
+        this.consumer = new ColumnIOFactory().getColumnIO(schema).getRecordWriter(this);
+        this.shredder = shredder.writingTo(consumer);
+    }
+
+    void gather(Column column, int[] rows, int from, int to) {
+        for (int i = from; i < to; i++) {
+            if (column.isNull(rows[i])) {
+                consumer.startMessage();
+                consumer.endMessage();
+            } else {
+                shredder.accept(column, rows[i]);
+            }
+        }
+        // The consumer buffers nulls until it is flushed.
+        consumer.flush();
+    }
+
     @Override
     public ColumnWriter getColumnWriter(ColumnDescriptor path) {
         return leaves.stream()
@@ -46,7 +76,7 @@ record LeafWriteStore(List<LeafBuffer> leaves) implements ColumnWriteStore {
     private record LeafWriter(LeafBuffer leaf) implements ColumnWriter {
         @Override
         public void write(long value, int repetition, int definition) {
-            leaf.addEntry(repetition, definition);
+            leaf.startEntry(repetition);
             leaf.values().addNumber(value);
         }
 
@@ -72,13 +102,13 @@ record LeafWriteStore(List<LeafBuffer> leaves) implements ColumnWriteStore {
 
         @Override
         public void write(Binary value, int repetition, int definition) {
-            leaf.addEntry(repetition, definition);
+            leaf.startEntry(repetition);
             leaf.values().addBytes(value.getBytesUnsafe(), 0, value.length());
         }
 
         @Override
         public void writeNull(int repetition, int definition) {
-            leaf.addEntry(repetition, definition);
+            leaf.addNull(repetition, definition);
         }
 
         @Override

@@ -1,0 +1,66 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.batch.Words;
+
+/** Packs unsigned numbers, lowest bit first, as all of Parquet's current encodings do. */
+final class BitPacking {
+    /** The most bits that fit in a word beside the up to seven that are left from the previous store. */
+    private static final int BITS_PER_STORE = Long.SIZE - Byte.SIZE;
+
+    private BitPacking() {}
+
+    /** Appends {@code values[from .. to)}, a multiple of eight, with that many bits each. */
+    static void pack(long[] values, int from, int to, int width, ByteList out) {
+        int at = out.extend((long) (to - from) / Byte.SIZE * width);
+        if (width <= BITS_PER_STORE / 4) {
+            packFourAtOnce(values, from, to, width, out.array(), at);
+        } else if (width <= BITS_PER_STORE / 2) {
+            packTwoAtOnce(values, from, to, width, out.array(), at);
+        } else {
+            packSingly(values, from, to, width, out.array(), at);
+        }
+    }
+
+    private static void packFourAtOnce(long[] values, int from, int to, int width, byte[] target, int start) {
+        long pending = 0;
+        for (int i = from, at = start, bits = 0; i < to; i += 4) {
+            long low = values[i] | values[i + 1] << width;
+            long high = values[i + 2] | values[i + 3] << width;
+            pending |= (low | high << (2 * width)) << bits;
+            Words.put(target, at, pending);
+            bits += 4 * width;
+            at += bits >>> 3;
+            pending >>>= bits & ~7;
+            bits &= 7;
+        }
+    }
+
+    private static void packTwoAtOnce(long[] values, int from, int to, int width, byte[] target, int start) {
+        long pending = 0;
+        for (int i = from, at = start, bits = 0; i < to; i += 2) {
+            pending |= (values[i] | values[i + 1] << width) << bits;
+            Words.put(target, at, pending);
+            bits += 2 * width;
+            at += bits >>> 3;
+            pending >>>= bits & ~7;
+            bits &= 7;
+        }
+    }
+
+    /** A value that does not fit in the word begins the next one. */
+    private static void packSingly(long[] values, int from, int to, int width, byte[] target, int start) {
+        long pending = 0;
+        int at = start;
+        for (int i = from, bits = 0; i < to; i++) {
+            long word = pending | values[i] << bits;
+            Words.put(target, at, word);
+            long overflow = values[i] >>> 1 >>> (Long.SIZE - 1 - bits);
+            bits += width;
+            long isFull = -(bits >>> 6);
+            pending = (overflow & isFull) | (word & ~isFull);
+            at += (int) isFull & Long.BYTES;
+            bits &= Long.SIZE - 1;
+        }
+        Words.put(target, at, pending);
+    }
+}

@@ -1,0 +1,209 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
+import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
+import io.evenjoin.storage.parquet.EncodingChooser.Choice;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+
+/**
+ * Builds one leaf column's chunks, a buffer at a time. A buffer usually becomes one page. A span that repeats too often
+ * for one page fills several identical pages, which are encoded and compressed once.
+ *
+ * <p>The {@link EncodingChooser} gives a chunk its encoding when the first value arrives, and another if the dictionary
+ * overflows or the rows begin to repeat more. A choice serves a few chunks of similar rows. A chunk may leave its dictionary, but never begins one after a page of
+ * other values: Spark would then misread those.
+ */
+final class ChunkEncoder {
+    /** Values that repeat more often than this are never expanded, not even for a trial. */
+    private static final int MAX_EXPANSION = 32;
+
+    private static final double REPEATS_FOR_NEW_CHOICE = 1.5;
+    private static final int CHUNKS_PER_CHOICE = 4;
+
+    /** With fewer distinct values, their own ids are cheaper than a {@link DeBruijnDictionary} of all rows. */
+    private static final int MIN_DE_BRUIJN_VALUES = 256;
+
+    private final LeafBuffer leaf;
+    private final IndexList rows;
+    private final PageEncoder pageEncoder;
+    private final int pageBytes;
+    private OpenChunk chunk;
+
+    /** The latest choice, how often a row occurred when it was made, and how many more chunks it may serve. */
+    private Choice latest;
+
+    private double latestRepeats;
+    private int chunksLeft;
+
+    /** Whether a chunk's dictionary overflowed. Then no other is tried, unless only a dictionary will do. */
+    private boolean overflowed;
+
+    private static final class OpenChunk {
+        final ColumnChunkStatistics statistics;
+        final List<Page> pages = new ArrayList<>();
+        final Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
+        long entries;
+        long bytes;
+
+        /** Null until a buffer has a value. */
+        Choice choice;
+
+        /** Null if the chunk did not begin with one. */
+        ChunkDictionary dictionary;
+
+        OpenChunk(PrimitiveType type) {
+            statistics = new ColumnChunkStatistics(type);
+        }
+    }
+
+    /** @param rows the order of the leaf's buffered rows in the result */
+    ChunkEncoder(LeafBuffer leaf, IndexList rows, PageEncoder pageEncoder, int pageBytes) {
+        this.leaf = leaf;
+        this.rows = rows;
+        this.pageEncoder = pageEncoder;
+        this.pageBytes = pageBytes;
+        this.chunk = new OpenChunk(leaf.values().type());
+    }
+
+    LeafBuffer leaf() {
+        return leaf;
+    }
+
+    IndexList rows() {
+        return rows;
+    }
+
+    long heldBytes() {
+        return chunk.bytes + (chunk.dictionary == null ? 0 : chunk.dictionary.heldBytes());
+    }
+
+    /** Whether the buffered rows repeat so much that only a dictionary will do. Booleans cannot have one. */
+    boolean needsDictionary() {
+        return repeats() > MAX_EXPANSION && !leaf.values().is(PrimitiveTypeName.BOOLEAN);
+    }
+
+    /** False if expanding the buffered rows is so costly that it is better to start a new row group. */
+    boolean acceptsBuffer() {
+        return chunk.choice == null
+                || chunk.choice.encoding().isDictionary()
+                || !needsDictionary()
+                || repeats() * (double) leaf.values().heldBytes() <= pageBytes;
+    }
+
+    /** Returns false if the buffer cannot be encoded until {@link #use} has been called. */
+    boolean keepsOrResumesChoice(boolean last) {
+        if (leaf.definedCount() == 0) {
+            return true;
+        }
+        boolean repeatsMore = repeats() > REPEATS_FOR_NEW_CHOICE * latestRepeats;
+        if (chunk.choice != null) {
+            return chunk.choice.encoding().isDictionary()
+                    ? chunk.dictionary.entries().count() <= chunk.choice.maxEntries() || needsDictionary()
+                    : !repeatsMore;
+        }
+        boolean repeatsLess = REPEATS_FOR_NEW_CHOICE * repeats() < latestRepeats;
+        if (chunksLeft == 0 || repeatsMore || repeatsLess || needsDictionary() || last) {
+            return false;
+        }
+        chunksLeft--;
+        begin(latest, false);
+        return true;
+    }
+
+    /** Whether no page has a value yet, so that any encoding may be chosen. */
+    boolean isNew() {
+        return chunk.choice == null;
+    }
+
+    boolean hasOverflowed() {
+        return overflowed;
+    }
+
+    /** @param last whether no further buffer will follow in this chunk */
+    void use(Choice choice, boolean last) {
+        overflowed |= chunk.dictionary != null;
+        latest = choice;
+        latestRepeats = repeats();
+        chunksLeft = CHUNKS_PER_CHOICE - 1;
+        begin(choice, last);
+    }
+
+    void encodeBuffer() {
+        Choice choice = chunk.choice == null ? Choice.PLAIN : chunk.choice;
+        int[] defined = pageEncoder.definedEntries(leaf);
+        if (choice.encoding().isDictionary()) {
+            pageEncoder.lookUp(chunk.dictionary, leaf.values(), defined, leaf.definedCount());
+        } else {
+            leaf.values().decode();
+            chunk.statistics.add(leaf.values(), defined, leaf.definedCount());
+        }
+        pageEncoder.encodePages(leaf, rows, choice, pageBytes, this::add);
+        leaf.clear();
+    }
+
+    ColumnChunk finish() {
+        if (chunk.dictionary != null) {
+            Values entries = chunk.dictionary.entries();
+            chunk.pages.add(0, pageEncoder.dictionaryPage(entries, entries.count()));
+            chunk.encodings.add(Encoding.PLAIN);
+            chunk.statistics.add(entries, pageEncoder.identity(entries.count()), entries.count());
+        }
+        ColumnMetaData metadata = new ColumnMetaData()
+                .setType(physicalType())
+                .setEncodings(List.copyOf(chunk.encodings))
+                .setCodec(CompressionCodec.ZSTD)
+                .setNum_values(chunk.entries)
+                .setTotal_uncompressed_size(Page.rawBytesOf(chunk.pages))
+                .setTotal_compressed_size(Page.bytesOf(chunk.pages))
+                .setStatistics(chunk.statistics.toFooter());
+        ColumnChunk finished = new ColumnChunk(metadata, chunk.dictionary != null, chunk.pages);
+        chunk = new OpenChunk(leaf.values().type());
+        return finished;
+    }
+
+    private void begin(Choice choice, boolean last) {
+        chunk.choice = choice;
+        if (choice.encoding().isDictionary()) {
+            PrimitiveType type = leaf.values().type();
+            chunk.dictionary = last && suitsDeBruijn() ? new DeBruijnDictionary(type) : new HashDictionary(type);
+        }
+    }
+
+    private boolean suitsDeBruijn() {
+        Values values = leaf.values();
+        if (!needsDictionary() || rows.spans() > 1 || !rows.hasCycles() || !values.areNumbers()) {
+            return false;
+        }
+        HashDictionary distinct = new HashDictionary(values.type());
+        pageEncoder.lookUp(distinct, values, pageEncoder.definedEntries(leaf), leaf.definedCount());
+        return distinct.entries().count() > MIN_DE_BRUIJN_VALUES;
+    }
+
+    private void add(PageEncoder.DataPage page) {
+        chunk.pages.add(page.page());
+        chunk.bytes += page.page().bytes().length;
+        chunk.encodings.add(page.encoding());
+        chunk.entries += page.entries();
+        chunk.statistics.addNulls(page.nulls());
+    }
+
+    /** How often a buffered row occurs in the result, on average. */
+    private double repeats() {
+        return (double) rows.expandedSize() / leaf.rows();
+    }
+
+    private org.apache.parquet.format.Type physicalType() {
+        PrimitiveTypeName name = leaf.values().type().getPrimitiveTypeName();
+        return name == PrimitiveTypeName.BINARY
+                ? org.apache.parquet.format.Type.BYTE_ARRAY
+                : org.apache.parquet.format.Type.valueOf(name.name());
+    }
+}

@@ -1,0 +1,94 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.storage.parquet.PageCompressor.Effort;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Chooses the encodings of a row group's columns from their {@link EncodingTrial trials}. The smallest encoding is
+ * seldom the fastest, so it spends a few bytes where they save the most time:
+ *
+ * <ol>
+ *   <li>All columns together may be {@link #EXTRA_SIZE} larger than each would be in the best of the usual encodings.
+ *   <li>Every column starts with its smallest candidate.
+ *   <li>Faster candidates are taken while they fit, in the order of the time that they save for each byte they add.
+ * </ol>
+ *
+ * Sizes are measured. Times come from a model, so that the same rows always give the same file.
+ */
+final class EncodingChooser {
+    private static final double EXTRA_SIZE = 0.07;
+
+    /**
+     * How a chunk's next pages are encoded.
+     *
+     * @param maxEntries the size beyond which a dictionary is given up
+     */
+    record Choice(ValueEncoding encoding, Effort effort, int maxEntries) {
+        static final Choice PLAIN = new Choice(ValueEncoding.PLAIN, Effort.HUFFMAN, 0);
+    }
+
+    /** A choice with what it would cost for the whole buffer. */
+    record Candidate(Choice choice, double bytes, double nanos) {}
+
+    private record Offer(int column, Candidate candidate, double nanosSavedPerByte) {}
+
+    private final PageEncoder encoder;
+    private final boolean version2;
+
+    /** @param version2 whether the encodings that came with version 2 of Parquet may be used */
+    EncodingChooser(PageEncoder encoder, boolean version2) {
+        this.encoder = encoder;
+        this.version2 = version2;
+    }
+
+    /**
+     * Gives an encoding to each of the chunks that needs one for its buffered rows.
+     *
+     * @param last whether no further buffer will follow in these chunks
+     */
+    void choose(List<ChunkEncoder> chunks, boolean last) {
+        List<ChunkEncoder> open = new ArrayList<>();
+        List<List<Candidate>> candidates = new ArrayList<>();
+        for (ChunkEncoder chunk : chunks) {
+            if (!chunk.keepsOrResumesChoice(last)) {
+                open.add(chunk);
+                candidates.add(new EncodingTrial(chunk, encoder, version2, last).run());
+            }
+        }
+        Candidate[] chosen = fastestWithinSize(candidates);
+        for (int column = 0; column < chosen.length; column++) {
+            open.get(column).use(chosen[column].choice(), last);
+        }
+    }
+
+    /** Takes each column's candidates, and returns one of each. */
+    static Candidate[] fastestWithinSize(List<List<Candidate>> columns) {
+        Candidate[] chosen = new Candidate[columns.size()];
+        List<Offer> offers = new ArrayList<>();
+        double spareBytes = 0;
+        for (int column = 0; column < chosen.length; column++) {
+            Candidate smallest = Collections.min(columns.get(column), Comparator.comparingDouble(Candidate::bytes));
+            double usualBytes = Double.POSITIVE_INFINITY;
+            for (Candidate each : columns.get(column)) {
+                offers.add(new Offer(
+                        column, each, (smallest.nanos() - each.nanos()) / (1 + each.bytes() - smallest.bytes())));
+                usualBytes = each.choice().encoding().isUsual() ? Math.min(usualBytes, each.bytes()) : usualBytes;
+            }
+            chosen[column] = smallest;
+            spareBytes += (1 + EXTRA_SIZE) * usualBytes - smallest.bytes();
+        }
+        offers.sort(Comparator.comparingDouble(Offer::nanosSavedPerByte).reversed());
+        for (Offer offer : offers) {
+            Candidate current = chosen[offer.column()];
+            double addedBytes = offer.candidate().bytes() - current.bytes();
+            if (offer.candidate().nanos() < current.nanos() && addedBytes <= spareBytes) {
+                spareBytes -= addedBytes;
+                chosen[offer.column()] = offer.candidate();
+            }
+        }
+        return chosen;
+    }
+}

@@ -1,0 +1,140 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.Tile.Chunk;
+import java.util.Arrays;
+
+/**
+ * Writes result rows that are listed one by one. Matched rows, and the padded rows of each side, have row groups of
+ * their own: then padding costs a few bytes a page, and each kind gets the encodings that suit it.
+ *
+ * <p>A row that has several partners is listed several times, and is buffered once:
+ *
+ * <pre>
+ *   positions   7 7 3 9 3 9     -->     buffered rows   7 3 9
+ *                                       their order     0 0 1 2 1 2
+ * </pre>
+ */
+final class PairWriter {
+    private static final int MATCHED = 0;
+
+    private final RowGroups groups;
+
+    /** By {@link #kindOf}. Each is made when it is first needed. */
+    private final RowGroupEncoder[] encoders = new RowGroupEncoder[4];
+
+    private final Both<DistinctRows> distinct = Both.of(side -> new DistinctRows());
+    private final EqualColumns equalColumns;
+
+    PairWriter(RowGroups groups) {
+        this.groups = groups;
+        this.equalColumns = new EqualColumns(groups.layout(), groups.schema());
+    }
+
+    void write(RowPairs pairs) {
+        for (int from = 0, to; from < pairs.count(); from = to) {
+            to = Math.min(
+                    endOfKind(pairs.leftRows(), from, pairs.count()),
+                    endOfKind(pairs.rightRows(), from, pairs.count()));
+            write(pairs, from, to);
+        }
+    }
+
+    /** Writes rows of one kind, halving their range until each side fits in a buffer or is a single row. */
+    private void write(RowPairs pairs, int from, int to) {
+        int kind = kindOf(pairs, from);
+        if (encoders[kind] == null) {
+            encoders[kind] = groups.newEncoder();
+        }
+        RowGroupEncoder encoder = encoders[kind];
+        int rows = to - from;
+        if (rows <= groups.limits().minGroupRows()) {
+            Both<Chunk> sides = Both.of(side -> distinct.on(side).find(pairs, side, from, to));
+            encoder.makeRoomFor(rows);
+            if (kind == MATCHED) {
+                equalColumns.update(encoder, pairs, from, to, sides);
+            }
+            long maxBytes = groups.limits().bufferBytes();
+            if (encoder.side(Side.LEFT).fits(sides.left(), maxBytes)
+                    && encoder.side(Side.RIGHT).fits(sides.right(), maxBytes)) {
+                add(encoder, sides, rows);
+                return;
+            }
+        }
+        write(pairs, from, from + rows / 2);
+        write(pairs, from + rows / 2, to);
+    }
+
+    private void add(RowGroupEncoder encoder, Both<Chunk> sides, int rows) {
+        for (Side side : Side.values()) {
+            if (sides.on(side).rows() == 0) {
+                encoder.side(side).addPadding(rows);
+            } else {
+                encoder.side(side)
+                        .addListed(sides.on(side), distinct.on(side).order.array(), rows);
+            }
+        }
+        encoder.added(rows);
+    }
+
+    /** Has a bit for each side that is padding. */
+    private static int kindOf(RowPairs pairs, int row) {
+        return (pairs.leftRows()[row] == RowPairs.PADDING ? 1 : 0)
+                | (pairs.rightRows()[row] == RowPairs.PADDING ? 2 : 0);
+    }
+
+    /** The end of the positions that are all padding, or all not. The join's own lists are of one kind throughout. */
+    private static int endOfKind(int[] positions, int from, int to) {
+        int first = positions[from];
+        int end = from + 1;
+        while (end < to && (positions[end] ^ first) >= 0) {
+            end++;
+        }
+        return end;
+    }
+
+    /**
+     * Finds the distinct rows of one side of some pairs. A row's repeats are close together, so a small table without
+     * collision handling finds nearly all; one that it misses is buffered again.
+     */
+    private static final class DistinctRows {
+        private static final int SLOTS = 8192;
+
+        /** By the low bits of a position, an index into {@code positions}. It may be stale, so it is checked. */
+        private final int[] latest = new int[SLOTS];
+
+        private final IntList positions = new IntList();
+        final IntList order = new IntList();
+
+        /** Returns the distinct rows, or none for padding, and stores each pair's index among them in {@code order}. */
+        Chunk find(RowPairs pairs, Side side, int from, int to) {
+            int[] listed = pairs.positions(side);
+            int count = listed[from] == RowPairs.PADDING ? 0 : find(listed, from, to);
+            return new Chunk(pairs.batch(side), positions.array(), 0, count);
+        }
+
+        private int find(int[] listed, int from, int to) {
+            int[] table = latest;
+            int[] indexes = order.scratch(to - from);
+            int[] found = positions.scratch(to - from);
+            Arrays.fill(found, RowPairs.PADDING);
+            int count = 0;
+            for (int i = from; i < to; i++) {
+                int position = listed[i];
+                int slot = position & (SLOTS - 1);
+                int earlier = table[slot];
+                // No branch: whether a row is new cannot be predicted.
+                int difference = found[earlier] ^ position;
+                int isNew = (difference | -difference) >>> 31;
+                int index = earlier + ((count - earlier) & -isNew);
+                table[slot] = index;
+                found[index] = position;
+                indexes[i - from] = index;
+                count += isNew;
+            }
+            return count;
+        }
+    }
+}

@@ -1,0 +1,242 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Words;
+import java.util.Arrays;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+
+/**
+ * Buffered values of one primitive type: numbers as longs, and all else as bytes. A value may also be held as its id in
+ * the job's {@link Dictionary}, and then has no bytes here until {@link #decode} is called.
+ */
+final class Values {
+    private final PrimitiveType type;
+    private final int width;
+    private final boolean areNumbers;
+    private long[] numbers = new long[0];
+    private ByteList bytes = new ByteList();
+    private final IntList offsets = new IntList();
+    private int count;
+
+    /** Null if no value has an id. */
+    private Dictionary jobDictionary;
+
+    /** The ids of the first values, or {@link Dictionary#ABSENT}. */
+    private final IntList jobIds = new IntList();
+
+    /** The bytes that {@link #decode} would add. */
+    private long undecodedBytes;
+
+    Values(PrimitiveType type) {
+        this.type = type;
+        this.width = switch (type.getPrimitiveTypeName()) {
+            case BOOLEAN, INT32, FLOAT -> Integer.BYTES;
+            case INT64, DOUBLE -> Long.BYTES;
+            case FIXED_LEN_BYTE_ARRAY -> type.getTypeLength();
+            case BINARY -> 0;
+            case INT96 -> throw new IllegalArgumentException("Timestamps are written as INT64: " + type);
+        };
+        this.areNumbers = !is(PrimitiveTypeName.BINARY) && !is(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY);
+        offsets.add(0);
+    }
+
+    PrimitiveType type() {
+        return type;
+    }
+
+    boolean is(PrimitiveTypeName name) {
+        return type.getPrimitiveTypeName() == name;
+    }
+
+    boolean areNumbers() {
+        return areNumbers;
+    }
+
+    /** The bytes of a value in the PLAIN encoding, or zero if they vary. */
+    int width() {
+        return width;
+    }
+
+    int count() {
+        return count;
+    }
+
+    /** Each number's bits, sign-extended. */
+    long[] numbers() {
+        return numbers;
+    }
+
+    /** Value {@code i} is {@code bytes[offsets[i] .. offsets[i + 1])}, and the array has slack after the last. */
+    byte[] bytes() {
+        return bytes.array();
+    }
+
+    int[] offsets() {
+        return offsets.array();
+    }
+
+    /** Null if no value is held as an id. */
+    Dictionary jobDictionary() {
+        return jobDictionary;
+    }
+
+    int[] jobIds() {
+        jobIds.fillUpTo(count, Dictionary.ABSENT);
+        return jobIds.array();
+    }
+
+    /** The size of the values once they are decoded. */
+    long heldBytes() {
+        return areNumbers ? (long) Long.BYTES * count : bytes.size() + undecodedBytes + (long) Integer.BYTES * count;
+    }
+
+    void clear() {
+        bytes.recycle();
+        offsets.truncate(1);
+        jobIds.truncate(0);
+        jobDictionary = null;
+        undecodedBytes = 0;
+        count = 0;
+    }
+
+    void addNumber(long bits) {
+        makeRoomForNumbers(1);
+        numbers[count++] = bits;
+    }
+
+    void addBytes(byte[] content, int from, int length) {
+        bytes.write(content, from, length);
+        offsets.add(bytes.size());
+        count++;
+    }
+
+    /** Adds a value that stands in the place of a null, and is never encoded. */
+    void addPlaceholder() {
+        if (areNumbers) {
+            addNumber(0);
+        } else {
+            offsets.add(bytes.size());
+            count++;
+        }
+    }
+
+    /** Adds the column's values at {@code rows[from .. to)}. */
+    void gather(Column column, int[] rows, int from, int to) {
+        if (column instanceof LongColumn longs) {
+            gatherNumbers(longs.values(), rows, from, to);
+        } else if (column instanceof DictionaryColumn coded) {
+            gatherIds(coded, rows, from, to);
+            gatherBinaries(coded.others(), rows, from, to);
+        } else if (width == 0) {
+            gatherBinaries((BytesColumn) column, rows, from, to);
+        } else {
+            gatherDecimals((BytesColumn) column, rows, from, to);
+        }
+        count += to - from;
+    }
+
+    /** Gives every value its bytes. The ids stay valid. */
+    void decode() {
+        if (undecodedBytes == 0) {
+            return;
+        }
+        int[] ids = jobIds();
+        int[] ends = offsets.array();
+        BytesColumn entries = jobDictionary.entries();
+        ByteList decoded = new ByteList();
+        decoded.extend(bytes.size() + undecodedBytes);
+        for (int i = 0, from = 0; i < count; i++) {
+            int to = ends[i + 1];
+            boolean absent = ids[i] == Dictionary.ABSENT;
+            int length = absent ? to - from : entries.length(ids[i]);
+            int start = absent ? from : entries.offsets()[ids[i]];
+            Words.copyWithSlack(absent ? bytes.array() : entries.bytes(), start, decoded.array(), ends[i], length);
+            ends[i + 1] = ends[i] + length;
+            from = to;
+        }
+        decoded.truncate(ends[count]);
+        bytes = decoded;
+        undecodedBytes = 0;
+    }
+
+    private void makeRoomForNumbers(int more) {
+        if (count + more > numbers.length) {
+            numbers = Arrays.copyOf(numbers, Math.max(count + more, count + count / 2));
+        }
+    }
+
+    private void gatherNumbers(long[] source, int[] rows, int from, int to) {
+        makeRoomForNumbers(to - from);
+        long[] target = numbers;
+        int shift = count - from;
+        for (int i = from; i < to; i++) {
+            target[shift + i] = source[rows[i]];
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A dictionary is one object throughout a task.
+    private void gatherIds(DictionaryColumn column, int[] rows, int from, int to) {
+        Dictionary dictionary = column.dictionary();
+        if (dictionary != jobDictionary) {
+            decode();
+            jobIds.truncate(0);
+            jobDictionary = dictionary;
+        }
+        jobIds.fillUpTo(count, Dictionary.ABSENT);
+        int shift = jobIds.extend(to - from) - from;
+        int[] source = column.ids();
+        int[] target = jobIds.array();
+        long length = 0;
+        for (int i = from; i < to; i++) {
+            int id = source[rows[i]];
+            target[shift + i] = id;
+            length += dictionary.length(id);
+        }
+        undecodedBytes += length;
+    }
+
+    private void gatherBinaries(BytesColumn column, int[] rows, int from, int to) {
+        int shift = offsets.extend(to - from) - from;
+        int[] ends = offsets.array();
+        int[] starts = column.offsets();
+        int start = bytes.size();
+        int end = start;
+        for (int i = from; i < to; i++) {
+            end += starts[rows[i] + 1] - starts[rows[i]];
+            ends[shift + i] = end;
+        }
+        if (end > start) {
+            bytes.extend(end - start);
+            copyBinaries(column, rows, from, to, shift);
+        }
+    }
+
+    private void copyBinaries(BytesColumn column, int[] rows, int from, int to, int shift) {
+        int[] ends = offsets.array();
+        int[] starts = column.offsets();
+        byte[] source = column.bytes();
+        byte[] target = bytes.array();
+        for (int i = from; i < to; i++) {
+            int at = ends[shift + i - 1];
+            Words.copyWithSlack(source, starts[rows[i]], target, at, ends[shift + i] - at);
+        }
+    }
+
+    /** A column holds a wide decimal in its fewest bytes, and Parquet sign-extends it to a fixed width. */
+    private void gatherDecimals(BytesColumn column, int[] rows, int from, int to) {
+        int at = bytes.extend((long) (to - from) * width);
+        byte[] target = bytes.array();
+        for (int i = from; i < to; i++, at += width) {
+            int start = column.offsets()[rows[i]];
+            int length = column.length(rows[i]);
+            Arrays.fill(target, at, at + width - length, (byte) (column.bytes()[start] >> 7));
+            System.arraycopy(column.bytes(), start, target, at + width - length, length);
+            offsets.add(at + width);
+        }
+    }
+}

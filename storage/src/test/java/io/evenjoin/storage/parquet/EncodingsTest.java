@@ -1,0 +1,205 @@
+package io.evenjoin.storage.parquet;
+
+import static io.evenjoin.core.batch.Side.LEFT;
+import static org.apache.parquet.column.Encoding.DELTA_BINARY_PACKED;
+import static org.apache.parquet.column.Encoding.DELTA_BYTE_ARRAY;
+import static org.apache.parquet.column.Encoding.DELTA_LENGTH_BYTE_ARRAY;
+import static org.apache.parquet.column.Encoding.PLAIN;
+import static org.apache.parquet.column.Encoding.RLE;
+import static org.apache.parquet.column.Encoding.RLE_DICTIONARY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.Tile.Chunk;
+import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
+import io.evenjoin.storage.parquet.EncodingChooser.Candidate;
+import io.evenjoin.storage.parquet.EncodingChooser.Choice;
+import io.evenjoin.storage.parquet.PageCompressor.Effort;
+import io.evenjoin.storage.parquet.SampleResult.Field;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each encoding at its edges, and what decides between them. */
+class EncodingsTest {
+    private static final int MIB = 1 << 20;
+
+    private final Random random = new Random(1);
+
+    @TempDir
+    Path folder;
+
+    /** A trial would never pick most of these for the data, so they are forced. */
+    @ParameterizedTest
+    @EnumSource(ValueEncoding.class)
+    void everyEncodingReadsBackAtEveryWidthAndLength(ValueEncoding encoding) throws Exception {
+        int rows = 1100;
+        List<Field> fields = new ArrayList<>();
+        for (ColumnKind kind : ColumnKind.values()) {
+            if (suits(encoding, kind)) {
+                fields.add(SampleResult.distinct(kind, LEFT, rows));
+                fields.add(field(kind, rows, row -> row < 600 || row % 3 == 0 ? null : kind.value(row / 5, false)));
+            }
+        }
+        for (int bits = 1; bits <= Long.SIZE && suits(encoding, ColumnKind.LONG); bits++) {
+            int shift = Long.SIZE - bits;
+            fields.add(field(ColumnKind.LONG, rows, row -> "" + (random.nextLong() >> shift)));
+            if (bits <= Integer.SIZE) {
+                fields.add(field(ColumnKind.INT, rows, row -> "" + (random.nextLong() >> shift)));
+            }
+        }
+        SampleResult sample = new SampleResult(fields);
+        for (int count : new int[] {1, 2, 7, 8, 9, 129, 130, 512, 513, 514, rows}) {
+            sample.addPairs(IntStream.range(rows - count, rows).toArray(), new int[count]);
+        }
+        sample.addPairs(IntStream.range(0, 600).toArray(), new int[600]);
+
+        new ReadBack(sample, folder, writeAs(encoding, sample)).assertExact();
+    }
+
+    @Test
+    void stretchesOfRowsThatRepeatAreStoredOnce() throws Exception {
+        int rows = 8192;
+        SampleResult sample = new SampleResult(List.of(
+                field(ColumnKind.LONG, rows, row -> "" + random.nextLong(1L << 38)),
+                field(ColumnKind.BINARY, rows, row -> HexFormat.of().toHexDigits(random.nextLong()))));
+        int[] fourTimesEach = IntStream.range(0, 4 * rows)
+                .map(row -> row / 256 * 64 + row % 64)
+                .toArray();
+        sample.addPairs(fourTimesEach, new int[4 * rows]);
+
+        ReadBack result = write(sample, sample.layout().limits());
+
+        assertThat(result.bytes()).isLessThan((long) (1.2 * rows * (5 + 8)));
+        assertThat(chunks(result).get(0).getEncodings()).contains(DELTA_BINARY_PACKED);
+        assertThat(chunks(result).get(1).getEncodings()).containsAnyOf(DELTA_LENGTH_BYTE_ARRAY, DELTA_BYTE_ARRAY);
+        result.assertExact();
+    }
+
+    @Test
+    void aDictionaryThatOutgrowsItsEstimateIsLeftAndNotBegunAgain() throws Exception {
+        int rows = 60_000;
+        SampleResult sample = new SampleResult(
+                List.of(field(ColumnKind.STRING, rows, row -> "name " + (row < 10_000 ? random.nextInt(40) : row))));
+        for (int lap = 0; lap < 2; lap++) {
+            sample.addPairs(IntStream.range(0, rows).toArray(), new int[rows]);
+        }
+
+        ReadBack result = write(sample, new WriterLimits(MIB / 16, MIB, MIB, 16 * MIB, rows, rows, 1 << 30));
+
+        assertThat(chunks(result)).hasSize(2);
+        assertThat(chunks(result).get(0).getEncodings())
+                .contains(RLE_DICTIONARY)
+                .containsAnyOf(DELTA_LENGTH_BYTE_ARRAY, DELTA_BYTE_ARRAY);
+        assertThat(chunks(result).get(1).getEncodings()).doesNotContain(RLE_DICTIONARY);
+        result.assertExact();
+    }
+
+    @Test
+    void rowsThatBeginToRepeatGetAnotherEncoding() throws Exception {
+        int rows = 20_000;
+        SampleResult sample =
+                new SampleResult(List.of(field(ColumnKind.LONG, rows, row -> "" + random.nextLong(1L << 38))));
+        sample.addPairs(IntStream.range(0, rows).toArray(), new int[rows]);
+        for (int from = 0; from < 20 * rows; from += 4000) {
+            sample.addPairs(
+                    IntStream.range(from, from + 4000).map(row -> row / 20).toArray(), new int[4000]);
+        }
+
+        assertThat(write(sample, new WriterLimits(MIB / 8, MIB, MIB, 16 * MIB, MIB, MIB, 1 << 30))
+                        .bytes())
+                .isLessThan(20L * rows);
+    }
+
+    @Test
+    void version1HasOnlyPlainValuesAndDictionaries() throws Exception {
+        SampleResult sample = new SampleResult(Arrays.stream(ColumnKind.values())
+                .map(kind -> field(kind, 3000, row -> kind.value(row, true)))
+                .toList());
+        sample.addPairs(IntStream.range(0, 3000).toArray(), new int[3000]);
+        sample.addTile(100, 50, random);
+        ResultLayout layout = sample.layout().withVersion1Encodings();
+
+        ReadBack result = new ReadBack(sample, folder, sample.write(folder, layout, layout.limits()));
+
+        assertThat(chunks(result))
+                .allSatisfy(chunk ->
+                        assertThat(chunk.getEncodings()).contains(PLAIN).isSubsetOf(PLAIN, RLE, RLE_DICTIONARY));
+        result.assertExact();
+    }
+
+    @Test
+    void theSpareBytesGoWhereTheySaveTheMostTime() {
+        Candidate savesMuch = new Candidate(Choice.PLAIN, 110, 10);
+        Candidate savesLittle = new Candidate(Choice.PLAIN, 110, 80);
+        Candidate small = new Candidate(Choice.PLAIN, 100, 100);
+        Candidate tooLarge = new Candidate(Choice.PLAIN, 125, 0);
+
+        assertThat(EncodingChooser.fastestWithinSize(
+                        List.of(List.of(small, savesLittle), List.of(tooLarge, savesMuch, small))))
+                .containsExactly(small, savesMuch);
+    }
+
+    private static boolean suits(ValueEncoding encoding, ColumnKind kind) {
+        return switch (encoding) {
+            case PLAIN -> true;
+            case DICTIONARY, DICTIONARY_IN_WHOLE_BYTES -> kind != ColumnKind.BOOLEAN;
+            case BOOLEAN_RUNS -> kind == ColumnKind.BOOLEAN;
+            case DELTA, DELTA_IN_WHOLE_BYTES ->
+                kind == ColumnKind.INT || kind == ColumnKind.LONG || kind == ColumnKind.LIST;
+            case DELTA_LENGTHS, DELTA_STRINGS -> kind == ColumnKind.STRING || kind == ColumnKind.BINARY;
+        };
+    }
+
+    /** Writes each list of left rows as a row group, with random efforts. */
+    private List<DataFile> writeAs(ValueEncoding encoding, SampleResult sample) throws IOException {
+        try (RowGroups groups = new RowGroups(
+                sample.layout().withStatistics(),
+                SampleResult.filesIn(folder),
+                sample.layout().limits())) {
+            SideEncoder side = new SideEncoder(LEFT, groups, MIB);
+            for (OutputBatch output : sample.outputs) {
+                RowPairs pairs = (RowPairs) output;
+                side.addInner(new Chunk(pairs.left(), pairs.leftRows(), 0, pairs.count()), 1);
+                for (ChunkEncoder chunk : side.chunks()) {
+                    if (!chunk.keepsOrResumesChoice(true)) {
+                        chunk.use(
+                                new Choice(encoding, Effort.values()[random.nextInt(Effort.values().length)], 0), true);
+                    }
+                }
+                side.encodeBuffer();
+                ColumnChunk[] columns = groups.newColumns();
+                side.finishChunks(columns);
+                groups.expect(pairs.count());
+                groups.write(pairs.count(), columns);
+            }
+            return groups.finish();
+        }
+    }
+
+    private ReadBack write(SampleResult sample, WriterLimits limits) throws IOException {
+        return new ReadBack(sample, folder, sample.write(folder, limits));
+    }
+
+    private static List<ColumnChunkMetaData> chunks(ReadBack result) throws IOException {
+        return result.rowGroups().stream()
+                .flatMap(group -> group.getColumns().stream())
+                .toList();
+    }
+
+    private static Field field(ColumnKind kind, int rows, IntFunction<String> value) {
+        return new Field(kind, LEFT, IntStream.range(0, rows).mapToObj(value).toList());
+    }
+}
