@@ -129,6 +129,10 @@ final class ColumnReader {
         return pages.heldBytes() + windowBytes + bytes.length;
     }
 
+    void close() {
+        pages.close();
+    }
+
     private void nextPage(long rowsAhead, long rowsWanted) {
         PageReader.Page page = pages.next(rowsAhead);
         levels = page.levels();

@@ -2,6 +2,7 @@ package io.evenjoin.storage.scan;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
+import org.apache.parquet.format.Type;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class PageReader {
     private long rowsLeft;
     private byte[] buffer = new byte[0];
     private int oversizedPageBytes;
+    private StreamingDecoder stream;
 
     /**
      * @param rowsSkipped the rows of the pages before this one that were not read
@@ -61,6 +63,7 @@ final class PageReader {
     }
 
     void open(InputParquetFile file, SchemaElement column, ColumnMetaData chunk) {
+        close();
         this.column = column;
         this.chunk = chunk;
         dictionary = DecodedDictionary.NONE;
@@ -77,6 +80,10 @@ final class PageReader {
      * Returns the page that holds the row this many rows ahead. The pages before it are skipped without being fetched.
      */
     Page next(long rowsAhead) {
+        if (stream != null) {
+            stream.skipRest();
+            close();
+        }
         long rowsSkipped = 0;
         while (true) {
             PageHeader header = nextHeader();
@@ -86,6 +93,8 @@ final class PageReader {
             } else if (rowsSkipped + rows <= rowsAhead) {
                 input.skip(header.getCompressed_page_size());
                 rowsSkipped += rows;
+            } else if (isStreamed(header)) {
+                return streamed(header, rowsSkipped);
             } else {
                 return header.getType() == PageType.DATA_PAGE
                         ? version1(header, rowsSkipped)
@@ -122,9 +131,17 @@ final class PageReader {
     long heldBytes() {
         return input.heldBytes()
                 + buffer.length
-                + oversizedPageBytes
+                + (stream == null ? oversizedPageBytes : stream.bytes().length)
                 + dictionary.bytes().length
                 + (long) Long.BYTES * dictionary.entries().length;
+    }
+
+    /** Frees the native memory of a page that is being streamed. */
+    void close() {
+        if (stream != null) {
+            stream.close();
+            stream = null;
+        }
     }
 
     private PageHeader nextHeader() {
@@ -175,6 +192,24 @@ final class PageReader {
                 "its definition levels are not RLE-encoded");
         ByteCursor levels = page.copy(allowsNulls() ? page.readInt() : 0);
         return page(header, rowsSkipped, levels, data.getEncoding(), page);
+    }
+
+    /** A page with a checksum is read whole, since its values may be used only once that has been checked. */
+    private boolean isStreamed(PageHeader header) {
+        return header.getUncompressed_page_size() > OVERSIZED_BYTES
+                && header.getType() == PageType.DATA_PAGE
+                && !header.isSetCrc()
+                && chunk.getCodec() == CompressionCodec.ZSTD
+                && column.getType() == Type.BYTE_ARRAY
+                && header.getData_page_header().getEncoding() == Encoding.PLAIN
+                && (!allowsNulls() || header.getData_page_header().getDefinition_level_encoding() == Encoding.RLE);
+    }
+
+    private Page streamed(PageHeader header, long rowsSkipped) {
+        stream = new StreamingDecoder(
+                column, input, header.getCompressed_page_size(), header.getUncompressed_page_size());
+        RleBitPackingDecoder levels = allowsNulls() ? new RleBitPackingDecoder(stream.levels(), 1) : null;
+        return new Page(rowsSkipped, rows(header), levels, stream, false, false);
     }
 
     /** Reads a version 2 data page, whose levels come first and are not compressed. */

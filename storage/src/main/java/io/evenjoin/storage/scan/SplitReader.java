@@ -160,6 +160,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
 
     @Override
     public void close() {
+        readers.forEach(ColumnReader::close);
         decompressor.close();
         closeFile();
     }

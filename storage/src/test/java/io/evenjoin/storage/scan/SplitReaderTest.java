@@ -80,6 +80,29 @@ class SplitReaderTest {
         assertThat(read(5).equals(rows(1_200_000, text))).isTrue();
     }
 
+    /** Three pages, with empty values, values larger than the decoder's buffer, and nulls at their ends. */
+    @Test
+    void streamsOversizedPagesWithoutChecksums() throws IOException {
+        IntFunction<String> text = id -> id % 7 == 0 || id % 5000 > 4900
+                ? null
+                : (id + " ").repeat(id % 2500 == 1 ? 600_000 : id % 2000 < 200 ? 0 : id % 700);
+        write(15_000, text, SplitReaderTest::inGiantPagesWithoutChecksums);
+
+        for (int tasks : new int[] {1, 2, 7}) {
+            assertThat(read(tasks).equals(rows(15_000, text))).isTrue();
+        }
+    }
+
+    @Test
+    void refusesAStreamedPageThatIsDamaged() throws IOException {
+        write(5000, id -> (id + " ").repeat(1000), SplitReaderTest::inGiantPagesWithoutChecksums);
+        byte[] bytes = Files.readAllBytes(file());
+        Arrays.fill(bytes, bytes.length * 3 / 4, bytes.length * 7 / 8, (byte) 0xff);
+        Files.write(file(), bytes);
+
+        assertThatThrownBy(() -> read(1)).hasMessageContainingAll("CORRUPT_INPUT", file().toString());
+    }
+
     @ParameterizedTest
     @EnumSource
     void noDamagedByteGivesWrongValuesOrARawError(WriterVersion version) throws IOException {
@@ -182,6 +205,14 @@ class SplitReaderTest {
             }
         }
         return rows;
+    }
+
+    private static ExampleParquetWriter.Builder inGiantPagesWithoutChecksums(ExampleParquetWriter.Builder builder) {
+        return builder.withCompressionCodec(CompressionCodecName.ZSTD)
+                .withDictionaryEncoding(false)
+                .withPageWriteChecksumEnabled(false)
+                .withPageSize(1 << 28)
+                .withPageRowCountLimit(5000);
     }
 
     private static List<String> rows(int count, IntFunction<String> text) {
