@@ -42,7 +42,7 @@ rows held nearly all the bytes. `BroadcastTest` draws such tables: of 600 joins,
 ## Fewer bytes, counting the result's
 
 Our first rule compared only the bytes fetched with the bytes shuffled. But a shuffle also brings equal keys together, so that the result stores each row of
-the small side once, as a run. Without it, that row is stored again for each slice in which it matches. So a slice is 16 times the small side, and the
+the small side once, as a run. Without it, that row is stored again for each slice in which it matches. So a slice is up to 16 times the small side, and the
 planner refuses if the small side's stored copies could exceed a sixteenth of the large side's bytes. A selective join passes that test with a larger
 small side, since few of its rows are emitted.
 
@@ -51,6 +51,6 @@ small side, since few of its rows are emitted.
 ## Not done
 
 - A join that feeds Spark's operators or an aggregate is never broadcast by us. Spark broadcasts those with a side under its own threshold.
-- The large side must be one that our reader scans.
+- The large side must be one that our reader scans, with or without a filter.
 - Each unit fetches and groups the small side for itself. One copy for each executor would let a side be broadcast that is as many times larger as it has cores.
 - One key with many partners sends the whole join through the shuffle.

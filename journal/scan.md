@@ -61,6 +61,11 @@ accept that for an even load, and limit it. Such a table gets one task a core in
 of a giant page. We did not track down the loss on very large values. They too lie in giant pages, whose buffers we allocate each
 time so as not to hold 100 MB a column.
 
+**Giant pages of long values are streamed.** That loss was the allocation. On `long-text` 0.25, with pages of 80 MB, the reader allocated 2.7 GB
+to read 1.2 GB, and the collector took 2.9 of 27 CPU seconds in a profile. `StreamingDecoder` decompresses such a page a megabyte at a time, and the
+collector then took 0.7 of 24. Reusing the giant buffers would have been simpler, but gains nothing where a task has one page. Snappy cannot be streamed,
+and a page with a checksum must be checked first, so those are still read whole.
+
 **The reader is chosen for each column.** At first, a single column that was nested, missing, differently typed or in the old
 calendar left the whole side to Spark's scan. One worker of many could then scan all of a table, and break the load bound. Now
 Spark reads only such columns, for the same row ranges as our reader, and each row's number in its file is checked to keep the two

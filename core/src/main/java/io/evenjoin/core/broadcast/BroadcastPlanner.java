@@ -46,8 +46,11 @@ public final class BroadcastPlanner {
     /** The small side takes at most this part of a task's memory, and so does a slice. */
     private static final int PARTS_OF_MEMORY = 8;
 
-    /** A slice is this many times as large as the small side, which is grouped and written once for each slice. */
-    private static final int SLICE_IN_SMALL_SIDES = 16;
+    /** The sizes of a slice to try. The small side is grouped and written again for each slice, but a smaller one takes less memory. */
+    private static final List<Integer> SLICES_IN_SMALL_SIDES = List.of(4, 16);
+
+    /** The most that the result's copies of the small side may take, beside the large side. */
+    private static final double MAX_COPIES_SHARE = 1.0 / 16;
 
     private static final long MAX_SLICE_BYTES = 64 << 20;
 
@@ -79,33 +82,38 @@ public final class BroadcastPlanner {
                 .times((double) profile.rows().on(side));
         Side large = size.apply(Side.LEFT).bytes() >= size.apply(Side.RIGHT).bytes() ? Side.LEFT : Side.RIGHT;
         Volume small = size.apply(large.other());
-        boolean promising = small.rows() <= MAX_SMALL_ROWS
-                && small.bytes() * estimates.spec().tuning().cores()
-                        < size.apply(large).bytes();
-        return promising ? new BroadcastPlanner(estimates.spec(), scans, workers, large).plan(small) : Optional.empty();
+        long largeRows = profile.rows().on(large);
+        return small.rows() <= MAX_SMALL_ROWS
+                        && largeRows > estimates.spec().tuning().minTaskRows()
+                ? new BroadcastPlanner(estimates.spec(), scans, workers, large).plan(small, largeRows)
+                : Optional.empty();
     }
 
-    private Optional<BroadcastPlan> plan(Volume estimatedSmallSide) {
+    private Optional<BroadcastPlan> plan(Volume estimatedSmallSide, long estimatedLargeRows) {
         int fewestSplits = MIN_SPLITS_PER_WORKER * workers;
         List<Split> splits = scans.splits(large, fewestSplits);
-        Volume inFiles = sum(splits, Split::size);
-        if (splits.size() < fewestSplits || !movesFewerBytes(estimatedSmallSide, inFiles, splits.size())) {
+        Volume stored = sum(splits, Split::size);
+        Volume largeSide = stored.times(Math.min(1, (double) estimatedLargeRows / Math.max(1, stored.rows())));
+        if (splits.size() < fewestSplits || !movesFewerBytes(estimatedSmallSide, largeSide, splits.size())) {
             return Optional.empty();
         }
         List<Partners.Rows> mappers = scans.listRows(small);
         Volume smallSide = sum(mappers, Partners.Rows::volume);
-        if (!movesFewerBytes(smallSide, inFiles, splits.size()) || !canServe(mappers, inFiles, splits.size())) {
+        if (!movesFewerBytes(smallSide, largeSide, splits.size()) || !canServe(mappers, largeSide, splits.size())) {
             return Optional.empty();
         }
-        List<Partners.Counts> counts = scans.countPartners(large, fewestSplits, new Partners(spec.hash(), mappers));
+        List<Partners.Counts> counts = scans.countPartners(large, fewestSplits, Partners.of(spec.hash(), mappers));
         List<SplitLoad> loads = IntStream.range(0, splits.size())
                 .mapToObj(split -> load(splits.get(split), counts.get(split)))
                 .toList();
-        BroadcastPlan plan = new BroadcastPlan(large, loads, sliceBytes(smallSide));
-        boolean pays = movesFewerBytes(smallSide, sum(loads, SplitLoad::scanned), loads.size())
-                && isEven(loads, counts, smallSide)
-                && keepsResultSmall(plan, counts, smallSide);
-        return pays ? Optional.of(plan) : Optional.empty();
+        if (!movesFewerBytes(smallSide, sum(loads, SplitLoad::scanned), loads.size())
+                || !isEven(loads, counts, smallSide)) {
+            return Optional.empty();
+        }
+        return SLICES_IN_SMALL_SIDES.stream()
+                .map(size -> new BroadcastPlan(large, loads, sliceBytes(size * workingBytes(smallSide))))
+                .filter(plan -> keepsResultSmall(plan, counts, smallSide))
+                .findFirst();
     }
 
     private boolean movesFewerBytes(Volume smallSide, Volume largeSide, int splits) {
@@ -170,13 +178,12 @@ public final class BroadcastPlanner {
         double largeBytes = sum(plan.splits(), SplitLoad::scanned).bytes();
         double slices = Math.max(plan.splits().size(), largeBytes / (double) plan.sliceBytes());
         double storedBytes = Math.min(sum(counts, Partners.Counts::partners).bytes(), slices * smallSide.bytes());
-        return !spec.type().emitsPairs() || storedBytes * SLICE_IN_SMALL_SIDES <= largeBytes;
+        return !spec.type().emitsPairs() || storedBytes <= MAX_COPIES_SHARE * largeBytes;
     }
 
-    private long sliceBytes(Volume smallSide) {
+    private long sliceBytes(double wanted) {
         double most = Math.min(MAX_SLICE_BYTES, (double) spec.tuning().joinMemoryBytes() / PARTS_OF_MEMORY);
-        return (long) Math.max(
-                (double) spec.tuning().cacheBytes(), Math.min(most, SLICE_IN_SMALL_SIDES * workingBytes(smallSide)));
+        return (long) Math.max((double) spec.tuning().cacheBytes(), Math.min(most, wanted));
     }
 
     private static double workingBytes(Volume smallSide) {

@@ -15,14 +15,11 @@ import java.util.stream.LongStream;
  * How many rows and bytes a small side has of each key, in an open-addressing table by routing hash. Looking up the large side's keys
  * in it tells, before any row moves, what each of its splits would emit. Keys with equal hashes count as one, which can only make that
  * too high.
+ *
+ * @param cells two words each: a hash, and then its rows above its bytes. A side that is small enough to broadcast fits those.
  */
-public final class Partners implements Serializable {
-    private static final long serialVersionUID = 1;
-
-    private final KeyHash hash;
-    private final long[] hashes;
-    private final int[] rows;
-    private final float[] bytes;
+public record Partners(KeyHash hash, long[] cells) {
+    private static final int BYTES_BITS = 40;
 
     /** The hash and the size of each row of one mapper, except for the rows that can match nothing. */
     public record Rows(long[] hashes, int[] sizes) implements Serializable {
@@ -59,20 +56,17 @@ public final class Partners implements Serializable {
      */
     public record Counts(long rows, long matchedRows, Volume partners, int mostPartners) implements Serializable {}
 
-    Partners(KeyHash hash, List<Rows> parts) {
-        this.hash = hash;
+    static Partners of(KeyHash hash, List<Rows> parts) {
         int allRows = parts.stream().mapToInt(part -> part.hashes().length).sum();
-        hashes = new long[Integer.highestOneBit(allRows + allRows / 2 + 1) * 2];
-        rows = new int[hashes.length];
-        bytes = new float[hashes.length];
+        Partners partners = new Partners(hash, new long[Integer.highestOneBit(allRows + allRows / 2 + 1) * 4]);
         for (Rows part : parts) {
             for (int row = 0; row < part.hashes().length; row++) {
-                int cell = cellOf(part.hashes()[row]);
-                hashes[cell] = part.hashes()[row];
-                rows[cell]++;
-                bytes[cell] += (float) part.sizes()[row];
+                int cell = partners.cellOf(part.hashes()[row]);
+                partners.cells[cell] = part.hashes()[row];
+                partners.cells[cell + 1] += (1L << BYTES_BITS) + part.sizes()[row];
             }
         }
+        return partners;
     }
 
     public Counts count(Key key, Iterator<Batch> batches) {
@@ -89,11 +83,12 @@ public final class Partners implements Serializable {
             boolean[] unmatchable = key.unmatchable(batch);
             for (int row = 0; row < batch.rows(); row++) {
                 if (unmatchable == null || !unmatchable[row]) {
-                    int cell = cellOf(ofBatch[row]);
-                    matched += Integer.signum(rows[cell]);
-                    partners += rows[cell];
-                    partnerBytes += bytes[cell];
-                    most = Math.max(most, rows[cell]);
+                    long sizes = cells[cellOf(ofBatch[row]) + 1];
+                    int rows = (int) (sizes >>> BYTES_BITS);
+                    matched += Integer.signum(rows);
+                    partners += rows;
+                    partnerBytes += (double) (sizes & ((1L << BYTES_BITS) - 1));
+                    most = Math.max(most, rows);
                 }
             }
             scanned += batch.rows();
@@ -101,12 +96,12 @@ public final class Partners implements Serializable {
         return new Counts(scanned, matched, new Volume((double) partners, partnerBytes), most);
     }
 
-    /** Returns the hash's cell, or the empty one where it would be. */
+    /** Returns the index of the hash's cell, or of the empty one where it would be. */
     private int cellOf(long ofKey) {
-        int mask = hashes.length - 1;
+        int mask = cells.length - 2;
         int cell = (int) ofKey & mask;
-        while (rows[cell] != 0 && hashes[cell] != ofKey) {
-            cell = (cell + 1) & mask;
+        while (cells[cell + 1] != 0 && cells[cell] != ofKey) {
+            cell = (cell + 2) & mask;
         }
         return cell;
     }

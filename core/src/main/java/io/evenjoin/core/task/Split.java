@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Some rows of an input's files, which any task can scan, and which are the same each time. */
 public interface Split extends Serializable {
-    /** Returns the size of the rows as batches, as the files' footers give it. */
+    /** Returns the size of the rows as batches, as the files' footers give it. A filter in the scan may leave fewer. */
     Volume size();
 
     /** Returns the workers or hosts that have the rows on their own disks. */

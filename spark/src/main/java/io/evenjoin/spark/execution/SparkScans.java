@@ -86,12 +86,14 @@ final class SparkScans implements Scans {
         SideLayout keys = operands.layouts().on(side).keysOnly();
         Key key = keys.key();
         JoinSpec withoutIds = withSplits(atLeast).with(Both.of(any -> Map.of()));
-        Broadcast<Partners> shared = JavaSparkContext.fromSparkContext(spark).broadcast(partners);
+        KeyHash hash = partners.hash();
+        // Only the array is broadcast, because Kryo cannot serialise a record.
+        Broadcast<long[]> shared = JavaSparkContext.fromSparkContext(spark).broadcast(partners.cells());
         try {
             return run(
                     "probe",
                     InputScan.of(side, inputs.on(side), keys, withoutIds),
-                    batches -> shared.value().count(key, batches));
+                    batches -> new Partners(hash, shared.value()).count(key, batches));
         } finally {
             shared.destroy();
         }

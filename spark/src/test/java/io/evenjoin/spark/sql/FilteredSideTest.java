@@ -3,10 +3,13 @@ package io.evenjoin.spark.sql;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.storage.commit.Manifest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.ui.SQLAppStatusStore;
 import org.junit.jupiter.api.AfterAll;
@@ -106,6 +109,25 @@ class FilteredSideTest {
                     .isZero();
             assertThat(written().equals(sessions.sparksRows(query))).isTrue();
         }
+    }
+
+    /** The large side is never routed. The small one is filtered too, or computed by Spark. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT * FROM r WHERE b > 1995 AND k > 0", "SELECT k, max(b) b FROM r WHERE k < 9 GROUP BY k"})
+    void aFilteredSideIsSparedItsShuffle(String small) {
+        spark.conf().set(Setting.CORES.key(), 2);
+        spark.conf().set(Setting.BATCH_ROWS.key(), 16);
+        spark.conf().set(Setting.MIN_TASK_ROWS.key(), 64);
+        String query =
+                "SELECT /*+ EVENJOIN */ * FROM (SELECT *, id + 1 next FROM parquet.`%s` WHERE id %% 7 <> 0) FULL JOIN (%s) USING (k)"
+                        .formatted(table, small);
+        spark.sql(query).write().parquet(folder.resolve("out").toString());
+
+        JoinReport report = Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(folder + "/out"))
+                .report();
+        assertThat(report.shuffledBytes()).isLessThan(10_000);
+        assertThat(written()).isEqualTo(sessions.sparksRows(query));
     }
 
     private List<String> written() {

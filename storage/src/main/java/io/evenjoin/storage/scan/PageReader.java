@@ -2,7 +2,6 @@ package io.evenjoin.storage.scan;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
-import org.apache.parquet.format.Type;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 
 /** Reads the pages of one column, a column chunk at a time. Its buffers are reused for the next page. */
 final class PageReader {
