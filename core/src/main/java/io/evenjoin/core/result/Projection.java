@@ -13,7 +13,22 @@ public interface Projection {
     /** Hands on what becomes of these rows, in any number of output batches. Each is valid until {@code next} returns. */
     void apply(OutputBatch rows, Consumer<OutputBatch> next);
 
+    /** Hands on any rows that it has held back. */
+    default void finish(Consumer<OutputBatch> next) {}
+
     default Projection andThen(Projection after) {
-        return (rows, next) -> apply(rows, projected -> after.apply(projected, next));
+        Projection before = this;
+        return new Projection() {
+            @Override
+            public void apply(OutputBatch rows, Consumer<OutputBatch> next) {
+                before.apply(rows, projected -> after.apply(projected, next));
+            }
+
+            @Override
+            public void finish(Consumer<OutputBatch> next) {
+                before.finish(projected -> after.apply(projected, next));
+                after.finish(next);
+            }
+        };
     }
 }

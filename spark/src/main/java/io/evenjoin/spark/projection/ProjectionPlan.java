@@ -51,6 +51,7 @@ public record ProjectionPlan(
     public <R> OutputSink<Projected<R>> before(OutputSink<R> sink, int taskIndex, int batchRows) {
         Task task = new Task(taskIndex, batchRows);
         return new OutputSink<>() {
+            /** Compiled for the first rows, so that a failure finds a sink to close. */
             private Projection projection;
 
             @Override
@@ -66,6 +67,9 @@ public record ProjectionPlan(
 
             @Override
             public Projected<R> finish() {
+                if (projection != null) {
+                    projection.finish(sink::accept);
+                }
                 return new Projected<>(sink.finish(), task.addedRows);
             }
 

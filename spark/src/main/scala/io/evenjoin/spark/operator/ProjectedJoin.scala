@@ -7,9 +7,10 @@ import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
+import org.apache.spark.sql.execution.python.EvalPythonExec
 
 /**
- * Our operator under projections, filters and broadcast hash joins, for a caller that takes output batches. Spark has
+ * Our operator under projections, filters, Python UDFs and broadcast hash joins, for a caller that takes output batches. Spark has
  * prepared those operators, with their subqueries and broadcasts, but does not run them: a projection does their work.
  *
  * @param nodes the operators over ours, the lowest first
@@ -32,9 +33,9 @@ object ProjectedJoin {
     @tailrec
     def descend(node: SparkPlan, above: List[SparkPlan]): ProjectedJoin = node match {
       case operator: EvenJoinExec => new ProjectedJoin(plan, operator, above)
-      case _: ProjectExec | _: FilterExec => descend(node.children.head, node :: above)
+      case _: ProjectExec | _: FilterExec | _: EvalPythonExec => descend(node.children.head, node :: above)
       case join: BroadcastHashJoinExec => descend(if (join.buildSide == BuildRight) join.left else join.right, join :: above)
-      case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowTransition => descend(node.children.head, above)
+      case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowTransition | _: RowToColumnarTransition => descend(node.children.head, above)
       case _ => throw new IllegalStateException(s"Another extension has put ${node.nodeName} between the join and its write")
     }
     descend(plan, Nil)

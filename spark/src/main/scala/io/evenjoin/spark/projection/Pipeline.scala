@@ -6,12 +6,13 @@ import io.evenjoin.core.spec.JoinType
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftAnti, LeftSemi}
+import org.apache.spark.sql.execution.python.EvalPythonExec
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, HashJoin}
 import org.apache.spark.sql.execution.metric.SQLMetric
 
 /**
- * Spark's projections, filters and broadcast hash joins as a list of operations, in the order in which Spark's generated code would run them.
+ * Spark's projections, filters, Python UDFs and broadcast hash joins as a list of operations, in the order in which Spark's generated code would run them.
  * That order decides which rows an expression sees, and so which errors are raised.
  *
  * @param output the result's columns
@@ -30,10 +31,13 @@ private[spark] object Pipeline extends PredicateHelper {
   final case class LookUp(joinType: JoinType, keys: Seq[Expression], condition: Expression, table: SparkPlan, columns: Seq[Attribute])
       extends Operation
 
+  /** @param udfs with their arguments in terms of the lowest node's columns */
+  final case class CallPython(operator: EvalPythonExec, udfs: Seq[PythonUDF]) extends Operation
+
   final case class Count(rows: SQLMetric) extends Operation
 
   /**
-   * @param nodes the projections, filters and broadcast hash joins, the lowest first
+   * @param nodes those operators, the lowest first
    * @param simplify is applied to each expression, once that is in terms of the columns that the lowest node reads
    */
   def of(nodes: Seq[SparkPlan], output: Seq[Attribute], simplify: Expression => Expression): Pipeline = {
@@ -53,6 +57,7 @@ private[spark] object Pipeline extends PredicateHelper {
     val operations = nodes.flatMap {
       case project: ProjectExec => project.projectList.collect { case column: Alias => column }.flatMap(define)
       case filter: FilterExec => conjuncts(filter).map(conjunct => Keep(resolved(conjunct))) :+ count(filter)
+      case python: EvalPythonExec => Seq(CallPython(python, python.udfs.map(resolved(_).asInstanceOf[PythonUDF])))
       case join: BroadcastHashJoinExec =>
         val (keys, table) = if (join.buildSide == BuildRight) (join.leftKeys, join.right) else (join.rightKeys, join.left)
         val used = table.output.filter(column => join.outputSet.contains(column) && uses.contains(column.exprId))

@@ -4,13 +4,15 @@ import scala.collection.mutable
 
 import io.evenjoin.core.batch.{Both, ColumnType, Side}
 import io.evenjoin.core.result.ResultColumn
-import io.evenjoin.spark.projection.Pipeline.{Count, Define, Keep, LookUp}
+import io.evenjoin.spark.projection.Pipeline.{CallPython, Count, Define, Keep, LookUp}
 import io.evenjoin.spark.rows.{Expressions, Infallible, SideLayout, ValueEncoding}
-import io.evenjoin.spark.shim.BroadcastTable
+import io.evenjoin.spark.shim.{BroadcastTable, PythonFunctions}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
 import org.apache.spark.sql.execution.SparkPlan
-import org.apache.spark.sql.types.StringType
+import org.apache.spark.sql.execution.python.EvalPythonExec.ArgumentMetadata
+import org.apache.spark.sql.execution.python.{ArrowEvalPythonExec, BatchEvalPythonExec, EvalPythonExec}
+import org.apache.spark.sql.types.{StringType, StructField, StructType}
 
 /**
  * Turns the operators over a join into steps, each of which reads as few sides as it can.
@@ -53,6 +55,10 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
     case Keep(conjunct) =>
       computeInputs(Seq(conjunct))
       changeRows(new RowFunction.Filter(withOneSidedParts(conjunct)))
+    case CallPython(operator, udfs) =>
+      computeInputs(udfs)
+      val groups = udfs.zip(operator.resultAttrs).groupBy { case (udf, _) => sidesOf(Seq(udf)) }
+      for ((_, group) <- inOrder(groups)) callPython(operator, group.map(_._1), group.map(_._2))
     case LookUp(joinType, keys, condition, table, used) =>
       val all = Expressions.list(table.output)
       changeRows(new Lookup(joinType, Expressions.list(keys), condition, new BroadcastTable(table), all, Expressions.list(used)))
@@ -64,14 +70,41 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
     add(function)
   }
 
+  private def callPython(operator: EvalPythonExec, udfs: Seq[PythonUDF], results: Seq[Attribute]): Unit = {
+    val named = udfs.map(PythonFunctions.argumentsOf(_).map {
+      case NamedArgumentExpression(name, value) => (value, Some(name))
+      case value => (value, None)
+    })
+    // A function without arguments still needs a row for each call.
+    val arguments = named.flatten.map(_._1).distinct.padTo(1, Literal.TrueLiteral).map(Alias(_, "argument")())
+    val places = named.map(_.map { case (value, name) => ArgumentMetadata(arguments.indexWhere(_.child == value), name) }.toArray)
+    val schema = StructType(arguments.zipWithIndex.map { case (argument, index) => StructField(s"_$index", argument.dataType) })
+    val ofTheseUdfs = operator match {
+      case _ if results == operator.resultAttrs => operator
+      case pickled: BatchEvalPythonExec => pickled.copy(udfs = udfs, resultAttrs = results)
+      case arrow: ArrowEvalPythonExec => arrow.copy(udfs = udfs, resultAttrs = results)
+    }
+    val inputs = Expressions.list(arguments.map(_.toAttribute))
+    val side = add(new RowFunction.Columns(Expressions.list(arguments.map(_.child)), inputs), sidesOf(udfs))
+    steps += new PythonCall.Spec(new PythonFunctions(ofTheseUdfs, places.toArray, schema), side, inputs, Expressions.list(results))
+    columns.on(side) ++= results
+  }
+
   private def add(function: RowFunction): Unit = {
     val expressions = Expressions.seq(function.expressions)
     computeInputs(expressions)
-    val sides = sidesOf(expressions)
+    add(function, sidesOf(expressions))
+  }
+
+  /** Adds a step that reads these sides, and returns the side that gets its columns. */
+  private def add(function: RowFunction, sides: Set[Side]): Side = {
     val side = if (sides.size == 1) sides.head else narrowerSide
     steps += new RowMapper.Spec(function, attributes, side, sides.size > 1)
     columns.on(side) ++= Expressions.seq(function.output)
+    side
   }
+
+  private def inOrder[T](bySides: Map[Set[Side], T]) = bySides.toSeq.sortBy { case (sides, _) => (sides.size, sides.headOption) }
 
   /** Adds at most three steps, those of one side first. Constants go with a side that has a step anyway. */
   private def compute(all: Seq[Alias]): Unit = {
@@ -80,7 +113,7 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
     computeInputs(values)
     val oneSided = values.map(value => sidesOf(Seq(value))).find(_.size == 1).getOrElse(Set.empty[Side])
     val bySides = values.groupBy(value => Some(sidesOf(Seq(value))).filter(_.nonEmpty).getOrElse(oneSided))
-    for ((_, group) <- bySides.toSeq.sortBy { case (sides, _) => (sides.size, sides.headOption) })
+    for ((_, group) <- inOrder(bySides))
       add(new RowFunction.Columns(Expressions.list(group.map(_.child)), Expressions.list(group.map(_.toAttribute))))
   }
 
@@ -147,7 +180,7 @@ object ProjectionPlanner extends PredicateHelper {
   /**
    * Plans the projection, and waits for the tables that it looks up in.
    *
-   * @param nodes the projections, filters and broadcast hash joins over the join, the lowest first
+   * @param nodes the operators over the join, the lowest first
    * @param indicator whether the result has pandas' indicator after the columns `output`
    */
   def plan(layouts: Both[SideLayout], condition: Expression, nodes: Seq[SparkPlan], output: Seq[Attribute], indicator: Boolean): ProjectionPlan = {
@@ -165,6 +198,6 @@ object ProjectionPlanner extends PredicateHelper {
     val extra = Option.when(indicator)(planner.addIndicator())
     planner.addCoalescedKeys(coalesced.toSeq)
     pipeline.operations.foreach(planner.add)
-    planner.finish(pipeline.output ++ extra, keepsRows = pipeline.operations.forall(_.isInstanceOf[Define]))
+    planner.finish(pipeline.output ++ extra, keepsRows = !pipeline.operations.exists(_.isInstanceOf[Count]))
   }
 }

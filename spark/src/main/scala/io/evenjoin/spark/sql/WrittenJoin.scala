@@ -1,18 +1,20 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
+import io.evenjoin.spark.shim.PythonFunctions
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide, JoinSelectionHelper}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.ExistenceJoin
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{ArrowEvalPython, BaseEvalPython, BatchEvalPython, Filter, Join, LogicalPlan, Project}
+import org.apache.spark.sql.execution.python.{ArrowEvalPythonExec, BatchEvalPythonExec}
 import org.apache.spark.sql.execution.{FilterExec, PlanLater, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage}
 import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, HashJoin}
 
 /**
- * A query that our write can run: one of our joins, under any projections, filters and lookups in broadcast tables.
+ * A query that our write can run: one of our joins, under any projections, filters, Python UDFs and lookups in broadcast tables.
  *
  * @param query has the written columns as its output
  * @param planned plans the query, given the plan of the join
@@ -36,6 +38,9 @@ object WrittenJoin extends JoinSelectionHelper with SQLConfHelper {
   private def of(query: LogicalPlan): Either[String, WrittenJoin] = query match {
     case Project(list, child) => of(child).map(_.under(query)(ProjectExec(list, _)))
     case Filter(condition, child) => of(child).map(_.under(query)(FilterExec(condition, _)))
+    case python: BaseEvalPython if python.udfs.exists(PythonFunctions.takesIterator) => Left("a Python UDF after the join takes an iterator")
+    case BatchEvalPython(udfs, results, child) => of(child).map(_.under(query)(BatchEvalPythonExec(udfs, results, _)))
+    case ArrowEvalPython(udfs, results, child, evalType) => of(child).map(_.under(query)(ArrowEvalPythonExec(udfs, results, _, evalType)))
     case join: Join =>
       JoinPolicy.underOurWrite(join).map(new WrittenJoin(join, _, join, identity)).left.flatMap { why =>
         lookup(join).toRight(s"the join directly under it is not evenjoin's to write, as $why")
