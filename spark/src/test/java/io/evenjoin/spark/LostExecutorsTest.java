@@ -105,6 +105,23 @@ class LostExecutorsTest {
         assertThat(digest(spark.read().orc(path("out")))).isEqualTo(digestBySpark("SELECT l.id a, r.id b" + from));
     }
 
+    /** The dead executor has some of Spark's shuffle too. The left side's map tasks get their rows in another order after the loss. */
+    @Test
+    void aJoinThatWasTakenOverAfterSparksShuffleSurvivesALoss() {
+        String query = """
+                SELECT l.id a, r.id b %s
+                FROM (SELECT * FROM l WHERE id < 1500 UNION SELECT * FROM l WHERE id > 999) l FULL JOIN r ON l.k = r.k""";
+        Dataset<Row> joined = spark.sql(query.formatted(", dies_once(l.id + r.id) alive"));
+        spark.conf().set(Setting.MODE.key(), "auto");
+        spark.conf().set(Setting.MIN_PAIRS.key(), 1000);
+
+        Row ours = digest(spark.createDataFrame(joined.collectAsList(), joined.schema()));
+
+        assertThat(ours).isEqualTo(digestBySpark(query.formatted("")));
+        assertThat(plan(joined)).contains("EvenJoin FULL", "MapOutputs");
+        assertThat(folder.resolve("died")).exists();
+    }
+
     /** Each sum has a term from each file, and they arrive in another order after the loss. */
     @Test
     void aSideWhoseSumsRoundOtherwiseSurvivesALoss() {
