@@ -3,8 +3,11 @@ package io.evenjoin.spark.shim;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.Schedulable;
 import org.apache.spark.scheduler.TaskInfo;
+import org.apache.spark.scheduler.TaskSetManager;
 
 /**
  * The task attempts of some jobs that were running at one moment, as Spark's scheduler has them. The public API learns of attempts
@@ -18,12 +21,19 @@ public final class RunningAttempts {
     public RunningAttempts(SparkContext spark, String property) {
         scheduler = spark.taskScheduler();
         synchronized (scheduler) {
-            attempts = asJava(spark.taskScheduler().rootPool().getSortedTaskSetQueue()).stream()
+            attempts = stagesIn(spark.taskScheduler().rootPool())
                     .filter(stage -> stage.taskSet().properties() != null
                             && stage.taskSet().properties().getProperty(property) != null)
                     .flatMap(stage -> asJava(stage.runningTasksSet()).stream().map(stage.taskInfos()::apply))
                     .toList();
         }
+    }
+
+    /** Spark's own list of a pool's stages leaves out those that have no task left to start. */
+    private static Stream<TaskSetManager> stagesIn(Schedulable pool) {
+        return pool instanceof TaskSetManager stage
+                ? Stream.of(stage)
+                : pool.schedulableQueue().stream().flatMap(RunningAttempts::stagesIn);
     }
 
     public boolean isEmpty() {
