@@ -37,6 +37,8 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 ## Speed
 
 - [One data path](data-path.md): the interfaces between the scan, the shuffle, the projection, the writer and the commit.
+- [Rows in the shuffle](row-format.md): bit-packed records, partitioned as they are packed, and parts that stay in the cache.
+- [One dictionary for a column](dictionaries.md): frequent text is an id from the input's pages to the result's.
 - [Our own Parquet reader](scan.md): it decodes straight into our batches, in tasks of equal rows.
 - [The tile writer](tile-writer.md): a Cartesian product is written as ordinary Parquet without being expanded.
 - [Parquet encodings](encodings.md): each column chunk tries three, and zstd runs at level 1.

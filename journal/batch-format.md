@@ -4,6 +4,8 @@
 encoded columns with a CRC and no compressor. Each shuffle partition is radix-partitioned into parts that fit the CPU cache before
 it is joined.
 
+**Overtaken in part.** The shuffle now carries [bit-packed records](row-format.md), and text may be [ids in a dictionary](dictionaries.md).
+
 ## The problem
 
 Spark joins and writes a row at a time, at under a million rows a second on a core. We need columns all the way from the scan,

@@ -58,3 +58,18 @@ noise, and were not kept.
   build gained nothing, and only a second look at the compilations told us why.
 - Loading the 12,000 classes of a join ahead of time, on idle cores, took at best 0.15 s off a tiny job's 3.1. It was not worth
   its code.
+
+## Less inlining, with the new kernels
+
+[The new kernels](row-format.md) are many small loops under a few methods that run once a batch. The optimising compiler compiled each of those methods together with all
+the loops under it, for up to a second each. Meanwhile one loop took 57 ns a row instead of 6, probably in profiling code while it waited its turn.
+So the guess above, that shallower inlining gains nothing, no longer holds. Its CPU seconds on `uniform` 5 and eight cores, one run each:
+
+| | seconds |
+| --- | --- |
+| as before | 15.6 |
+| no inlining of constructors and collections into the kernels, and three classes of iterators left out | 10.0 |
+| `InlineSmallCode=1000` and `MaxInlineLevel=5` | 9.8 |
+| **both** | 6.1 |
+
+We took a level of 6, for Spark's generated code. `PerMethodTrapLimit=0` costs the finished kernels up to a tenth, and stays.

@@ -41,7 +41,7 @@ hash back to 0.3 ns, and the kernel to 54 to 75. That is no clear gain, so it wa
 
 ## When keys collide anyway
 
-The table keeps only half of a hash, so this happens by chance, about once in four billion probes of a taken cell. Comparing keys inside the probe
+The table compares whole hashes, so this hardly ever happens by chance. Comparing keys inside the probe
 loop would cost every row the overlap of cache misses. So the comparison stays a second pass, and only the keys that fail it get their
 groups from a tree. A test groups 300,000 keys that all have one hash.
 

@@ -4,6 +4,7 @@
 and runs a few small warm-up joins while Spark starts. It uses the parallel collector, with the whole heap from the start.
 
 **Since 0.1.** [Each part was measured by itself](mechanisms.md).
+The young generation is now a third of the heap, since [a join's collections](row-format.md#wrong-guesses) each copy what all its tasks hold.
 
 ## The problem
 
