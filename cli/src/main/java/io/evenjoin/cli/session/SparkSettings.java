@@ -53,6 +53,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.shuffle.accurateBlockThreshold", "2m"),
             // Spark would give every task pages of 64 MB, each of them fresh memory to be zeroed.
             entry("spark.buffer.pageSize", "4m"),
+            // A block then takes one system call, and not one for every 32 kB.
+            entry("spark.shuffle.file.buffer", "1m"),
             // With few partitions, Spark would write a file for each and then copy them all into one.
             entry("spark.shuffle.sort.bypassMergeThreshold", "0"),
             // A free core takes over another worker's task at once. The join's load cap limits that.

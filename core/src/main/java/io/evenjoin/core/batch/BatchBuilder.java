@@ -36,6 +36,13 @@ public final class BatchBuilder {
         }
     }
 
+    /** Makes room for so many more rows. */
+    public void reserve(int rows) {
+        for (ColumnBuilder column : columns) {
+            column.reserve(rows);
+        }
+    }
+
     public void appendNulls(int rows) {
         for (ColumnBuilder column : columns) {
             for (int row = 0; row < rows; row++) {

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Serialises rows and partitions them in the same step, as a counting sort: each row is packed into a record, and
@@ -60,7 +61,7 @@ public final class BatchSerializer {
                 new BatchSerializer(new RowFormat.Builder().add(batch).build(), 1);
         int[] outputs = new int[batch.rows()];
         serializer.count(batch, outputs);
-        serializer.allocate();
+        serializer.allocate(byte[]::new);
         serializer.write(batch, outputs);
         return serializer.output(0).alone().bytes();
     }
@@ -75,8 +76,12 @@ public final class BatchSerializer {
         }
     }
 
-    /** Lays the outputs out, and writes their headers. */
-    public void allocate() {
+    /**
+     * Lays the outputs out, and writes their headers.
+     *
+     * @param arrayOfSize gives an array of at least that size, which need not be zeroed
+     */
+    public void allocate(IntFunction<byte[]> arrayOfSize) {
         byte[] formatBytes = format.toBytes();
         long size = BytesColumn.SLACK_BYTES;
         for (int output = 0; output < rows.length; output++) {
@@ -86,7 +91,7 @@ public final class BatchSerializer {
                 size += heaps[column] == null ? 0 : Integer.BYTES + heapBytes(column, output);
             }
         }
-        bytes = new byte[Math.toIntExact(size)];
+        bytes = arrayOfSize.apply(Math.toIntExact(size));
         ByteBuffer headers = ByteBuffer.wrap(bytes);
         for (int output = 0; output < rows.length; output++) {
             starts[output] = headers.position();

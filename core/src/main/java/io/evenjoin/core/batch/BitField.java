@@ -78,6 +78,10 @@ record BitField(long least, long step, int bits, int firstBit) {
 
         /** Adds the first values, except for nulls. */
         void add(long[] values, boolean[] nulls, int count) {
+            narrowStep(values, count);
+            if (nulls == null && contains(values, count)) {
+                return;
+            }
             long low = least;
             long high = greatest;
             for (int i = 0; i < count; i++) {
@@ -89,7 +93,6 @@ record BitField(long least, long step, int bits, int firstBit) {
             }
             least = low;
             greatest = high;
-            narrowStep(values, count);
         }
 
         /** Adds all that a field can hold. */
@@ -108,6 +111,17 @@ record BitField(long least, long step, int bits, int firstBit) {
             long positiveStep = Math.max(1, step);
             long steps = Long.divideUnsigned(greatest - least, positiveStep);
             return BitField.at(bit, least, positiveStep, Long.SIZE - Long.numberOfLeadingZeros(steps));
+        }
+
+        /** A quick test that the compiler vectorises, which it does not for a minimum. It fails on a range of 64 bits. */
+        private boolean contains(long[] values, int count) {
+            long low = least;
+            long high = greatest;
+            long signs = low > high ? -1 : high - low;
+            for (int i = 0; i < count; i++) {
+                signs |= (values[i] - low) | (high - values[i]);
+            }
+            return signs >= 0;
         }
 
         /** A multiple of an odd number is told from other values without a division (Granlund and Montgomery). */

@@ -64,6 +64,7 @@ final class DictionaryColumnBuilder extends ColumnBuilder {
     @Override
     void resize() {
         ids = Arrays.copyOf(ids, capacity);
+        others.reserve(capacity - others.rows);
     }
 
     @Override

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Rows in a {@link RowFormat}, at {@code bytes[from .. from + length)}. The array has {@link BytesColumn#SLACK_BYTES}
- * after them, and is never changed.
+ * after them.
  */
 public record SerializedRows(byte[] bytes, int from, int length) {
     /**
@@ -23,7 +23,7 @@ public record SerializedRows(byte[] bytes, int from, int length) {
         return new SerializedRows(array, 0, array.length - BytesColumn.SLACK_BYTES);
     }
 
-    /** Returns the rows in an array of their own, so that keeping them keeps no others in memory. */
+    /** Returns the rows in an array of their own, which is never used again and keeps no other rows in memory. */
     public SerializedRows alone() {
         if (bytes.length == length + BytesColumn.SLACK_BYTES) {
             return this;

@@ -147,8 +147,13 @@ final class BufferJoin {
             resources.stopIfKilled();
             grouped = null; // Lets go of its batches before the next ones are loaded.
             Both<long[]> hashes = Both.of(side -> buffers.on(side).hashes(chosen.on(side)));
-            KeyGroups groups =
-                    ofShare(KeyGroups.of(load(chosen), spec.keys(), hashes, resources.keyTable(spec)), chosen);
+            KeyGroups groups = ofShare(
+                    KeyGroups.of(
+                            load(chosen),
+                            spec.keys(),
+                            hashes,
+                            resources.arrays().keyTable(spec)),
+                    chosen);
             grouped = new Grouped(
                     chosen, groups, spec.band().exists() ? new BandWindows(spec, load(chosen), groups) : null);
         }

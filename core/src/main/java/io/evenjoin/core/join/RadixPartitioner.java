@@ -7,12 +7,9 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.key.Key;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.AbstractList;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -29,6 +26,7 @@ import java.util.List;
  * The parts wait in their serialised form, which is about half as large. Each is then deserialised into the same arrays.
  */
 record RadixPartitioner(JoinSpec spec, TaskResources resources, KeyOrder order) {
+    /** A part's number fits in a byte. */
     private static final int MAX_PARTS = 256;
 
     /**
@@ -63,24 +61,43 @@ record RadixPartitioner(JoinSpec spec, TaskResources resources, KeyOrder order) 
     private BatchSerializer partition(Side side, SpillableBuffer buffer, int parts, BatchDeserializer deserializer) {
         BatchSerializer serializer =
                 new BatchSerializer(buffer.format().addWideColumn().build(), parts);
-        Key key = spec.keys().on(side);
-        List<long[]> hashesByFrame = new ArrayList<>();
-        int[] partOfRow = new int[spec.tuning().batchRows()];
+        long[] allHashes = resources.arrays().hashes(Math.toIntExact(buffer.rows()));
+        byte[] allParts = new byte[(int) buffer.rows()];
+        long[] hashes = new long[spec.tuning().batchRows()];
+        int[] partOfRow = new int[hashes.length];
+        int first = 0;
         for (SerializedRows frame : buffer.frames()) {
-            Batch keys = deserializer.deserialize(frame, key::hasColumn);
-            hashesByFrame.add(spec.hash().hash(key, keys));
-            order.parts(hashesByFrame.get(hashesByFrame.size() - 1), parts, partOfRow);
+            Batch keys = deserializer.deserialize(frame, spec.keys().on(side)::hasColumn);
+            spec.hashKeys(side, keys, hashes);
+            System.arraycopy(hashes, 0, allHashes, first, keys.rows());
+            assignParts(hashes, keys.rows(), parts, partOfRow, allParts, first);
             serializer.count(keys, partOfRow);
+            first += keys.rows();
         }
-        serializer.allocate();
-        Iterator<SerializedRows> frames = buffer.frames().iterator();
-        for (long[] hashes : hashesByFrame) {
-            order.parts(hashes, parts, partOfRow);
-            serializer.write(
-                    deserializer.deserialize(frames.next()).plus(List.of(new LongColumn(hashes, null))), partOfRow);
+        serializer.allocate(bytes -> resources.arrays().parts(side, bytes));
+        first = 0;
+        for (SerializedRows frame : buffer.frames()) {
+            Batch rows = deserializer.deserialize(frame);
+            System.arraycopy(allHashes, first, hashes, 0, rows.rows());
+            recallParts(allParts, first, rows.rows(), partOfRow);
+            serializer.write(rows.plus(List.of(new LongColumn(hashes, null))), partOfRow);
+            first += rows.rows();
         }
         buffer.discard();
         return serializer;
+    }
+
+    private void assignParts(long[] hashes, int rows, int parts, int[] partOfRow, byte[] allParts, int first) {
+        for (int row = 0; row < rows; row++) {
+            partOfRow[row] = order.part(hashes[row], parts);
+            allParts[first + row] = (byte) partOfRow[row];
+        }
+    }
+
+    private static void recallParts(byte[] allParts, int first, int rows, int[] partOfRow) {
+        for (int row = 0; row < rows; row++) {
+            partOfRow[row] = Byte.toUnsignedInt(allParts[first + row]);
+        }
     }
 
     private SpillableBuffer buffer(Side side, Batch withHashes) {

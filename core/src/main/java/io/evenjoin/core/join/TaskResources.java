@@ -1,8 +1,5 @@
 package io.evenjoin.core.join;
 
-import io.evenjoin.core.key.GroupByHash;
-import io.evenjoin.core.spec.JoinSpec;
-
 /**
  * What a task gives the join: the memory that it was granted, of which a third holds serialised frames; a spill file
  * for whatever does not fit; and a way to learn that it has been killed.
@@ -17,11 +14,17 @@ public final class TaskResources implements AutoCloseable {
     private final long memoryBytes;
     private final SpillFile spillFile;
     private final Runnable stopIfKilled;
+    private final ReusedArrays arrays;
     private long heldBytes;
-    private GroupByHash keyTable;
 
     /** @param stopIfKilled throws once the task is to stop */
     public TaskResources(long memoryBytes, SpillFile.Disk disk, Runnable stopIfKilled) {
+        this(memoryBytes, disk, stopIfKilled, new ReusedArrays());
+    }
+
+    /** @param arrays those of the task's previous work unit, which must have ended */
+    public TaskResources(long memoryBytes, SpillFile.Disk disk, Runnable stopIfKilled, ReusedArrays arrays) {
+        this.arrays = arrays;
         this.memoryBytes = memoryBytes;
         this.spillFile = new SpillFile(disk);
         this.stopIfKilled = stopIfKilled;
@@ -55,10 +58,8 @@ public final class TaskResources implements AutoCloseable {
         heldBytes -= bytes;
     }
 
-    /** Returns the one hash table that all parts of a work unit use in turn. */
-    GroupByHash keyTable(JoinSpec spec) {
-        keyTable = keyTable == null ? spec.newKeyTable() : keyTable;
-        return keyTable;
+    ReusedArrays arrays() {
+        return arrays;
     }
 
     SpillFile spillFile() {

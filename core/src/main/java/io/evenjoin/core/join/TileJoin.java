@@ -39,6 +39,7 @@ public final class TileJoin {
         this.filter = filter;
         this.tile = tile;
         this.resources = resources;
+        resources.arrays().keepWithin(tile instanceof WorkUnit.Bucket ? resources.workingBytes() : 0);
         emitter = new TileEmitter(spec, tile);
     }
 

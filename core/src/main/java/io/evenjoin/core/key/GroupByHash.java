@@ -60,6 +60,11 @@ public final class GroupByHash {
         return keys.sizeBytes();
     }
 
+    /** The memory of the table itself. */
+    public long heldBytes() {
+        return (long) Integer.BYTES * cells.length + (long) Long.BYTES * groupHashes.length;
+    }
+
     /** Returns the distinct rows, by group id. */
     public Batch keys() {
         return new Batch(size, keys.build().columns());

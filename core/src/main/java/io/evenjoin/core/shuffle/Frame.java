@@ -58,6 +58,11 @@ public record Frame(Header header, SerializedRows payload) {
         return Key.mix(block + (firstRow << Integer.SIZE ^ crc(payload.bytes(), payload.from(), payload.length())));
     }
 
+    /** Returns the frame with a payload in an array of its own. */
+    public Frame alone() {
+        return new Frame(header, payload.alone());
+    }
+
     public boolean endsBlock() {
         return header.rows() == 0;
     }

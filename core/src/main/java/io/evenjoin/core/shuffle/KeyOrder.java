@@ -35,13 +35,6 @@ public record KeyOrder(int round, long scale) {
         return Key.reduce((rank(hash) << Integer.SIZE) * scale, parts);
     }
 
-    /** Finds the {@link #part} of each hash. */
-    public void parts(long[] hashes, int parts, int[] result) {
-        for (int i = 0; i < hashes.length; i++) {
-            result[i] = part(hashes[i], parts);
-        }
-    }
-
     /** Returns the order inside each of so many parts. */
     public KeyOrder within(int parts) {
         return new KeyOrder(round, scale * parts);

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /**
  * The map side of the shuffle: turns one task's batches of one side into frames. Where a frame ends depends on the rows
  * and the plan, never on the memory that happens to be free, so a rerun over the same rows makes the same frames with
- * the same checksums.
+ * the same checksums. A frame is valid until the next is asked for; {@link Frame#alone} keeps it.
  */
 public final class Mapper implements Iterator<Frame> {
     private static final long BYTES_PER_PARTITION = 24 << 10;

@@ -24,6 +24,9 @@ public final class PartitionBuffer {
     /** A frame that is always full. Every partition begins with it, so that opening its first frame is no special case. */
     private static final int FULL = 0;
 
+    private static final int MIN_BATCHES = 4;
+    private static final int MAX_RESERVED_ROWS = 1 << 22;
+
     private final int[] dictionaryColumns;
     private final BatchBuilder rows;
     private final BatchBuilder encoded;
@@ -34,6 +37,7 @@ public final class PartitionBuffer {
     private final int[] openFrames;
 
     private RowFormat.Builder format = new RowFormat.Builder();
+    private byte[] serialized = new byte[0];
     private int[] frameOfRow = new int[0];
     private long[] rowBytes = new long[0];
     private int frames = FULL + 1;
@@ -62,9 +66,7 @@ public final class PartitionBuffer {
     public void add(Batch batch, int[] partitionOfRow) {
         Batch added = withIds(batch);
         int start = rows.rows();
-        if (frameOfRow.length < start + added.rows()) {
-            frameOfRow = Arrays.copyOf(frameOfRow, 2 * (start + added.rows()));
-        }
+        reserve(added.rows());
         if (rowBytes.length < added.rows()) {
             rowBytes = new long[2 * added.rows()];
         }
@@ -78,7 +80,7 @@ public final class PartitionBuffer {
         return rows.sizeBytes() >= capacityBytes;
     }
 
-    /** Empties the buffer, the frames of {@link #DROP} included. Each partition's rows keep their order. */
+    /** Empties the buffer, the frames of {@link #DROP} included. Each partition's rows keep their order. The payloads are valid until it is drained again. */
     public void drain(Output output) {
         if (rows.rows() == 0) {
             return;
@@ -86,7 +88,7 @@ public final class PartitionBuffer {
         Batch batch = rows.build();
         BatchSerializer serializer = new BatchSerializer(format.build(), frames);
         serializer.count(batch, frameOfRow);
-        serializer.allocate();
+        serializer.allocate(this::arrayOfSize);
         serializer.write(batch, frameOfRow);
         for (int frame = FULL + 1; frame < frames; frame++) {
             output.accept(framePartitions[frame], frameRows[frame], frameBytes[frame], serializer.output(frame));
@@ -95,6 +97,25 @@ public final class PartitionBuffer {
         format = new RowFormat.Builder();
         Arrays.fill(openFrames, FULL);
         frames = FULL + 1;
+    }
+
+    private byte[] arrayOfSize(int bytes) {
+        if (serialized.length < bytes) {
+            serialized = new byte[(int) Math.min(Integer.MAX_VALUE - Long.BYTES, bytes + bytes / 16L)];
+        }
+        return serialized;
+    }
+
+    /** Makes room for all the rows that will fit at once, if the first batches suggest that more will come. */
+    private void reserve(int moreRows) {
+        int needed = rows.rows() + moreRows;
+        if (frameOfRow.length < needed) {
+            long whenFull =
+                    rows.rows() < MIN_BATCHES * maxFrameRows ? 0 : capacityBytes * rows.rows() / rows.sizeBytes();
+            int room = (int) Math.max(needed + needed / 2L, Math.min(whenFull, MAX_RESERVED_ROWS) + maxFrameRows);
+            frameOfRow = Arrays.copyOf(frameOfRow, room);
+            rows.reserve(room - rows.rows());
+        }
     }
 
     /** Looks values up in their column's dictionary, unless the scan has done so. */

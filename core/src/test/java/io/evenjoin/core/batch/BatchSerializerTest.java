@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,12 +31,11 @@ class BatchSerializerTest {
             for (int mapper = random.nextInt(4); mapper >= 0; mapper--) {
                 Batch batch = batch(kinds, random.nextInt(random.nextBoolean() ? 4 : 700), random);
                 int[] outputs = random.ints(batch.rows(), 0, 2).toArray();
-                BatchSerializer first =
-                        new BatchSerializer(new RowFormat.Builder().add(batch).build(), 2);
-                first.count(batch, outputs);
-                first.allocate();
-                first.write(batch, outputs);
+                BatchSerializer first = inTwo(batch, outputs);
                 frames.add(first.output(0).alone());
+                assertThat(first.output(0).alone().bytes())
+                        .as("the bytes of equal rows, seed %d", seed)
+                        .isEqualTo(inTwo(batch, outputs).output(0).alone().bytes());
                 expected.addAll(rowsOf(rows(batch), outputs, 0));
                 assertThat(rows(deserializer.deserialize(first.output(1))))
                         .as("seed %d", seed)
@@ -70,6 +70,15 @@ class BatchSerializerTest {
         assertThat(format.columns().stream().map(RowFormat.Fields::endBit)).containsExactly(10, 20, 21);
     }
 
+    private static BatchSerializer inTwo(Batch batch, int[] outputs) {
+        BatchSerializer serializer =
+                new BatchSerializer(new RowFormat.Builder().add(batch).build(), 2);
+        serializer.count(batch, outputs);
+        serializer.allocate(BatchSerializerTest::usedArray);
+        serializer.write(batch, outputs);
+        return serializer;
+    }
+
     private static BatchSerializer partition(List<SerializedRows> frames, BatchDeserializer deserializer, int[] parts) {
         RowFormat.Builder format = new RowFormat.Builder();
         frames.forEach(format::add);
@@ -80,7 +89,7 @@ class BatchSerializerTest {
             serializer.count(lengths, Arrays.copyOfRange(parts, first, parts.length));
             first += lengths.rows();
         }
-        serializer.allocate();
+        serializer.allocate(BatchSerializerTest::usedArray);
         first = 0;
         for (SerializedRows frame : frames) {
             Batch batch = deserializer.deserialize(frame);
@@ -88,6 +97,12 @@ class BatchSerializerTest {
             first += batch.rows();
         }
         return serializer;
+    }
+
+    private static byte[] usedArray(int size) {
+        byte[] array = new byte[size];
+        ThreadLocalRandom.current().nextBytes(array);
+        return array;
     }
 
     private static Map<Integer, Dictionary> dictionaries(int[] kinds) {

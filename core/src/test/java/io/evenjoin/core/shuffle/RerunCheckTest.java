@@ -131,7 +131,7 @@ class RerunCheckTest {
         }
         Mapper mapper = new Mapper(
                 SPEC, ONE_BUCKET, index, new Mapper.Input(Side.LEFT, batches.iterator(), (batch, row) -> ""));
-        mapper.forEachRemaining(frames);
+        mapper.forEachRemaining(frame -> frames.accept(frame.alone()));
         return Mapper.report(index, List.of(mapper));
     }
 

@@ -236,7 +236,7 @@ final class MemoryCluster implements Stages, Scans {
                     List<Mapper> mappers = inputs.apply(task, resources).stream()
                             .map(input -> new Mapper(spec, routes, task, input))
                             .toList();
-                    mappers.forEach(mapper -> mapper.forEachRemaining(frames::add));
+                    mappers.forEach(mapper -> mapper.forEachRemaining(frame -> frames.add(frame.alone())));
                     counts.add(worker, Mapper.report(task, mappers));
                 }
             } while (random.nextInt(8) == 0);

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.PairFilter;
+import io.evenjoin.core.join.ReusedArrays;
 import io.evenjoin.core.join.SpillableBuffer;
 import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
@@ -20,6 +21,7 @@ import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.ExecutorDisk;
 import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.shuffle.BucketCache;
@@ -69,7 +71,8 @@ record TaskWork(
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
-        Iterator<Frame> marked = ShuffleBlockReader.withEndMarkers(frames, context.partitionId());
+        Iterator<Frame> marked = ShuffleBlockReader.withEndMarkers(
+                MapStage.serializesAtOnce() ? frames : Iterators.map(frames, Frame::alone), context.partitionId());
         return Iterators.thenRun(Iterators.map(marked, frame -> Shuffles.record(frame, context)), () -> {
             reports.add(
                     new MapReports.Entry(ExecutorState.self().name(), Mapper.report(context.partitionId(), mappers)));
@@ -82,7 +85,7 @@ record TaskWork(
         long bytes = Math.min(3 * fetch.bytes(), spec.tuning().taskMemoryBytes() / 3);
         long kept = keepMinimum(context);
         TaskResources resources =
-                resources(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), context);
+                resources(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), new ReusedArrays(), context);
         Iterator<Frame> frames = bucketCache
                 .find(fetch, context)
                 .orElseGet(() -> shuffles.read(List.of(fetch), context).next());
@@ -106,12 +109,13 @@ record TaskWork(
         ShuffleBlockReader reader =
                 shuffles.read(units.stream().map(WorkUnit::fetch).toList(), context);
         long kept = keepMinimum(context);
+        ReusedArrays arrays = new ReusedArrays();
         return OutputBatches.ofEach(units, tile -> {
             long wantedBytes = TaskResources.memoryFor(
                     (long) tile.held().rows(), (long) tile.held().bytes());
             TaskMemory memory = TaskMemory.reserve(
                     context, Math.min(wantedBytes, spec.tuning().joinMemoryBytes()) - kept);
-            TaskResources resources = resources(kept + memory.getUsed(), context);
+            TaskResources resources = resources(kept + memory.getUsed(), arrays, context);
             TileJoin join = new TileJoin(spec, counting(condition, tile), tile, resources);
             Iterator<Frame> frames = reader.next();
             // If the tile got all the memory that it wanted, its frames fit until it ends, and can then be cached.
@@ -153,9 +157,9 @@ record TaskWork(
                 context, Math.min(MIN_JOIN_BYTES, spec.tuning().taskMemoryBytes() / 3));
     }
 
-    private static TaskResources resources(long memoryBytes, TaskContext context) {
+    private static TaskResources resources(long memoryBytes, ReusedArrays arrays, TaskContext context) {
         TaskResources resources =
-                new TaskResources(memoryBytes, new ExecutorDisk(), () -> TaskKill.throwIfKilled(context));
+                new TaskResources(memoryBytes, new ExecutorDisk(), () -> TaskKill.throwIfKilled(context), arrays);
         context.addTaskCompletionListener(ended -> {
             resources.close();
         });

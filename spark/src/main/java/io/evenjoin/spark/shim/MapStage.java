@@ -5,9 +5,11 @@ import org.apache.spark.HashPartitioner;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SimpleFutureAction;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.serializer.Serializer;
 import org.apache.spark.shuffle.ShuffleWriteProcessor;
+import org.apache.spark.shuffle.sort.SortShuffleManager;
 import scala.Option;
 import scala.Product2;
 import scala.jdk.javaapi.CollectionConverters;
@@ -46,6 +48,11 @@ public final class MapStage {
     /** Returns the host that has a mapper's output, unless it is lost. */
     public static List<String> hosts(ShuffleDependency<?, ?, ?> shuffle, int mapper) {
         return CollectionConverters.asJava(tracker(shuffle).getMapLocation(shuffle, mapper, mapper + 1));
+    }
+
+    /** Whether such a shuffle's writer is known to serialise each record before it asks for the next, as Spark's own do. */
+    public static boolean serializesAtOnce() {
+        return SparkEnv.get().shuffleManager() instanceof SortShuffleManager;
     }
 
     /** Starts a job for the mappers whose output is missing. */

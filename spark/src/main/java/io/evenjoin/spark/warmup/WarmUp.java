@@ -120,7 +120,7 @@ public final class WarmUp implements Stages {
             try (SplitReader rows = scan(side)) {
                 Mapper mapper =
                         new Mapper(spec, routes, side.ordinal(), new Mapper.Input(side, rows, (batch, row) -> ""));
-                mapper.forEachRemaining(shuffle::add);
+                mapper.forEachRemaining(frame -> shuffle.add(frame.alone()));
                 counts.add(WORKER, Mapper.report(side.ordinal(), List.of(mapper)));
             }
         }
