@@ -1,6 +1,6 @@
-# Delta from Spark SQL: only the data files are ours
+# Iceberg and Delta from Spark SQL: only the data files are ours
 
-**Decision.** A write to a Delta table stays Delta's own command. We replace the one step in it that writes data files, and give
+**Decision.** A write to such a table stays the format's own. We replace the one step in it that writes data files, and give
 it back the files with their statistics. Everything that decides what the table holds afterwards is the format's code.
 
 ## The problem
@@ -23,6 +23,21 @@ merging, `replaceWhere` with its deletes and change feed, dynamic overwrites, id
 The observer is there for Delta's tests, and the transaction is not a stable class. So a release that we have not tested falls back, and so does a table feature
 that is not on our list. It was a wrong guess that Delta has no hook.
 
+## Iceberg: its own write commits our files
+
+Spark's optimizer has Iceberg build the write, whose `commit` takes one message from each task. We make one such message, by a private constructor. Conflict checks,
+branches, snapshot properties and the clean-up after a refused commit are then Iceberg's. The other option was to commit through the public table API, as the command line
+does. But the overwrite's filter, its isolation level and the staged table of `CREATE TABLE AS` are known only to that write. All reflection is in `IcebergInternals`.
+
+A partition's value is one more computed column, by Iceberg's own transform, which the files leave out. If every such column is constant, the write has no partitions to sort into.
+
+## Inputs become plain Parquet scans
+
+Our reader takes Spark's file scan. So a rule replaces the format's scan under our join by a plain scan of the files that the format has chosen. For Iceberg we first meant
+to prove from the table's past schemas that no column had been renamed, and to read no footer. But a table may drop old schemas while their files live, so the rule reads the footers.
+
+Delta switches on `spark.sql.parquet.fieldId.read.enabled` for its whole session, and our reader refused that setting. So it read no Parquet at all beside Delta. It now refuses only columns that have ids.
+
 ## Constraints are a filter that the optimizer never sees
 
 Delta's own check expressions run in our projection, so one on a single side's columns runs once for each row of a chunk, and not for each pair. They are added
@@ -31,9 +46,10 @@ when the write is planned. Before that, the optimizer would push such a filter u
 ## Statistics come from the tasks
 
 Delta computes its statistics by aggregating over each written row. We have each column chunk's bounds already, and a task adds them up for each file. A test compares
-the JSON with Delta's own for thirteen columns of different types. Two traps:
+the figures with each format's own, for columns of many types. Two traps:
 
-- Delta answers `MIN` and `MAX` from the statistics. Parquet writes a least value of zero as -0.0, which would have become the answer.
+- Both formats answer `MIN` and `MAX` from the statistics. Parquet writes a least value of zero as -0.0, and Iceberg did return that. Delta gets 0.0. Iceberg gets
+  no bound, since it orders the two zeros when it skips files.
 - A chunk with a NaN has no bounds, so its file must have none either.
 
 The driver holds about 150 bytes for each column of each file, by estimate. So only these formats ask for statistics.
@@ -55,3 +71,5 @@ tests' S3 server ignores that header. The tests now tell Hadoop so. Amazon's S3 
 
 A module for each format would need a further one to assemble the drop-in jar. Instead the formats are `provided` dependencies, and their packages are loaded only if
 the format is there. `ArchitectureTest` keeps each library in its package, and the command line's tests run without either.
+
+Iceberg's tests need Spark 4.1, so `.ci/iceberg` builds the module a second time. That also shows at once when a change uses a newer Spark's API.

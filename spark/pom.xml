@@ -101,6 +101,12 @@
       <version>${hadoop.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.xerial</groupId>
+      <artifactId>sqlite-jdbc</artifactId>
+      <version>3.54.1.0</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Hadoop's S3 client, with the parts of the AWS SDK that it loads instead of the whole bundle. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>
@@ -267,6 +273,7 @@
       <properties>
         <spark.line>4.1</spark.line>
         <delta.version>4.4.1</delta.version>
+        <hadoop.version>3.4.2</hadoop.version>
         <notOnThisSpark>none:none</notOnThisSpark>
       </properties>
     </profile>

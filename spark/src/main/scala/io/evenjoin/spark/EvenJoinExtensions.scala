@@ -2,6 +2,7 @@ package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrategy}
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
+import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs}
 import io.evenjoin.spark.operator.{ColumnarOutput, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
 import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ResolveHints}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
@@ -22,6 +23,11 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     if (canLoad("org.apache.spark.sql.delta.DeltaLog")) {
       extensions.injectPlannerStrategy(new DeltaStrategy(_))
       extensions.injectColumnar(_ => new DeltaInputs)
+    }
+    if (canLoad("org.apache.iceberg.spark.SparkCatalog")) {
+      extensions.injectPreCBORule(_ => new PinIcebergWriteInputs)
+      extensions.injectPlannerStrategy(new IcebergStrategy(_))
+      extensions.injectColumnar(_ => new IcebergInputs)
     }
     extensions.injectPlannerStrategy(_ => WriteDataFilesStrategy)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)

@@ -70,9 +70,8 @@ public final class FileMetrics {
         }
         metrics.valueCounts().put(leaf.id(), column.values());
         metrics.nullValueCounts().put(leaf.id(), column.nulls());
-        boolean floating = leaf.type() instanceof Types.FloatType || leaf.type() instanceof Types.DoubleType;
         // A column with a NaN has no bounds, and its NaNs were not counted.
-        if (floating && (column.bounds().isPresent() || column.nulls() == column.values())) {
+        if (isFloating(leaf.type()) && (column.bounds().isPresent() || column.nulls() == column.values())) {
             metrics.nanValueCounts().put(leaf.id(), 0L);
         }
         if (!(leaf.mode() instanceof MetricsModes.Counts)) {
@@ -94,6 +93,10 @@ public final class FileMetrics {
             }
             lower = UnicodeUtil.truncateStringMin(new String(bounds.min(), UTF_8), length);
             upper = UnicodeUtil.truncateStringMax(new String(bounds.max(), UTF_8), length);
+        } else if (isFloating(type)) {
+            // Parquet's bounds do not tell the two zeros apart. Iceberg's do, and it answers MIN and MAX from them.
+            lower = isZero(bounds.min(), type) ? null : lower;
+            upper = isZero(bounds.max(), type) ? null : upper;
         } else if (type instanceof Types.BinaryType) {
             lower = BinaryUtil.truncateBinaryMin(ByteBuffer.wrap(bounds.min()), length);
             upper = BinaryUtil.truncateBinaryMax(ByteBuffer.wrap(bounds.max()), length);
@@ -102,13 +105,21 @@ public final class FileMetrics {
         put(metrics.upperBounds(), leaf, upper);
     }
 
-    /** A bound is null if no shorter value is greater. Parquet and Iceberg encode all other types alike. */
+    /** A null bound is left out. One that is still bytes is encoded alike by Parquet and Iceberg. */
     private static void put(Map<Integer, ByteBuffer> bounds, Leaf leaf, Object bound) {
         if (bound != null) {
             bounds.put(
                     leaf.id(),
                     bound instanceof ByteBuffer bytes ? bytes : Conversions.toByteBuffer(leaf.type(), bound));
         }
+    }
+
+    private static boolean isFloating(Type type) {
+        return type instanceof Types.FloatType || type instanceof Types.DoubleType;
+    }
+
+    private static boolean isZero(byte[] bound, Type type) {
+        return Conversions.<Number>fromByteBuffer(type, ByteBuffer.wrap(bound)).doubleValue() == 0;
     }
 
     private static boolean isUtf8(byte[] bytes) {

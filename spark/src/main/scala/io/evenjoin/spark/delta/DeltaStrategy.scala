@@ -2,6 +2,7 @@ package io.evenjoin.spark.delta
 
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
+import io.evenjoin.spark.tableformat.StockPlan
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -34,9 +35,7 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
       case Some(reason) =>
         WriteFallbackReasons.noteOwnWriter(plan, reason)
         Nil
-      case None =>
-        val others = spark.sessionState.planner.strategies.iterator.filterNot(_.isInstanceOf[DeltaStrategy])
-        others.flatMap(_(plan)).take(1).map(EvenJoinDeltaExec).toSeq
+      case None => Seq(EvenJoinDeltaExec(StockPlan.of(spark, plan)))
     }
 
   private def isSwitchedOff: Boolean = Setting.MODE.choice(spark.sessionState.conf, "auto", "always", "never") == "never"

@@ -17,6 +17,7 @@ import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, 
  */
 private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
   private val Reason = TreeNodeTag[String]("evenjoin.writeReason")
+  private val FormatsReason = TreeNodeTag[String]("evenjoin.tableFormatReason")
 
   /**
    * Records the reason if the plan is a write.
@@ -43,18 +44,19 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
   }
 
   /** Records why a table format's own writer takes a query's rows. `plan` is the command, or else the query. */
-  def noteOwnWriter(plan: LogicalPlan, why: String): Unit = tag(plan, s"The write falls back to the table format's own writer: $why.")
+  def noteOwnWriter(plan: LogicalPlan, why: String): Unit =
+    tag(plan, FormatsReason, s"The write falls back to the table format's own writer: $why.")
 
-  /** The reason, if the operator is a write over one of our joins, or one whose joins are not planned yet. */
+  /** The reason, if the operator is a write to a table format, over one of our joins, or one whose joins are not planned yet. */
   def of(operator: SparkPlan): Option[String] =
-    operator.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).flatMap(_.getTagValue(Reason))
-      .filter(_ => operator.children.isEmpty || runsOurJoin(operator))
+    operator.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).flatMap { write =>
+      write.getTagValue(FormatsReason).orElse(write.getTagValue(Reason).filter(_ => operator.children.isEmpty || runsOurJoin(operator)))
+    }
 
-  private def note(write: LogicalPlan, query: LogicalPlan, reason: String): Unit = if (mayJoin(query)) tag(write, reason)
+  private def note(write: LogicalPlan, query: LogicalPlan, reason: String): Unit = if (mayJoin(query)) tag(write, Reason, reason)
 
-  /** The first reason stays: a table format's strategy comes before the general one. */
-  private def tag(write: LogicalPlan, reason: String): Unit = if (write.getTagValue(Reason).isEmpty) {
-    write.setTagValue(Reason, reason)
+  private def tag(write: LogicalPlan, kind: TreeNodeTag[String], reason: String): Unit = {
+    write.setTagValue(kind, reason)
     SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
   }
 

@@ -100,6 +100,12 @@ object WriteDataFilesStrategy extends SparkStrategy {
   }
 }
 
+/** Plans a command as Spark would without our strategies. */
+object StockPlan {
+  def of(spark: SparkSession, command: LogicalPlan): SparkPlan =
+    spark.sessionState.planner.strategies.iterator.filterNot(_.getClass.getName.startsWith("io.evenjoin.")).flatMap(_(command)).next()
+}
+
 /** Does for this command what [[io.evenjoin.spark.sql.PinInputVersions]] does for Spark's. */
 object PinDataFileInputs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = if (plan.isInstanceOf[WriteDataFiles]) ScannedFiles.withVersions(plan) else plan

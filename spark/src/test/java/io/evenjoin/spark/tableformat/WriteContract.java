@@ -1,10 +1,13 @@
 package io.evenjoin.spark.tableformat;
 
 import static io.evenjoin.spark.tableformat.Lake.JOIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -15,8 +18,11 @@ import java.util.Locale;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The writes that both formats have, on a local disk. The tables stay in target/tables, for other readers. */
 abstract class WriteContract extends CommitContract {
@@ -25,7 +31,7 @@ abstract class WriteContract extends CommitContract {
               IF(a = 20, double('NaN'), a) AS odd, cast(a - 500 AS decimal(5, 1)) AS small, cast(b - 500 AS decimal(15, 2)) AS medium,
               cast(a - 500 AS decimal(30, 2)) AS large, repeat(concat('é', text), 30) AS words, binary(text) AS bytes,
               date_add(DATE'1969-01-01', int(a)) AS born, timestamp_micros(a * 1000001) AS instant,
-              cast(timestamp_micros(b * 1000001) AS timestamp_ntz) AS wall, array(a, NULL) AS list, map('k', array(named_struct('n', b))) AS pairs,
+              cast(timestamp_micros(b * 1000001) AS timestamp_ntz) AS wall, IF(a = 5, NULL, array(a, NULL)) AS list, map('k', array(named_struct('n', b))) AS pairs,
               IF(a % 7 = 0, NULL, named_struct('p', a, 'q', named_struct('r', text))) AS nested
             """ + JOIN;
 
@@ -86,6 +92,8 @@ abstract class WriteContract extends CommitContract {
         table.write("CREATE TABLE $t $using AS " + EVERY_TYPE);
         table.keepForOtherReaders();
 
+        Dataset<Row> rows = lake.stock.sql(EVERY_TYPE).localCheckpoint();
+
         // A format may answer these from its statistics alone.
         for (String columns :
                 List.of("number single score born", "odd", "small medium large instant wall", "words nested.p")) {
@@ -104,7 +112,8 @@ abstract class WriteContract extends CommitContract {
                 "list IS NULL",
                 "pairs IS NOT NULL",
                 "nested.p IS NULL")) {
-            table.assertSameAsTwin("SELECT count(a), count(b) FROM $t WHERE " + filter);
+            // Not the twin's count: Iceberg's own bounds leave NaN out, which Spark takes for the greatest number.
+            assertThat(lake.stock.table(table.name).where(filter).count()).as(filter).isPositive().isEqualTo(rows.where(filter).count());
         }
         for (String filter : List.of(
                 "number > 499",
@@ -115,7 +124,7 @@ abstract class WriteContract extends CommitContract {
                 "nested.p < 0")) {
             assertThat(lake.stock.table(table.name).where(filter).rdd().getNumPartitions())
                     .as(filter)
-                    .isLessThanOrEqualTo(0);
+                    .isZero();
         }
     }
 
@@ -166,6 +175,31 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
+    void anInputFileThatChangesFailsTheWrite(@TempDir Path folder) throws Exception {
+        Lake.Table table = lake.table("changed").prepare(CREATE);
+        String input = folder.resolve("input").toString();
+        lake.stock.table("l").write().parquet(input);
+        meanwhile(() -> {
+            lake.stock.table("l").write().mode("overwrite").parquet(input);
+            return null;
+        });
+        lake.ours.read().parquet(input).createOrReplaceTempView("changing");
+
+        assertThatThrownBy(() -> lake.ours.sql(table.text("INSERT INTO $t " + INTERFERED.replace("FROM l", "FROM changing l"))))
+                .isInstanceOfSatisfying(EvenJoinException.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INPUT_CHANGED));
+        assertThat(table.files()).isEmpty();
+    }
+
+    @Test
+    void aLookupAndAShuffledSideStayOursUnderAdaptiveExecution() {
+        lake.table("adaptive").prepare(CREATE).write("""
+                INSERT INTO $t SELECT /*+ BROADCAST(names) */ a, name, b, day
+                FROM l FULL JOIN (SELECT k, b, count(*) FROM r GROUP BY k, b) r ON l.k = r.k
+                LEFT JOIN (SELECT id, concat('day ', id) AS name FROM range(2)) names ON day = names.id
+                """);
+    }
+
+    @Test
     void aWriteThatIsNotOverTheJoinFallsBack() {
         lake.table("sorted")
                 .prepare(CREATE)
@@ -187,7 +221,7 @@ abstract class WriteContract extends CommitContract {
         command.addAll(List.of(format().name(), warehouse, "INSERT OVERWRITE " + target + " " + INTERFERED));
 
         Process driver = new ProcessBuilder(command).redirectErrorStream(true).start();
-        String output = new String(driver.getInputStream().readAllBytes(), java.nio.charset.StandardCharsets.UTF_8);
+        String output = new String(driver.getInputStream().readAllBytes(), UTF_8);
 
         assertThat(driver.waitFor()).as(output).isEqualTo(HALTED);
         assertThat(table.filesOfOurJobs()).isNotEmpty();

@@ -1,0 +1,70 @@
+package io.evenjoin.spark.iceberg;
+
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.IcebergBuild;
+import org.apache.iceberg.ScanTask;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.common.DynConstructors;
+import org.apache.iceberg.common.DynFields;
+import org.apache.iceberg.common.DynMethods;
+import org.apache.iceberg.spark.SparkWriteConf;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.write.Write;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+
+/** All that we use of the classes that Iceberg's Spark connector keeps private. They may change in any release. */
+final class IcebergInternals {
+    private static final String SOURCE = "org.apache.iceberg.spark.source.";
+
+    private IcebergInternals() {}
+
+    /** What Iceberg has decided for a write. {@code schema} has the query's columns, with the table's field ids. */
+    record PlannedWrite(Table table, Schema schema, SparkWriteConf settings) {}
+
+    /** What Iceberg has decided for a scan. {@code tasks} are those that are left after pruning. */
+    record PlannedScan(Table table, Schema schema, List<ScanTask> tasks) {}
+
+    static String version() {
+        return IcebergBuild.version();
+    }
+
+    static boolean isTestedVersion() {
+        return version().startsWith("1.12.");
+    }
+
+    static boolean isTableWrite(Write write) {
+        return write.getClass().getSuperclass().getName().equals(SOURCE + "SparkWrite");
+    }
+
+    static boolean isTableScan(Scan scan) {
+        return scan.getClass().getName().equals(SOURCE + "SparkBatchQueryScan");
+    }
+
+    static PlannedWrite planned(Write write) {
+        return new PlannedWrite(field(write, "table"), field(write, "writeSchema"), field(write, "writeConf"));
+    }
+
+    static PlannedScan planned(Scan scan) {
+        return new PlannedScan(call(scan, "SparkScan", "table"), call(scan, "SparkScan", "projection"), call(scan, "SparkPartitioningAwareScan", "tasks"));
+    }
+
+    /** What one of Iceberg's own tasks would report, had it written these files. */
+    static WriterCommitMessage taskCommit(DataFile[] files) {
+        return DynConstructors.builder()
+                .hiddenImpl(SOURCE + "SparkWrite$TaskCommit", DataFile[].class)
+                .<WriterCommitMessage>build()
+                .newInstance((Object) files);
+    }
+
+    @SuppressWarnings("TypeParameterUnusedInFormals")
+    private static <T> T field(Write write, String name) {
+        return DynFields.builder().hiddenImpl(write.getClass().getSuperclass(), name).<T>build(write).get();
+    }
+
+    @SuppressWarnings("TypeParameterUnusedInFormals")
+    private static <T> T call(Scan scan, String owner, String name) {
+        return DynMethods.builder(name).hiddenImpl(SOURCE + owner).build(scan).invoke();
+    }
+}

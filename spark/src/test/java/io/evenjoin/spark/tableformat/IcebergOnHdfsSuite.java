@@ -1,0 +1,10 @@
+package io.evenjoin.spark.tableformat;
+
+
+
+class IcebergOnHdfsSuite extends HdfsContract {
+    @Override
+    Format format() {
+        return Format.ICEBERG;
+    }
+}

@@ -1,0 +1,131 @@
+package io.evenjoin.spark.tableformat;
+
+import static io.evenjoin.spark.tableformat.Lake.JOIN;
+import static org.apache.spark.sql.functions.expr;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.settings.Setting;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.spark.CommitMetadata;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Iceberg needs an older Spark than the build's, so .ci/iceberg runs its suites. */
+class IcebergWriteSuite extends WriteContract {
+    @Override
+    Format format() {
+        return Format.ICEBERG;
+    }
+
+    @Test
+    void everyTransformGivesIcebergsOwnPartitions() {
+        List<String> specs = List.of(
+                "bucket(2, a), years(born), truncate(1, words)",
+                "days(instant), months(wall), truncate(500, number)",
+                "hours(instant), bucket(2, large), truncate(5000, small)",
+                "truncate(500, nested.p), bucket(2, bytes)");
+        for (String spec : specs) {
+            Lake.Table table = lake.table("transformed" + specs.indexOf(spec));
+            table.write("CREATE TABLE $t $using PARTITIONED BY (%s) AS %s".formatted(spec, EVERY_TYPE));
+            table.assertSameAsTwin("SELECT partition, record_count FROM $t.partitions");
+            table.keepForOtherReaders();
+        }
+    }
+
+    @Test
+    void theMetricsAreThoseOfIcebergsOwnWriter() {
+        Lake.Table table = lake.table("figures");
+        SparkSession oneTask = lake.newSession();
+        oneTask.conf().set(Setting.MIN_TASK_ROWS.key(), "1000000");
+        String rows = "SELECT * EXCEPT (odd, single, score) FROM (%s)".formatted(EVERY_TYPE.replace("l.k = r.k", "l.a = r.b"));
+        table.prepare("CREATE TABLE $t $using TBLPROPERTIES (write.metadata.metrics.column.b = 'counts', write.metadata.metrics.column.born = 'none') AS "
+                + rows + " LIMIT 0");
+        oneTask.sql(table.text("INSERT INTO $t " + rows));
+        lake.stock.sql(rows).repartition(1).write().insertInto(table.twin);
+
+        for (String figure : List.of("value_counts", "null_value_counts", "lower_bounds", "upper_bounds")) {
+            table.assertSameAsTwin("SELECT explode(%s) FROM $t.data_files".formatted(figure));
+        }
+    }
+
+    @Test
+    void anEvolvedTableIsWrittenAndReadByIds() {
+        Lake.Table table = lake.table("evolved").prepare(BY_DAY + " TBLPROPERTIES ('format-version' = 1)");
+        table.write("INSERT INTO $t " + ROWS);
+        table.prepare("ALTER TABLE $t DROP PARTITION FIELD day")
+                .prepare("ALTER TABLE $t ADD PARTITION FIELD truncate(500, b)")
+                .prepare("ALTER TABLE $t DROP COLUMN a")
+                .prepare("ALTER TABLE $t RENAME COLUMN b TO a")
+                .prepare("ALTER TABLE $t ALTER COLUMN day TYPE BIGINT")
+                .prepare("ALTER TABLE $t ADD COLUMN `a name` STRUCT<p: BIGINT>");
+        table.write("INSERT INTO $t SELECT text, b, day, named_struct('p', a) " + JOIN);
+
+        table.assertRead(false, "SELECT a FROM $t t JOIN r ON t.a = r.b");
+        table.assertRead(true, "SELECT text FROM $t t JOIN r ON t.day = r.b");
+    }
+
+    @Test
+    void anInputWithDeleteFilesKeepsIcebergsReader() {
+        Lake.Table table = lake.table("deleted").prepare(CREATE + " TBLPROPERTIES ('format-version' = 3, write.delete.mode = 'merge-on-read')");
+        table.write("INSERT INTO $t " + ROWS);
+        table.prepare("DELETE FROM $t WHERE b % 3 = 0");
+
+        table.assertRead(false, "SELECT text FROM $t t JOIN r ON t.a = r.b");
+        table.assertSameAsTwin("SELECT count(DISTINCT _row_id) FROM $t");
+    }
+
+    @Test
+    void branchesAndSnapshotPropertiesAreHonoured() throws Exception {
+        Lake.Table table = lake.table("branched").prepare(CREATE).prepare(OLD_ROWS).prepare("ALTER TABLE $t CREATE BRANCH audit");
+
+        CommitMetadata.withCommitProperties(
+                Map.of("night", "7"), () -> lake.ours.sql(table.text("INSERT INTO $t.branch_audit " + ROWS)), RuntimeException.class);
+
+        assertThat(table.filesOfOurJobs()).isNotEmpty();
+        table.assertSameAsTwin();
+        assertThat(lake.stock.table(table.name + ".branch_audit").count()).isEqualTo(2 + lake.stock.sql(ROWS).count());
+        assertThat(lake.stock.table(table.name + ".snapshots").where("summary.night = '7'").count()).isOne();
+    }
+
+    @Test
+    void aSerializableOverwriteLosesToAnAppendAndLeavesNoFile() throws Exception {
+        Lake.Table table = lake.table("conflict").prepare(BY_DAY);
+        meanwhile(() -> table.prepare(OLD_ROWS));
+
+        assertThatThrownBy(() -> lake.ours.sql(INTERFERED).writeTo(table.name).option("isolation-level", "serializable").overwrite(expr("day = 1")))
+                .isInstanceOf(ValidationException.class);
+        table.assertSameAsTwin();
+        assertThat(table.filesOfOurJobs()).isEmpty();
+    }
+
+    @Test
+    void aMergedSchemaAndACachedTableAreKeptUpToDate() {
+        Lake.Table table = lake.table("merged").prepare(CREATE + " TBLPROPERTIES ('write.spark.accept-any-schema' = 'true')");
+        table.write((session, name) -> Failable.run(() ->
+                session.sql("SELECT a, day, b AS more " + JOIN).writeTo(name).option("merge-schema", "true").append()));
+
+        lake.ours.sql(table.text("CACHE TABLE $t"));
+        lake.ours.sql(table.text("INSERT INTO $t " + ROWS));
+        assertThat(lake.ours.table(table.name).count()).isEqualTo(2 * lake.stock.sql(ROWS).count());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            WRITE ORDERED BY a                                                       | the table has a sort order
+            WRITE DISTRIBUTED BY PARTITION                                           | asks for a shuffle of the result
+            SET TBLPROPERTIES ('write.parquet.compression-codec' = 'gzip')           | is not zstd
+            SET TBLPROPERTIES ('write.parquet.bloom-filter-enabled.column.a' = true) | its own write.parquet.bloom-filter-enabled
+            """)
+    void whatOurFilesWouldLackFallsBack(String change, String reason) {
+        lake.table("lacking_" + Math.abs((long) change.hashCode()))
+                .prepare(BY_DAY)
+                .prepare("ALTER TABLE $t " + change)
+                .fallsBack("INSERT INTO $t " + ROWS, reason);
+    }
+}
