@@ -86,5 +86,40 @@
         </dependency>
       </dependencies>
     </profile>
+    <profile>
+      <id>delta</id>
+      <activation>
+        <property>
+          <name>peer</name>
+          <value>delta</value>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.delta</groupId>
+          <artifactId>delta-spark_4.3_2.13</artifactId>
+          <version>4.5.0</version>
+        </dependency>
+      </dependencies>
+    </profile>
+    <profile>
+      <id>iceberg</id>
+      <activation>
+        <property>
+          <name>peer</name>
+          <value>iceberg</value>
+        </property>
+      </activation>
+      <properties>
+        <spark.version>4.1.4</spark.version>
+      </properties>
+      <dependencies>
+        <dependency>
+          <groupId>org.apache.iceberg</groupId>
+          <artifactId>iceberg-spark-runtime-4.1_2.13</artifactId>
+          <version>1.12.0</version>
+        </dependency>
+      </dependencies>
+    </profile>
   </profiles>
 </project>

@@ -48,7 +48,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
                 scratch,
                 peers,
                 engine,
-                Optional.of(Shell.HOME).filter(any -> !engine.isPeer()),
+                engine.isPeer() ? Optional.empty() : Optional.of(peers.checkout()),
                 Site.LOCAL_SPARK);
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -15,9 +16,14 @@ record Form(String name, List<String> before, String write, String query) {
     private static final String COLUMNS = "click_id, c.device_id, click_campaign, clicked_at, cost, country,"
             + " impression_id, i.device_id AS shown_device, shown_campaign, shown_at, bid, publisher";
 
-    static List<Form> all(Path out) throws IOException {
-        try (InputStream file = Form.class.getResourceAsStream("pipelines.sql")) {
+    static List<Form> all(Path out, Optional<TableFormat> format) throws IOException {
+        try (InputStream file =
+                Form.class.getResourceAsStream(format.isPresent() ? "table-formats.sql" : "pipelines.sql")) {
             String text = new String(file.readAllBytes(), UTF_8)
+                    .replace("${TABLE}", format.map(TableFormat::table).orElse(""))
+                    .replace(
+                            "${USING}",
+                            "USING " + format.map(TableFormat::toString).orElse("parquet"))
                     .replace("${JOIN}", JOIN)
                     .replace("${COLUMNS}", COLUMNS)
                     .replace("${OUT}", out.toString());

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Installs the peers when they are first needed: stock Spark and Comet with Maven, and the others with pip. */
@@ -14,14 +15,35 @@ final class Peers {
     static final Path PROJECT = Shell.HOME.resolve("harness/peers");
 
     private final Shell shell;
+    private final Optional<TableFormat> format;
     private final Set<String> built = new HashSet<>();
 
     Peers(Shell shell) {
+        this(shell, Optional.empty());
+    }
+
+    /** @param format what stock Spark gets besides its own jars */
+    Peers(Shell shell, Optional<TableFormat> format) {
         this.shell = shell;
+        this.format = format;
+    }
+
+    /** The checkout whose drop-in jar fits that Spark. For Iceberg's older one, a copy of the sources is built. */
+    Path checkout() throws IOException, InterruptedException {
+        if (!format.equals(Optional.of(TableFormat.ICEBERG))) {
+            return Shell.HOME;
+        }
+        Path copy = Files.createDirectories(PROJECT.resolve("target/for-iceberg"));
+        String script = "tar -C \"$0\" -c --exclude=target --exclude=.git . | tar -C \"$1\" -x && cd \"$1\" &&"
+                + " mvn -B -q -Dquick -Dmaven.test.skip -Dspark.version=\"$2\" -pl spark -am package";
+        shell.require(List.of("sh", "-c", script, Shell.HOME.toString(), copy.toString(), TableFormat.ICEBERGS_SPARK));
+        return copy;
     }
 
     String classPath(Engine engine) throws IOException, InterruptedException {
-        String peer = engine == Engine.COMET ? "comet" : "spark";
+        String peer = engine == Engine.COMET
+                ? "comet"
+                : format.map(TableFormat::toString).orElse("spark");
         if (built.add(peer)) {
             shell.require(List.of("mvn", "-B", "-q", "-f", PROJECT + "/pom.xml", "-Dpeer=" + peer, "compile"));
         }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,6 +47,11 @@ public final class PipelinesCommand implements Callable<Integer> {
             description = "Another Spark to compare with, such as spark-tuned.")
     private Engine engine = Engine.EVENJOIN_SQL;
 
+    @Option(
+            names = "--format",
+            description = "Gives Spark a table format, delta or iceberg, and runs the forms for such tables.")
+    private Optional<TableFormat> format = Optional.empty();
+
     @Mixin
     private RunOptions options;
 
@@ -72,7 +78,7 @@ public final class PipelinesCommand implements Callable<Integer> {
     }
 
     private List<Form> forms() throws IOException {
-        List<Form> all = Form.all(out());
+        List<Form> all = Form.all(out(), format);
         List<String> known = all.stream().map(Form::name).toList();
         if (!known.containsAll(names)) {
             throw new IllegalArgumentException("The forms are " + known);
@@ -85,7 +91,8 @@ public final class PipelinesCommand implements Callable<Integer> {
     /** The first round warms the session up, and is checked but not timed. */
     private void compare(List<Form> forms) throws IOException, InterruptedException, SQLException {
         generate();
-        List<String> command = Commands.session(options, scratch, new Peers(shell), engine);
+        format.ifPresent(chosen -> chosen.settings(engine, out()).forEach(options.settings::putIfAbsent));
+        List<String> command = Commands.session(options, scratch, new Peers(shell, format), engine);
         try (WarmSession spark = new WarmSession(command, scratch.root().resolve("spark.log"))) {
             for (String table : TABLES) {
                 spark.run("CREATE TEMP VIEW %s USING parquet OPTIONS (path '%s')".formatted(table, folderOf(table)));

@@ -47,7 +47,10 @@ final class IcebergInternals {
     }
 
     static PlannedScan planned(Scan scan) {
-        return new PlannedScan(call(scan, "SparkScan", "table"), call(scan, "SparkScan", "projection"), call(scan, "SparkPartitioningAwareScan", "tasks"));
+        return new PlannedScan(
+                call(scan, "SparkScan", "table"),
+                call(scan, "SparkScan", "projection"),
+                call(scan, "SparkPartitioningAwareScan", "tasks"));
     }
 
     /** What one of Iceberg's own tasks would report, had it written these files. */
@@ -60,7 +63,10 @@ final class IcebergInternals {
 
     @SuppressWarnings("TypeParameterUnusedInFormals")
     private static <T> T field(Write write, String name) {
-        return DynFields.builder().hiddenImpl(write.getClass().getSuperclass(), name).<T>build(write).get();
+        return DynFields.builder()
+                .hiddenImpl(write.getClass().getSuperclass(), name)
+                .<T>build(write)
+                .get();
     }
 
     @SuppressWarnings("TypeParameterUnusedInFormals")

@@ -1,7 +1,5 @@
 package io.evenjoin.spark.tableformat;
 
-
-
 class IcebergOnHdfsSuite extends HdfsContract {
     @Override
     Format format() {

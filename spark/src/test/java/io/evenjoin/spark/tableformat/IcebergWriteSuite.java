@@ -43,9 +43,11 @@ class IcebergWriteSuite extends WriteContract {
         Lake.Table table = lake.table("figures");
         SparkSession oneTask = lake.newSession();
         oneTask.conf().set(Setting.MIN_TASK_ROWS.key(), "1000000");
-        String rows = "SELECT * EXCEPT (odd, single, score) FROM (%s)".formatted(EVERY_TYPE.replace("l.k = r.k", "l.a = r.b"));
-        table.prepare("CREATE TABLE $t $using TBLPROPERTIES (write.metadata.metrics.column.b = 'counts', write.metadata.metrics.column.born = 'none') AS "
-                + rows + " LIMIT 0");
+        String rows = "SELECT * EXCEPT (odd, single, score) FROM (%s)"
+                .formatted(EVERY_TYPE.replace("l.k = r.k", "l.a = r.b"));
+        table.prepare(
+                "CREATE TABLE $t $using TBLPROPERTIES (write.metadata.metrics.column.b = 'counts', write.metadata.metrics.column.born = 'none') AS "
+                        + rows + " LIMIT 0");
         oneTask.sql(table.text("INSERT INTO $t " + rows));
         lake.stock.sql(rows).repartition(1).write().insertInto(table.twin);
 
@@ -72,7 +74,8 @@ class IcebergWriteSuite extends WriteContract {
 
     @Test
     void anInputWithDeleteFilesKeepsIcebergsReader() {
-        Lake.Table table = lake.table("deleted").prepare(CREATE + " TBLPROPERTIES ('format-version' = 3, write.delete.mode = 'merge-on-read')");
+        Lake.Table table = lake.table("deleted")
+                .prepare(CREATE + " TBLPROPERTIES ('format-version' = 3, write.delete.mode = 'merge-on-read')");
         table.write("INSERT INTO $t " + ROWS);
         table.prepare("DELETE FROM $t WHERE b % 3 = 0");
 
@@ -82,15 +85,23 @@ class IcebergWriteSuite extends WriteContract {
 
     @Test
     void branchesAndSnapshotPropertiesAreHonoured() throws Exception {
-        Lake.Table table = lake.table("branched").prepare(CREATE).prepare(OLD_ROWS).prepare("ALTER TABLE $t CREATE BRANCH audit");
+        Lake.Table table =
+                lake.table("branched").prepare(CREATE).prepare(OLD_ROWS).prepare("ALTER TABLE $t CREATE BRANCH audit");
 
         CommitMetadata.withCommitProperties(
-                Map.of("night", "7"), () -> lake.ours.sql(table.text("INSERT INTO $t.branch_audit " + ROWS)), RuntimeException.class);
+                Map.of("night", "7"),
+                () -> lake.ours.sql(table.text("INSERT INTO $t.branch_audit " + ROWS)),
+                RuntimeException.class);
 
         assertThat(table.filesOfOurJobs()).isNotEmpty();
         table.assertSameAsTwin();
-        assertThat(lake.stock.table(table.name + ".branch_audit").count()).isEqualTo(2 + lake.stock.sql(ROWS).count());
-        assertThat(lake.stock.table(table.name + ".snapshots").where("summary.night = '7'").count()).isOne();
+        assertThat(lake.stock.table(table.name + ".branch_audit").count())
+                .isEqualTo(2 + lake.stock.sql(ROWS).count());
+        assertThat(lake.stock
+                        .table(table.name + ".snapshots")
+                        .where("summary.night = '7'")
+                        .count())
+                .isOne();
     }
 
     @Test
@@ -98,7 +109,11 @@ class IcebergWriteSuite extends WriteContract {
         Lake.Table table = lake.table("conflict").prepare(BY_DAY);
         meanwhile(() -> table.prepare(OLD_ROWS));
 
-        assertThatThrownBy(() -> lake.ours.sql(INTERFERED).writeTo(table.name).option("isolation-level", "serializable").overwrite(expr("day = 1")))
+        assertThatThrownBy(() -> lake.ours
+                        .sql(INTERFERED)
+                        .writeTo(table.name)
+                        .option("isolation-level", "serializable")
+                        .overwrite(expr("day = 1")))
                 .isInstanceOf(ValidationException.class);
         table.assertSameAsTwin();
         assertThat(table.filesOfOurJobs()).isEmpty();
@@ -106,13 +121,17 @@ class IcebergWriteSuite extends WriteContract {
 
     @Test
     void aMergedSchemaAndACachedTableAreKeptUpToDate() {
-        Lake.Table table = lake.table("merged").prepare(CREATE + " TBLPROPERTIES ('write.spark.accept-any-schema' = 'true')");
-        table.write((session, name) -> Failable.run(() ->
-                session.sql("SELECT a, day, b AS more " + JOIN).writeTo(name).option("merge-schema", "true").append()));
+        Lake.Table table =
+                lake.table("merged").prepare(CREATE + " TBLPROPERTIES ('write.spark.accept-any-schema' = 'true')");
+        table.write((session, name) -> Failable.run(() -> session.sql("SELECT a, day, b AS more " + JOIN)
+                .writeTo(name)
+                .option("merge-schema", "true")
+                .append()));
 
         lake.ours.sql(table.text("CACHE TABLE $t"));
         lake.ours.sql(table.text("INSERT INTO $t " + ROWS));
-        assertThat(lake.ours.table(table.name).count()).isEqualTo(2 * lake.stock.sql(ROWS).count());
+        assertThat(lake.ours.table(table.name).count())
+                .isEqualTo(2 * lake.stock.sql(ROWS).count());
     }
 
     @ParameterizedTest

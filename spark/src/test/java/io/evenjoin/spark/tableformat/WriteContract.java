@@ -113,7 +113,10 @@ abstract class WriteContract extends CommitContract {
                 "pairs IS NOT NULL",
                 "nested.p IS NULL")) {
             // Not the twin's count: Iceberg's own bounds leave NaN out, which Spark takes for the greatest number.
-            assertThat(lake.stock.table(table.name).where(filter).count()).as(filter).isPositive().isEqualTo(rows.where(filter).count());
+            assertThat(lake.stock.table(table.name).where(filter).count())
+                    .as(filter)
+                    .isPositive()
+                    .isEqualTo(rows.where(filter).count());
         }
         for (String filter : List.of(
                 "number > 499",
@@ -185,8 +188,11 @@ abstract class WriteContract extends CommitContract {
         });
         lake.ours.read().parquet(input).createOrReplaceTempView("changing");
 
-        assertThatThrownBy(() -> lake.ours.sql(table.text("INSERT INTO $t " + INTERFERED.replace("FROM l", "FROM changing l"))))
-                .isInstanceOfSatisfying(EvenJoinException.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INPUT_CHANGED));
+        assertThatThrownBy(() ->
+                        lake.ours.sql(table.text("INSERT INTO $t " + INTERFERED.replace("FROM l", "FROM changing l"))))
+                .isInstanceOfSatisfying(
+                        EvenJoinException.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INPUT_CHANGED));
         assertThat(table.files()).isEmpty();
     }
 
