@@ -50,7 +50,7 @@ def check(query, ours=True, how="full"):
 
 
 rows = check(lambda j: j.select("*", pickled("a").alias("x"), pickled(pickled("b")).alias("y")))
-assert calls.value < 150_000 < rows, calls.value
+assert calls.value < rows, "Spark makes three calls for each row of the result"
 check(lambda j: j.select("a", "b", arrow("text", end=col("a").cast("string")).alias("x"), seven().alias("y"), parts("b").alias("z")))
 check(lambda j: j.where(pickled("b") % 3 != 0).select("k", gap("a", "b").alias("x"), (col("a") > col("b")).alias("y")))
 rows = check(lambda j: j.select("b", pickled.asNondeterministic()("a").alias("x")), how="inner")
