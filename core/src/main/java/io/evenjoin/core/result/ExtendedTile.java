@@ -25,6 +25,10 @@ public record ExtendedTile(Tile tile, Side side, PairColumns columns) implements
         return tile.batch(side).columns().size();
     }
 
+    public boolean isFurther(ResultColumn column) {
+        return column.side() == side && column.index() >= firstColumn();
+    }
+
     @Override
     public Batch batch(Side wanted) {
         return tile.batch(wanted);

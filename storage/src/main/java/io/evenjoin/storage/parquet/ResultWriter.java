@@ -1,10 +1,8 @@
 package io.evenjoin.storage.parquet;
 
-import io.evenjoin.core.result.ExtendedTile;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.RowPairs;
-import io.evenjoin.core.result.Tile;
 import java.util.ArrayList;
 
 /**
@@ -57,18 +55,14 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
         if (output.rows() == 0) {
             return;
         }
-        if (output instanceof ExtendedTile extended) {
-            extended.columns().expand(extended.tile(), this::accept);
-            return;
-        }
         groups.expect(output.rows());
-        if (output instanceof Tile tile) {
-            if (tiles == null) {
-                tiles = new TileWriter(groups);
-            }
-            tiles.write(tile);
+        if (output instanceof RowPairs listed) {
+            pairs.write(listed);
         } else {
-            pairs.write((RowPairs) output);
+            if (tiles == null) {
+                tiles = new TileWriter(groups, pairs, output);
+            }
+            tiles.write(output);
         }
     }
 

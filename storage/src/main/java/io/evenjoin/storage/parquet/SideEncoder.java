@@ -4,10 +4,12 @@ import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.result.Tile.Chunk;
 import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.parquet.schema.MessageType;
 
 /**
@@ -48,12 +50,17 @@ final class SideEncoder {
     private int bufferedRows;
 
     SideEncoder(Side side, RowGroups groups, int pageBytes) {
+        this(column -> column.side() == side, groups, pageBytes);
+    }
+
+    /** For only some of a side's columns. */
+    SideEncoder(Predicate<ResultColumn> isEncoded, RowGroups groups, int pageBytes) {
         MessageType schema = groups.schema();
         int firstLeaf = 0;
         for (int i = 0; i < schema.getFieldCount(); i++) {
             ResultField field = groups.layout().fields().get(i);
             MessageType own = new MessageType(schema.getName(), schema.getType(i));
-            if (field.source().side() == side) {
+            if (isEncoded.test(field.source())) {
                 List<LeafBuffer> leaves =
                         own.getColumns().stream().map(LeafBuffer::new).toList();
                 List<ChunkEncoder> encoders = leaves.stream()

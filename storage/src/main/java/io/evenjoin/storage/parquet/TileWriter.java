@@ -2,6 +2,10 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.ExtendedTile;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.result.Tile.Chunk;
 import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
@@ -9,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Writes tiles at a cost that follows the size of their chunks, not of their product. The longer side of a tile is the
@@ -23,6 +28,8 @@ import java.util.Map;
  *            +--------+--------+--+
  *              strip             ^----- Small slices, and small tiles, share row groups.
  * </pre>
+ *
+ * A large slice of an {@link ExtendedTile} gets its further columns from a {@link PairColumnEncoder}. A small one is listed as pairs.
  */
 final class TileWriter {
     /** The inner rows of a shared slice: so few that a page holds many repeats, even without a dictionary. */
@@ -32,16 +39,30 @@ final class TileWriter {
     private final Both<SideEncoder> slices;
     private final RowGroupEncoder shared;
 
-    TileWriter(RowGroups groups) {
+    /** Null unless its tiles are extended. */
+    private final PairColumnEncoder further;
+
+    private final PairWriter pairs;
+    private ExtendedTile extended;
+
+    /** @param first a tile or an extended one. All others must be of the same kind, with the same further columns. */
+    TileWriter(RowGroups groups, PairWriter pairs, OutputBatch first) {
         this.groups = groups;
-        this.slices =
-                Both.of(side -> new SideEncoder(side, groups, groups.limits().tilePageBytes()));
+        this.pairs = pairs;
+        Predicate<ResultColumn> isFurther = first instanceof ExtendedTile tile ? tile::isFurther : column -> false;
+        this.slices = Both.of(side -> new SideEncoder(
+                column -> column.side() == side && !isFurther.test(column),
+                groups,
+                groups.limits().tilePageBytes()));
         this.shared = groups.newEncoder();
+        this.further = first instanceof ExtendedTile tile ? new PairColumnEncoder(groups, tile) : null;
     }
 
-    void write(Tile tile) {
+    void write(OutputBatch output) {
+        extended = further == null ? null : (ExtendedTile) output;
+        Tile tile = further == null ? (Tile) output : extended.tile();
         Side innerSide = tile.left().rows() >= tile.right().rows() ? Side.LEFT : Side.RIGHT;
-        for (Chunk inner : cut(innerSide, tile.chunk(innerSide), stripRows(groups.maxRows()))) {
+        for (Chunk inner : cut(innerSide, tile.chunk(innerSide), stripRows(maxRows()))) {
             writeStrip(innerSide, inner, tile.chunk(innerSide.other()));
         }
     }
@@ -56,12 +77,12 @@ final class TileWriter {
     }
 
     private void writeStrip(Side innerSide, Chunk inner, Chunk allOuter) {
-        int count = (allOuter.rows() - 1) / (groups.maxRows() / inner.rows()) + 1;
+        int count = (allOuter.rows() - 1) / (maxRows() / inner.rows()) + 1;
         int sliceRows = (allOuter.rows() - 1) / count + 1;
         Map<Integer, ColumnChunk[]> innerByRepeats = new HashMap<>();
         for (Chunk outer : cut(innerSide.other(), allOuter, sliceRows)) {
             int rows = outer.rows() * inner.rows();
-            if (rows < groups.limits().minGroupRows() / 2) {
+            if (rows < Math.min(groups.limits().minGroupRows(), maxRows()) / 2) {
                 addToSharedGroup(innerSide, inner, outer);
                 continue;
             }
@@ -70,9 +91,17 @@ final class TileWriter {
                 return encode(innerSide, groups.newColumns());
             });
             slices.on(innerSide.other()).addOuter(outer, inner.rows());
-            groups.write(rows, encode(innerSide.other(), innerColumns.clone()));
+            ColumnChunk[] columns = encode(innerSide.other(), innerColumns.clone());
+            if (extended != null) {
+                further.encode(extended, innerSide, inner, outer, columns);
+            }
+            groups.write(rows, columns);
             groups.keepWithinMemory();
         }
+    }
+
+    private int maxRows() {
+        return further == null ? groups.maxRows() : Math.min(groups.maxRows(), further.maxRows());
     }
 
     /** Encodes the buffered side of a slice, and adds its chunks to the columns. */
@@ -85,6 +114,11 @@ final class TileWriter {
     }
 
     private void addToSharedGroup(Side innerSide, Chunk allInner, Chunk outer) {
+        if (extended != null) {
+            Tile slice = new Tile(innerSide.of(allInner, outer), innerSide.of(outer, allInner));
+            extended.columns().expand(slice, list -> pairs.write((RowPairs) list));
+            return;
+        }
         for (int from = allInner.from(); from < allInner.to(); from += SHARED_INNER_ROWS) {
             Chunk inner = part(allInner, from, SHARED_INNER_ROWS);
             int rows = outer.rows() * inner.rows();
