@@ -26,14 +26,14 @@ final case class Evidence(source: String, inputRows: Double, pairs: Double, heav
     Option.when(isLarge(pairs, minPairs, factor))(s"$source shows about ${rounded(pairs)} pairs from ${rounded(inputRows)} rows")
 
   /**
-   * A key for which one task of Spark's would take at least twice as long as the whole join does on all cores.
+   * A key for which one task of Spark's would take longer than the whole join should on all cores.
    *
    * @param triesAllPairs false for a join that is done with a row at its first partner
    */
   def skewedKey(minPairs: Long, cores: Long, triesAllPairs: Boolean): Option[String] = {
     def tried(pairs: Double) = if (triesAllPairs) pairs else 0
     def workOf(key: KeyRows) = work(key.left + key.right, tried(key.pairs))
-    val limit = math.max(minPairs.toDouble, 2 * work(inputRows, tried(pairs)) / cores)
+    val limit = math.max(minPairs.toDouble, work(inputRows, tried(pairs)) / cores)
     heavyKeys.maxByOption(workOf).filter(workOf(_) > limit).map(describe)
   }
 

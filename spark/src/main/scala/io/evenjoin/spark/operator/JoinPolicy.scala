@@ -11,6 +11,7 @@ import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
+import org.apache.spark.sql.catalyst.plans.{LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Filter, Join, LogicalPlan, MapInArrow, MapInPandas, NO_BROADCAST_AND_REPLICATION}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
 import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
@@ -155,11 +156,18 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     if (canBuildBroadcastRight(join.joinType) && canBroadcastBySize(join.right, conf)) Some("its right side is small enough to broadcast")
     else Option.when(canBuildBroadcastLeft(join.joinType) && canBroadcastBySize(join.left, conf))("its left side is small enough to broadcast")
 
-  private def tooSmallToWrite(join: Join): Option[String] = broadcast(join).orElse {
+  private def tooSmallToWrite(join: Join): Option[String] = broadcast(join).filterNot(_ => writesAllOfOneTable(join)).orElse {
     val minBytes = Setting.MIN_JOIN_BYTES.number(conf)
     if (join.children.map(likelyBytes).sum < minBytes) Some(s"its sides have under $minBytes bytes (${Setting.MIN_JOIN_BYTES.key})")
     else Option.when(hasBucketedSide(join))("a side is already bucketed by the key")
   }
+
+  /**
+   * Whether a broadcast join keeps every row of its large side, so that there is much to write. An inner join may keep
+   * few, and Spark's would then be hard to beat. A lookup over another join leaves the write to that one.
+   */
+  private def writesAllOfOneTable(join: Join): Boolean =
+    (join.joinType == LeftOuter || join.joinType == RightOuter) && !join.children.exists(_.containsPattern(JOIN))
 
   private def likelyBytes(side: LogicalPlan): BigInt =
     if (side.containsAnyPattern(JOIN, AGGREGATE)) bytesRead(side) / Shrinkage else bytesRead(side)

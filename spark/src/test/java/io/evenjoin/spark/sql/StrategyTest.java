@@ -101,6 +101,8 @@ class StrategyTest {
     @CsvSource(delimiter = '|', textBlock = """
             Right(it feeds evenjoin's write | FROM l JOIN r ON a = b
             Right(a sample shows            | FROM l JOIN bucketed USING (k)
+            Right(it feeds evenjoin's write | FROM l LEFT JOIN range(3) ON k = id
+            Left(its right side is small    | FROM l JOIN r USING (k) LEFT JOIN range(3) ON day = id
             Left(its right side is small    | FROM l JOIN range(3) ON k = id
             Left(its sides have under 500   | FROM range(3) FULL JOIN range(5) USING (id)
             Left(a side is already bucketed | FROM l JOIN bucketed ON a = bucketed.k
