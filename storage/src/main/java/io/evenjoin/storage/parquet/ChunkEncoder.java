@@ -136,7 +136,7 @@ final class ChunkEncoder {
         begin(choice, last);
     }
 
-    void encodeBuffer() {
+    void encodeBuffer(PageMemory memory) {
         Choice choice = chunk.choice == null ? Choice.PLAIN : chunk.choice;
         int[] defined = pageEncoder.definedEntries(leaf);
         if (choice.encoding().isDictionary()) {
@@ -145,14 +145,14 @@ final class ChunkEncoder {
             leaf.values().decode();
             chunk.statistics.add(leaf.values(), defined, leaf.definedCount());
         }
-        pageEncoder.encodePages(leaf, rows, choice, pageBytes, this::add);
+        pageEncoder.encodePages(leaf, rows, choice, pageBytes, memory, this::add);
         leaf.clear();
     }
 
-    ColumnChunk finish() {
+    ColumnChunk finish(PageMemory memory) {
         if (chunk.dictionary != null) {
             Values entries = chunk.dictionary.entries();
-            chunk.pages.add(0, pageEncoder.dictionaryPage(entries, entries.count()));
+            chunk.pages.add(0, pageEncoder.dictionaryPage(entries, memory));
             chunk.encodings.add(Encoding.PLAIN);
             chunk.statistics.add(entries, pageEncoder.identity(entries.count()), entries.count());
         }
@@ -189,7 +189,7 @@ final class ChunkEncoder {
 
     private void add(PageEncoder.DataPage page) {
         chunk.pages.add(page.page());
-        chunk.bytes += page.page().bytes().length;
+        chunk.bytes += page.page().bytes();
         chunk.encodings.add(page.encoding());
         chunk.entries += page.entries();
         chunk.statistics.addNulls(page.nulls());

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.parquet;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
 
@@ -18,11 +20,15 @@ record EncodedRowGroup(long rows, List<ColumnChunk> columns) {
     record ColumnChunk(ColumnMetaData metadata, boolean hasDictionary, List<Page> pages) {}
 
     /** A page's header and compressed body. {@code rawBytes} is their size without compression. */
-    record Page(byte[] bytes, int rawBytes) {
+    record Page(PageMemory memory, long offset, int bytes, int rawBytes) {
+        void writeTo(OutputStream out) throws IOException {
+            memory.writeTo(out, offset, bytes);
+        }
+
         static long bytesOf(List<Page> pages) {
             long bytes = 0;
             for (Page page : pages) {
-                bytes += page.bytes().length;
+                bytes += page.bytes();
             }
             return bytes;
         }

@@ -215,16 +215,17 @@ final class EncodingTrial {
     /** One buffer's part of the costs of a dictionary that grows to that size. */
     private Candidate costOf(HashDictionary dictionary, double entries) {
         int sampled = Math.min(dictionary.entries().count(), WINDOW_VALUES);
-        Page page = encoder.dictionaryPage(dictionary.entries(), sampled);
+        int rawBytes = encoder.encodeEntries(dictionary.entries(), sampled);
+        int bytes = encoder.compressedSize(Effort.HUFFMAN);
         double scale = entries / sampled / buffers;
         double lookUpNanos = values.jobDictionary() != null ? 1.5 : values.areNumbers() ? 6 : 16;
         double nanos = lookUpNanos * (entries > CACHED_ENTRIES ? 2 : 1) * leaf.definedCount()
                 + scale
                         * (30.0 * sampled
-                                + zstdNanos(ValueEncoding.PLAIN, Effort.HUFFMAN, page.rawBytes(), page.bytes().length));
+                                + zstdNanos(ValueEncoding.PLAIN, Effort.HUFFMAN, rawBytes, bytes));
         Choice limit =
                 new Choice(ValueEncoding.DICTIONARY, Effort.HUFFMAN, (int) Math.max(CACHED_ENTRIES, 4 * entries));
-        return new Candidate(limit, scale * page.bytes().length, nanos);
+        return new Candidate(limit, scale * bytes, nanos);
     }
 
     private double nanosPerValue(ValueEncoding encoding) {

@@ -44,6 +44,11 @@ final class FileWriter implements AutoCloseable {
     /** Bounds the footer, which takes about 500 bytes of memory for each column chunk, here and in every reader. */
     private static final int MAX_FILE_CHUNKS = 20_000;
 
+    /** Some bytes of a file. */
+    private interface Part {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
     private final ResultLayout layout;
     private final FileSource source;
     private final WriterLimits limits;
@@ -76,6 +81,11 @@ final class FileWriter implements AutoCloseable {
             startFile();
         }
         open.append(group);
+    }
+
+    /** Runs an action in the background, once the row groups that were appended so far are no longer read. */
+    void afterWrites(Runnable action) {
+        background.thread.execute(action);
     }
 
     /** Waits until the row groups that are still to be written take no more than that much memory. */
@@ -114,7 +124,7 @@ final class FileWriter implements AutoCloseable {
     private final class OpenFile {
         private final NewFile file;
         private final FileMetaData footer = layout.newFooter();
-        private final List<byte[]> unsent = new ArrayList<>();
+        private final List<Part> unsent = new ArrayList<>();
         private long bytes;
         private long sentBytes;
 
@@ -160,16 +170,17 @@ final class FileWriter implements AutoCloseable {
             ColumnMetaData metadata = chunk.metadata().deepCopy().setData_page_offset(bytes);
             if (chunk.hasDictionary()) {
                 metadata.setDictionary_page_offset(bytes)
-                        .setData_page_offset(bytes + chunk.pages().get(0).bytes().length);
+                        .setData_page_offset(bytes + chunk.pages().get(0).bytes());
             }
             for (Page page : chunk.pages()) {
-                add(page.bytes());
+                unsent.add(page::writeTo);
+bytes += page.bytes();
             }
             return metadata;
         }
 
         private void add(byte[] content) {
-            unsent.add(content);
+            unsent.add(out -> out.write(content));
             bytes += content.length;
         }
 
@@ -199,7 +210,7 @@ final class FileWriter implements AutoCloseable {
             unclosed.add(stream);
         }
 
-        void write(OutputStream stream, List<byte[]> parts, long bytes, boolean thenClose) {
+        void write(OutputStream stream, List<Part> parts, long bytes, boolean thenClose) {
             while (writes.size() >= MAX_WAITING_WRITES) {
                 awaitOldest();
             }
@@ -236,11 +247,11 @@ final class FileWriter implements AutoCloseable {
             }
         }
 
-        private Void run(OutputStream stream, List<byte[]> parts, boolean thenClose) throws IOException {
+        private Void run(OutputStream stream, List<Part> parts, boolean thenClose) throws IOException {
             boolean succeeded = false;
             try {
                 for (int i = 0; i < parts.size() && !stopped; i++) {
-                    stream.write(parts.get(i));
+                    parts.get(i).writeTo(stream);
                 }
                 if (thenClose && !stopped) {
                     unclosed.remove(stream);

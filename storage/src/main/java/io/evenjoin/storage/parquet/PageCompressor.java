@@ -64,18 +64,18 @@ final class PageCompressor implements AutoCloseable {
     private final ByteList headerBytes = new ByteList();
     private final CRC32 crc = new CRC32();
 
-    Page dataPage(ByteList body, int entries, Encoding encoding, Effort effort) {
+    Page dataPage(ByteList body, int entries, Encoding encoding, Effort effort, PageMemory memory) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DATA_PAGE)
                 .setData_page_header(new DataPageHeader(entries, encoding, Encoding.RLE, Encoding.RLE));
-        return page(header, body, effort);
+        return page(header, body, effort, memory);
     }
 
-    Page dictionaryPage(ByteList body, int entries) {
+    Page dictionaryPage(ByteList body, int entries, PageMemory memory) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DICTIONARY_PAGE)
                 .setDictionary_page_header(new DictionaryPageHeader(entries, Encoding.PLAIN));
-        return page(header, body, Effort.HUFFMAN);
+        return page(header, body, Effort.HUFFMAN, memory);
     }
 
     /** Returns the size of the compressed body. */
@@ -111,16 +111,17 @@ final class PageCompressor implements AutoCloseable {
         }
     }
 
-    private Page page(PageHeader header, ByteList body, Effort effort) {
+    private Page page(PageHeader header, ByteList body, Effort effort, PageMemory memory) {
         int size = compress(body, effort);
         crc.reset();
         crc.update(frame.array(), 0, size);
         serialize(header.setUncompressed_page_size(body.size())
                 .setCompressed_page_size(size)
                 .setCrc((int) crc.getValue()));
-        byte[] bytes = Arrays.copyOf(headerBytes.array(), headerBytes.size() + size);
-        System.arraycopy(frame.array(), 0, bytes, headerBytes.size(), size);
-        return new Page(bytes, headerBytes.size() + body.size());
+        Page page = new Page(memory, memory.size(), headerBytes.size() + size, headerBytes.size() + body.size());
+        memory.add(headerBytes);
+        memory.add(frame);
+        return page;
     }
 
     private void serialize(PageHeader header) {

@@ -65,11 +65,16 @@ final class PageEncoder implements AutoCloseable {
         return ids.array();
     }
 
-    /** Encodes the first of these entries. */
-    Page dictionaryPage(Values entries, int count) {
+    Page dictionaryPage(Values entries, PageMemory memory) {
+        encodeEntries(entries, entries.count());
+        return compressor.dictionaryPage(body, entries.count(), memory);
+    }
+
+    /** Encodes the first entries of a dictionary as a page's body, and returns its size. */
+    int encodeEntries(Values entries, int count) {
         body.truncate(0);
         writePlain(entries, identity(count), count);
-        return compressor.dictionaryPage(body, count);
+        return body.size();
     }
 
     /**
@@ -77,8 +82,8 @@ final class PageEncoder implements AutoCloseable {
      * if it fits in no page, because each part stores the values again.
      */
     void encodePages(
-            LeafBuffer leaf, IndexList rows, EncodingChooser.Choice choice, int pageBytes, Consumer<DataPage> pages) {
-        new PageCutter(leaf, choice, pageBytes, pages).cut(rows);
+            LeafBuffer leaf, IndexList rows, EncodingChooser.Choice choice, int pageBytes, PageMemory memory, Consumer<DataPage> pages) {
+        new PageCutter(leaf, choice, pageBytes, memory, pages).cut(rows);
     }
 
     /** About the bytes that the rows at {@code rows[from .. to)} take once in a page. */
@@ -139,12 +144,12 @@ final class PageEncoder implements AutoCloseable {
         compressor.close();
     }
 
-    private DataPage encodePage(LeafBuffer leaf, IndexList rows, EncodingChooser.Choice choice) {
+    private DataPage encodePage(LeafBuffer leaf, IndexList rows, EncodingChooser.Choice choice, PageMemory memory) {
         encodeBody(leaf, rows, choice.encoding());
         int count = Math.toIntExact((leaf.isRepeated() ? entries : rows).expandedSize());
         int nulls = leaf.hasNulls() ? count - (int) defined.expandedSize() : 0;
         Encoding encoding = bodyEncoding.inParquet();
-        return new DataPage(compressor.dataPage(body, count, encoding, choice.effort()), encoding, count, nulls);
+        return new DataPage(compressor.dataPage(body, count, encoding, choice.effort(), memory), encoding, count, nulls);
     }
 
     private int idBits(ValueEncoding encoding) {
@@ -234,14 +239,16 @@ final class PageEncoder implements AutoCloseable {
         private final LeafBuffer leaf;
         private final EncodingChooser.Choice choice;
         private final int pageBytes;
+        private final PageMemory memory;
         private final Consumer<DataPage> pages;
         private long usedBytes;
         private DataPage previous;
 
-        PageCutter(LeafBuffer leaf, EncodingChooser.Choice choice, int pageBytes, Consumer<DataPage> pages) {
+        PageCutter(LeafBuffer leaf, EncodingChooser.Choice choice, int pageBytes, PageMemory memory, Consumer<DataPage> pages) {
             this.leaf = leaf;
             this.choice = choice;
             this.pageBytes = pageBytes;
+            this.memory = memory;
             this.pages = pages;
         }
 
@@ -273,7 +280,7 @@ final class PageEncoder implements AutoCloseable {
 
         private void endPage() {
             if (previous == null || !page.hasSameSpans(previousPage)) {
-                previous = encodePage(leaf, page, choice);
+                previous = encodePage(leaf, page, choice, memory);
             }
             pages.accept(previous);
             IndexList ended = page;

@@ -29,7 +29,7 @@ final class PairColumnEncoder {
     }
 
     /** Adds a slice's chunks to the columns. As in those of the sides, each outer row goes beside all the inner ones in turn. */
-    void encode(ExtendedTile tile, Side innerSide, Chunk inner, Chunk outer, ColumnChunk[] columns) {
+    void encode(ExtendedTile tile, Side innerSide, Chunk inner, Chunk outer, ColumnChunk[] columns, PageMemory memory) {
         int[] innerRows = Arrays.copyOfRange(inner.positions(), inner.from(), inner.to());
         int[] outerRow = new int[innerRows.length];
         int[] inOrder = IntStream.range(0, innerRows.length).toArray();
@@ -44,9 +44,9 @@ final class PairColumnEncoder {
             boolean last = i == outer.to() - 1;
             if (last || encoder.bufferedBytes() >= groups.limits().bufferBytes()) {
                 groups.chooser().choose(encoder.chunks(), last);
-                encoder.encodeBuffer();
+                encoder.encodeBuffer(memory);
             }
         }
-        encoder.finishChunks(columns);
+        encoder.finishChunks(columns, memory);
     }
 }

@@ -19,6 +19,7 @@ final class RowGroupEncoder {
     /** For each leaf column that is not encoded, the index of the column whose chunk it shares. */
     private final Map<Integer, Integer> sharedChunks = new HashMap<>();
 
+    private PageMemory memory = new PageMemory();
     private long bufferedRows;
     private long encodedRows;
     private long encodedBytes;
@@ -85,10 +86,12 @@ final class RowGroupEncoder {
             return;
         }
         ColumnChunk[] columns = groups.newColumns();
-        sides.left().finishChunks(columns);
-        sides.right().finishChunks(columns);
+        sides.left().finishChunks(columns, memory);
+        sides.right().finishChunks(columns, memory);
         sharedChunks.forEach((leaf, source) -> columns[leaf] = columns[source]);
         groups.write(encodedRows, columns);
+        groups.releaseOnceWritten(memory);
+        memory = new PageMemory();
         encodedRows = 0;
         encodedBytes = 0;
     }
@@ -100,8 +103,8 @@ final class RowGroupEncoder {
             finishRowGroup();
         }
         groups.chooser().choose(chunks, last);
-        sides.left().encodeBuffer();
-        sides.right().encodeBuffer();
+        sides.left().encodeBuffer(memory);
+        sides.right().encodeBuffer(memory);
         encodedRows += bufferedRows;
         bufferedRows = 0;
         encodedBytes = chunks.stream().mapToLong(ChunkEncoder::heldBytes).sum();

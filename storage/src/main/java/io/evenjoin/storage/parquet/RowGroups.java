@@ -81,6 +81,13 @@ final class RowGroups implements AutoCloseable {
         files.append(new EncodedRowGroup(rows, List.of(columns)));
     }
 
+    /** Called when no further row group will have pages in that memory. */
+    void releaseOnceWritten(PageMemory memory) {
+        if (memory.size() > 0) {
+ files.afterWrites(memory::release);
+}
+    }
+
     /** Ends the largest open row group if it is full, or all are too large together, and waits for the disk if it must. */
     void keepWithinMemory() {
         long fullBytes = limits.groupBytes();

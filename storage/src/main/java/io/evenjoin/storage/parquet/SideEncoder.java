@@ -143,17 +143,17 @@ final class SideEncoder {
     }
 
     /** Encodes the buffered rows as pages. Every chunk that needs an encoding must have been given one. */
-    void encodeBuffer() {
-        chunks.forEach(ChunkEncoder::encodeBuffer);
+    void encodeBuffer(PageMemory memory) {
+        chunks.forEach(chunk -> chunk.encodeBuffer(memory));
         order.clear();
         bufferedRows = 0;
     }
 
     /** Stores the chunks of the encoded rows by their index in the schema. Buffered rows go to the next row group. */
-    void finishChunks(ColumnChunk[] columns) {
+    void finishChunks(ColumnChunk[] columns, PageMemory memory) {
         for (Field field : fields) {
             for (int leaf = 0; !field.skipped && leaf < field.leaves.size(); leaf++) {
-                columns[field.firstLeaf + leaf] = field.leaves.get(leaf).finish();
+                columns[field.firstLeaf + leaf] = field.leaves.get(leaf).finish(memory);
             }
         }
     }

@@ -79,6 +79,7 @@ final class TileWriter {
     private void writeStrip(Side innerSide, Chunk inner, Chunk allOuter) {
         int count = (allOuter.rows() - 1) / (maxRows() / inner.rows()) + 1;
         int sliceRows = (allOuter.rows() - 1) / count + 1;
+        PageMemory innerMemory = new PageMemory();
         Map<Integer, ColumnChunk[]> innerByRepeats = new HashMap<>();
         for (Chunk outer : cut(innerSide.other(), allOuter, sliceRows)) {
             int rows = outer.rows() * inner.rows();
@@ -88,16 +89,19 @@ final class TileWriter {
             }
             ColumnChunk[] innerColumns = innerByRepeats.computeIfAbsent(outer.rows(), repeats -> {
                 slices.on(innerSide).addInner(inner, repeats);
-                return encode(innerSide, groups.newColumns());
+                return encode(innerSide, groups.newColumns(), innerMemory);
             });
             slices.on(innerSide.other()).addOuter(outer, inner.rows());
-            ColumnChunk[] columns = encode(innerSide.other(), innerColumns.clone());
+            PageMemory ownMemory = new PageMemory();
+            ColumnChunk[] columns = encode(innerSide.other(), innerColumns.clone(), ownMemory);
             if (extended != null) {
-                further.encode(extended, innerSide, inner, outer, columns);
+                further.encode(extended, innerSide, inner, outer, columns, ownMemory);
             }
             groups.write(rows, columns);
+            groups.releaseOnceWritten(ownMemory);
             groups.keepWithinMemory();
         }
+        groups.releaseOnceWritten(innerMemory);
     }
 
     private int maxRows() {
@@ -105,11 +109,11 @@ final class TileWriter {
     }
 
     /** Encodes the buffered side of a slice, and adds its chunks to the columns. */
-    private ColumnChunk[] encode(Side side, ColumnChunk[] columns) {
+    private ColumnChunk[] encode(Side side, ColumnChunk[] columns, PageMemory memory) {
         SideEncoder encoder = slices.on(side);
         groups.chooser().choose(encoder.chunks(), true);
-        encoder.encodeBuffer();
-        encoder.finishChunks(columns);
+        encoder.encodeBuffer(memory);
+        encoder.finishChunks(columns, memory);
         return columns;
     }
 

@@ -179,9 +179,10 @@ class EncodingsTest {
                                 new Choice(encoding, Effort.values()[random.nextInt(Effort.values().length)], 0), true);
                     }
                 }
-                side.encodeBuffer();
+                PageMemory memory = new PageMemory();
+side.encodeBuffer(memory);
                 ColumnChunk[] columns = groups.newColumns();
-                side.finishChunks(columns);
+                side.finishChunks(columns, memory);
                 groups.expect(pairs.count());
                 groups.write(pairs.count(), columns);
             }

@@ -68,8 +68,9 @@ class FileWriterTest {
             SideEncoder side = new SideEncoder(LEFT, groups, SMALL_GROUPS.pageBytes());
             side.addInner(new Chunk(sample.outputs.get(0).batch(LEFT), rows, 0, ROWS), 1);
             groups.chooser().choose(side.chunks(), true);
-            side.encodeBuffer();
-            side.finishChunks(chunk);
+            PageMemory memory = new PageMemory();
+side.encodeBuffer(memory);
+            side.finishChunks(chunk, memory);
         }
 
         for (SampleResult each : List.of(sample, twice)) {

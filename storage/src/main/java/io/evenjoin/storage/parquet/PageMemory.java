@@ -1,0 +1,64 @@
+package io.evenjoin.storage.parquet;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.io.IOException;
+import java.io.OutputStream;
+
+import java.lang.ref.WeakReference;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * The encoded pages of one row group, one after another in blocks that are used again once it has been written. Pages
+ * live for seconds, so as arrays of their own the collector would copy nearly every one.
+ */
+final class PageMemory {
+    /** A little under a power of two, so that blocks with their headers fill a collector's region. */
+    private static final int BLOCK_BYTES = (128 << 10) - 64;
+
+    /** Shared by all writers of the process. The references are weak, so an idle block is memory that others can have. */
+    private static final Deque<WeakReference<byte[]>> FREE = new ConcurrentLinkedDeque<>();
+
+    private final List<byte[]> blocks = new ArrayList<>();
+    private long size;
+
+    /** The offset that the next bytes will have. */
+    long size() {
+        return size;
+    }
+
+    void add(ByteList bytes) {
+        for (int done = 0, step; done < bytes.size(); done += step, size += step) {
+            int at = (int) (size % BLOCK_BYTES);
+            if (at == 0) {
+                blocks.add(freeBlock());
+            }
+            step = Math.min(bytes.size() - done, BLOCK_BYTES - at);
+            System.arraycopy(bytes.array(), done, blocks.get(blocks.size() - 1), at, step);
+        }
+    }
+
+    void writeTo(OutputStream out, long offset, int length) throws IOException {
+        for (int done = 0, step; done < length; done += step) {
+            int at = (int) ((offset + done) % BLOCK_BYTES);
+            step = Math.min(length - done, BLOCK_BYTES - at);
+            out.write(blocks.get((int) ((offset + done) / BLOCK_BYTES)), at, step);
+        }
+    }
+
+    /** Gives up the blocks. Their pages cannot be written afterwards. */
+    void release() {
+        blocks.forEach(block -> FREE.push(new WeakReference<>(block)));
+        blocks.clear();
+    }
+
+    private static byte[] freeBlock() {
+        for (WeakReference<byte[]> free = FREE.poll(); free != null; free = FREE.poll()) {
+            byte[] block = free.get();
+            if (block != null) {
+                return block;
+            }
+        }
+        return new byte[BLOCK_BYTES];
+    }
+}
