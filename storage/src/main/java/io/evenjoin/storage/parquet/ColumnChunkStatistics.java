@@ -26,13 +26,16 @@ final class ColumnChunkStatistics {
         bounds.incrementNumNulls(nulls);
     }
 
-    /** Adds the values at {@code indexes[0 .. count)}. */
+    /** Adds all the values that are not null, which are those at {@code indexes[0 .. count)}. */
     void add(Values values, int[] indexes, int count) {
         if (count == 0) {
             return;
         }
         switch (values.type().getPrimitiveTypeName()) {
-            case BOOLEAN, INT32, INT64 -> addIntegers(values.numbers(), indexes, count);
+            case BOOLEAN, INT32, INT64 -> {
+                addInteger(values.min());
+                addInteger(values.max());
+            }
             case FLOAT, DOUBLE -> addFloats(values, indexes, count);
             case BINARY, FIXED_LEN_BYTE_ARRAY, INT96 -> addBinaries(values, indexes, count);
         }
@@ -43,17 +46,6 @@ final class ColumnChunkStatistics {
         return sawNaN
                 ? new org.apache.parquet.format.Statistics().setNull_count(bounds.getNumNulls())
                 : ParquetMetadataConverter.toParquetStatistics(bounds, MAX_BOUND_BYTES);
-    }
-
-    private void addIntegers(long[] numbers, int[] indexes, int count) {
-        long min = Long.MAX_VALUE;
-        long max = Long.MIN_VALUE;
-        for (int i = 0; i < count; i++) {
-            min = Math.min(min, numbers[indexes[i]]);
-            max = Math.max(max, numbers[indexes[i]]);
-        }
-        addInteger(min);
-        addInteger(max);
     }
 
     private void addInteger(long value) {

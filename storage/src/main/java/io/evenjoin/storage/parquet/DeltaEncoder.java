@@ -1,5 +1,6 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Words;
 import java.util.Arrays;
 
@@ -35,10 +36,13 @@ final class DeltaEncoder {
     }
 
     /**
-     * Writes them with that many bytes for every difference. For the smallest it takes the least that they can hold, so
+     * Writes them with as many bytes for every difference as their range needs. For the smallest difference it takes the
+     * least that those can hold, so
      * equal differences are equal bytes in all blocks.
      */
-    static void writeIntegersInBytes(Values values, int[] indexes, int count, int bytes, ByteList out) {
+    static void writeIntegersInBytes(Values values, int[] indexes, int count, ByteList out) {
+        int rangeBits = Long.SIZE - Long.numberOfLeadingZeros(values.max() - values.min());
+        int bytes = Math.min(values.width(), rangeBits / Byte.SIZE + 1);
         long[] numbers = values.numbers();
         writeHeader(count, numbers[indexes[0]], out);
         long min = -1L << (Byte.SIZE * bytes - 1);
@@ -51,20 +55,6 @@ final class DeltaEncoder {
             putDifferences(numbers, indexes, from, from + size, min, bytes, out.array(), at);
             Arrays.fill(out.array(), at + size * bytes, out.size(), (byte) 0);
         }
-    }
-
-    /** The bytes that hold the difference of any two of the numbers at {@code indexes[0 .. count)}. */
-    static int differenceBytes(Values values, int[] indexes, int count) {
-        long[] numbers = values.numbers();
-        long first = numbers[indexes[0]];
-        long min = first;
-        long max = first;
-        for (int i = 1; i < count; i++) {
-            min = Math.min(min, numbers[indexes[i]]);
-            max = Math.max(max, numbers[indexes[i]]);
-        }
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(max - min) + 1;
-        return Math.min(values.width(), (bits + Byte.SIZE - 1) / Byte.SIZE);
     }
 
     /** Writes a whole word for each, whose extra bytes the next one overwrites. */
@@ -83,9 +73,14 @@ final class DeltaEncoder {
         int[] offsets = values.offsets();
         int[] lengths = suffixLengths.scratch(count);
         long bytes = 0;
-        for (int i = 0; i < count; i++) {
-            lengths[i] = offsets[indexes[i] + 1] - offsets[indexes[i]];
-            bytes += lengths[i];
+        if (values.fixedLength() != BytesColumn.VARIABLE) {
+            Arrays.fill(lengths, 0, count, values.fixedLength());
+            bytes = (long) count * values.fixedLength();
+        } else {
+            for (int i = 0; i < count; i++) {
+                lengths[i] = offsets[indexes[i] + 1] - offsets[indexes[i]];
+                bytes += lengths[i];
+            }
         }
         writeLengths(lengths, count, out);
         int at = out.extend(bytes);

@@ -1,6 +1,5 @@
 package io.evenjoin.storage.parquet;
 
-import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import io.evenjoin.storage.parquet.EncodingChooser.Candidate;
 import io.evenjoin.storage.parquet.EncodingChooser.Choice;
 import io.evenjoin.storage.parquet.PageCompressor.Effort;
@@ -220,9 +219,7 @@ final class EncodingTrial {
         double scale = entries / sampled / buffers;
         double lookUpNanos = values.jobDictionary() != null ? 1.5 : values.areNumbers() ? 6 : 16;
         double nanos = lookUpNanos * (entries > CACHED_ENTRIES ? 2 : 1) * leaf.definedCount()
-                + scale
-                        * (30.0 * sampled
-                                + zstdNanos(ValueEncoding.PLAIN, Effort.HUFFMAN, rawBytes, bytes));
+                + scale * (30.0 * sampled + zstdNanos(ValueEncoding.PLAIN, Effort.HUFFMAN, rawBytes, bytes));
         Choice limit =
                 new Choice(ValueEncoding.DICTIONARY, Effort.HUFFMAN, (int) Math.max(CACHED_ENTRIES, 4 * entries));
         return new Candidate(limit, scale * bytes, nanos);

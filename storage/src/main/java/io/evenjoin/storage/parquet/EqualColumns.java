@@ -125,6 +125,9 @@ final class EqualColumns {
     private static boolean areEqual(BytesColumn left, BytesColumn right, RowPairs pairs, int from, int to) {
         int[] leftRows = pairs.leftRows();
         int[] rightRows = pairs.rightRows();
+        if (left.fixedLength() != BytesColumn.VARIABLE && left.fixedLength() == right.fixedLength()) {
+            return areEqualFixed(left, right, pairs, from, to);
+        }
         for (int i = from; i < to; i++) {
             int length = left.length(leftRows[i]);
             if (length != right.length(rightRows[i])
@@ -134,6 +137,27 @@ final class EqualColumns {
                             right.bytes(),
                             right.offsets()[rightRows[i]],
                             length)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean areEqualFixed(BytesColumn left, BytesColumn right, RowPairs pairs, int from, int to) {
+        int[] leftRows = pairs.leftRows();
+        int[] rightRows = pairs.rightRows();
+        int length = left.fixedLength();
+        int leftFirst = left.offsets()[0];
+        int rightFirst = right.offsets()[0];
+        byte[] leftBytes = left.bytes();
+        byte[] rightBytes = right.bytes();
+        for (int i = from; i < to; i++) {
+            if (!Words.equal(
+                    leftBytes,
+                    leftFirst + leftRows[i] * length,
+                    rightBytes,
+                    rightFirst + rightRows[i] * length,
+                    length)) {
                 return false;
             }
         }

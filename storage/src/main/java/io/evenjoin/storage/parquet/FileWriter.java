@@ -174,7 +174,7 @@ final class FileWriter implements AutoCloseable {
             }
             for (Page page : chunk.pages()) {
                 unsent.add(page::writeTo);
-bytes += page.bytes();
+                bytes += page.bytes();
             }
             return metadata;
         }

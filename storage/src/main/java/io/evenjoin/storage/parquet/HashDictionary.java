@@ -13,8 +13,8 @@ import org.apache.parquet.schema.PrimitiveType;
  * A number is its own key, and so is a binary of up to seven bytes. A longer binary's key is a negative hash, and only
  * then are bytes compared.
  *
- * <p>A value that comes as an id in the job's dictionary is hashed only the first time. After that, an array translates
- * its id.
+ * <p>If the first values come as ids in the job's dictionary, an array translates those ids, and the hash table has only
+ * the values that the job's dictionary lacks. The chunk still lists only the values that it has.
  */
 final class HashDictionary implements ChunkDictionary {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
@@ -45,6 +45,8 @@ final class HashDictionary implements ChunkDictionary {
     /** For each slot of the hash table, an id plus one, or zero if it is free. */
     private int[] slots = new int[SLOTS_PER_ENTRY * INITIAL_ENTRIES];
 
+    private int hashed;
+
     /** The dictionary whose ids {@link #ownIds} translates, or null. */
     private Dictionary jobDictionary;
 
@@ -73,8 +75,16 @@ final class HashDictionary implements ChunkDictionary {
      * once, which lets their misses overlap.
      */
     @Override
+    @SuppressWarnings("ReferenceEquality") // A dictionary is one object throughout a task.
     public void lookUp(Values values, int[] indexes, int count, int[] ids) {
-        if (values.jobDictionary() != null) {
+        if (entries.count() == 0 && values.jobDictionary() != null) {
+            jobDictionary = values.jobDictionary();
+            ownIds = new int[jobDictionary.size() + 1];
+        }
+        if (values.jobDictionary() != jobDictionary) {
+            values.forgetIds();
+        }
+        if (jobDictionary != null) {
             translate(values, indexes, count, ids);
             return;
         }
@@ -86,12 +96,7 @@ final class HashDictionary implements ChunkDictionary {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // A dictionary is one object throughout a task.
     private void translate(Values values, int[] indexes, int count, int[] ids) {
-        if (values.jobDictionary() != jobDictionary) {
-            jobDictionary = values.jobDictionary();
-            ownIds = new int[jobDictionary.size() + 1];
-        }
         int[] jobIds = values.jobIds();
         int[] known = ownIds;
         for (int i = 0; i < count; i++) {
@@ -101,14 +106,21 @@ final class HashDictionary implements ChunkDictionary {
         }
     }
 
-    private int translateNew(Values values, int index, int jobId) {
+    private int translateNew(Values values, int index, int givenId) {
+        byte[] bytes = values.bytes();
+        int[] offsets = values.offsets();
+        int jobId = givenId != Dictionary.ABSENT
+                ? givenId
+                : jobDictionary.idOf(bytes, offsets[index], offsets[index + 1] - offsets[index]);
         if (jobId == Dictionary.ABSENT) {
-            return idOf(values.bytes(), values.offsets(), index);
+            return idOf(keyOf(bytes, offsets, index), bytes, offsets, index);
         }
-        BytesColumn known = jobDictionary.entries();
-        int id = idOf(known.bytes(), known.offsets(), jobId);
-        ownIds[jobId + 1] = id + 1;
-        return id;
+        if (ownIds[jobId + 1] == 0) {
+            BytesColumn all = jobDictionary.entries();
+            entries.addBytes(all.bytes(), all.offsets()[jobId], jobDictionary.length(jobId));
+            ownIds[jobId + 1] = entries.count();
+        }
+        return ownIds[jobId + 1] - 1;
     }
 
     private void computeKeys(Values values, int[] indexes, int from, int size) {
@@ -143,10 +155,6 @@ final class HashDictionary implements ChunkDictionary {
         }
     }
 
-    private int idOf(byte[] bytes, int[] offsets, int index) {
-        return idOf(keyOf(bytes, offsets, index), bytes, offsets, index);
-    }
-
     /** Finds or adds the value with that key. Only for a binary do the other arguments matter. */
     private int idOf(long key, byte[] bytes, int[] offsets, int index) {
         int slot = slotOf(key);
@@ -161,23 +169,28 @@ final class HashDictionary implements ChunkDictionary {
         } else {
             entries.addBytes(bytes, offsets[index], offsets[index + 1] - offsets[index]);
         }
+        if (id >= keys.length) {
+            keys = Arrays.copyOf(keys, 2 * id);
+        }
         keys[id] = key;
         slots[slot] = id + 1;
-        if (entries.count() == keys.length) {
+        if (++hashed * SLOTS_PER_ENTRY == slots.length) {
             grow();
         }
         return id;
     }
 
     private void grow() {
-        keys = Arrays.copyOf(keys, keys.length * (keys.length < SMALL_ENTRIES ? 8 : 2));
-        slots = new int[SLOTS_PER_ENTRY * keys.length];
-        for (int id = 0; id < entries.count(); id++) {
-            int slot = slotOf(keys[id]);
-            while (slots[slot] != 0) {
-                slot = (slot + 1) & (slots.length - 1);
+        int[] old = slots;
+        slots = new int[old.length * (hashed < SMALL_ENTRIES ? 8 : 2)];
+        for (int entry : old) {
+            if (entry != 0) {
+                int slot = slotOf(keys[entry - 1]);
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & (slots.length - 1);
+                }
+                slots[slot] = entry;
             }
-            slots[slot] = id + 1;
         }
     }
 

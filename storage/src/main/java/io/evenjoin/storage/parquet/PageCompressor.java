@@ -5,7 +5,6 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
@@ -59,6 +58,10 @@ final class PageCompressor implements AutoCloseable {
     private static final int MAX_BLOCK_BYTES = 128 << 10;
     private static final int BLOCK_HEADER_BYTES = 3;
 
+    private interface Target {
+        void write(byte[] bytes, int from, int length);
+    }
+
     private final ZstdCompressCtx zstd = new ZstdCompressCtx();
     private final ByteList frame = new ByteList();
     private final ByteList headerBytes = new ByteList();
@@ -78,20 +81,20 @@ final class PageCompressor implements AutoCloseable {
         return page(header, body, Effort.HUFFMAN, memory);
     }
 
-    /** Returns the size of the compressed body. */
+    /** Returns the size of the body's frame. */
     int compress(ByteList body, Effort effort) {
-        frame.truncate(0);
         if (effort == Effort.NONE) {
-            store(body);
-        } else {
-            frame.extend(Zstd.compressBound(body.size()));
-            boolean thorough = effort == Effort.THOROUGH;
-            // Zero stands for the level's own setting.
-            zstd.setLevel(effort.level)
-                    .setMinMatch(thorough ? 0 : MIN_MATCH_BYTES)
-                    .setHashLog(thorough || body.size() > SMALL_PAGE_BYTES ? 0 : SMALL_HASH_BITS);
-            frame.truncate(zstd.compressByteArray(frame.array(), 0, frame.size(), body.array(), 0, body.size()));
+            int blocks = (body.size() - 1) / MAX_BLOCK_BYTES + 1;
+            return FRAME_HEADER.length + Integer.BYTES + blocks * BLOCK_HEADER_BYTES + body.size();
         }
+        boolean thorough = effort == Effort.THOROUGH;
+        // Zero stands for the level's own setting.
+        zstd.setLevel(effort.level)
+                .setMinMatch(thorough ? 0 : MIN_MATCH_BYTES)
+                .setHashLog(thorough || body.size() > SMALL_PAGE_BYTES ? 0 : SMALL_HASH_BITS);
+        frame.truncate(0);
+        frame.extend(Zstd.compressBound(body.size()));
+        frame.truncate(zstd.compressByteArray(frame.array(), 0, frame.size(), body.array(), 0, body.size()));
         return frame.size();
     }
 
@@ -100,28 +103,36 @@ final class PageCompressor implements AutoCloseable {
         zstd.close();
     }
 
-    private void store(ByteList body) {
+    private Page page(PageHeader header, ByteList body, Effort effort, PageMemory memory) {
+        int size = compress(body, effort);
+        crc.reset();
+        writeFrame(body, effort, crc::update);
+        serialize(header.setUncompressed_page_size(body.size())
+                .setCompressed_page_size(size)
+                .setCrc((int) crc.getValue()));
+        Page page = new Page(memory, memory.size(), headerBytes.size() + size, headerBytes.size() + body.size());
+        memory.add(headerBytes.array(), 0, headerBytes.size());
+        writeFrame(body, effort, memory::add);
+        return page;
+    }
+
+    /** Writes the frame of the body that was last compressed. A stored body is not copied on the way. */
+    private void writeFrame(ByteList body, Effort effort, Target out) {
+        if (effort != Effort.NONE) {
+            out.write(frame.array(), 0, frame.size());
+            return;
+        }
+        frame.truncate(0);
         frame.write(FRAME_HEADER, 0, FRAME_HEADER.length);
         frame.writeNumber(body.size(), Integer.BYTES);
         for (int from = 0, size; from < body.size(); from += size) {
             size = Math.min(MAX_BLOCK_BYTES, body.size() - from);
             int isLast = from + size == body.size() ? 1 : 0;
             frame.writeNumber((long) size << 3 | isLast, BLOCK_HEADER_BYTES);
-            frame.write(body.array(), from, size);
+            out.write(frame.array(), 0, frame.size());
+            out.write(body.array(), from, size);
+            frame.truncate(0);
         }
-    }
-
-    private Page page(PageHeader header, ByteList body, Effort effort, PageMemory memory) {
-        int size = compress(body, effort);
-        crc.reset();
-        crc.update(frame.array(), 0, size);
-        serialize(header.setUncompressed_page_size(body.size())
-                .setCompressed_page_size(size)
-                .setCrc((int) crc.getValue()));
-        Page page = new Page(memory, memory.size(), headerBytes.size() + size, headerBytes.size() + body.size());
-        memory.add(headerBytes);
-        memory.add(frame);
-        return page;
     }
 
     private void serialize(PageHeader header) {

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Words;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import io.evenjoin.storage.parquet.PageCompressor.Effort;
@@ -82,14 +83,20 @@ final class PageEncoder implements AutoCloseable {
      * if it fits in no page, because each part stores the values again.
      */
     void encodePages(
-            LeafBuffer leaf, IndexList rows, EncodingChooser.Choice choice, int pageBytes, PageMemory memory, Consumer<DataPage> pages) {
+            LeafBuffer leaf,
+            IndexList rows,
+            EncodingChooser.Choice choice,
+            int pageBytes,
+            PageMemory memory,
+            Consumer<DataPage> pages) {
         new PageCutter(leaf, choice, pageBytes, memory, pages).cut(rows);
     }
 
     /** About the bytes that the rows at {@code rows[from .. to)} take once in a page. */
     long bytesOf(LeafBuffer leaf, ValueEncoding encoding, int[] rows, int from, int to) {
         Values values = leaf.values();
-        boolean varying = values.width() == 0 && !encoding.hasRuns();
+        int length = values.width() > 0 ? values.width() : values.fixedLength();
+        boolean varying = length == BytesColumn.VARIABLE && !encoding.hasRuns();
         long count = (long) to - from;
         long bytes = 0;
         if (leaf.isRepeated() || varying) {
@@ -103,7 +110,7 @@ final class PageEncoder implements AutoCloseable {
             }
         }
         if (!encoding.hasRuns()) {
-            return bytes + count * Math.max(Integer.BYTES, values.width());
+            return bytes + count * Math.max(Integer.BYTES, length);
         }
         // One byte for each entry covers a list's levels, and also keeps a page's entry count within an int.
         int bits = (leaf.isRepeated() ? Byte.SIZE : 1) + (encoding.isDictionary() ? idBits(encoding) : 1);
@@ -149,7 +156,8 @@ final class PageEncoder implements AutoCloseable {
         int count = Math.toIntExact((leaf.isRepeated() ? entries : rows).expandedSize());
         int nulls = leaf.hasNulls() ? count - (int) defined.expandedSize() : 0;
         Encoding encoding = bodyEncoding.inParquet();
-        return new DataPage(compressor.dataPage(body, count, encoding, choice.effort(), memory), encoding, count, nulls);
+        return new DataPage(
+                compressor.dataPage(body, count, encoding, choice.effort(), memory), encoding, count, nulls);
     }
 
     private int idBits(ValueEncoding encoding) {
@@ -166,11 +174,7 @@ final class PageEncoder implements AutoCloseable {
             }
             case BOOLEAN_RUNS -> rle.writeWithLength(bitsOf(values), order, 1, body);
             case DELTA -> delta.writeIntegers(values, order.expand(expanded), count, body);
-            case DELTA_IN_WHOLE_BYTES -> {
-                int bytes = DeltaEncoder.differenceBytes(
-                        values, order.indexes().array(), order.indexes().size());
-                DeltaEncoder.writeIntegersInBytes(values, order.expand(expanded), count, bytes, body);
-            }
+            case DELTA_IN_WHOLE_BYTES -> DeltaEncoder.writeIntegersInBytes(values, order.expand(expanded), count, body);
             case DELTA_LENGTHS -> delta.writeLengthsAndContents(values, order.expand(expanded), count, body);
             case DELTA_STRINGS -> delta.writePrefixesAndSuffixes(values, order.expand(expanded), count, body);
         }
@@ -244,7 +248,12 @@ final class PageEncoder implements AutoCloseable {
         private long usedBytes;
         private DataPage previous;
 
-        PageCutter(LeafBuffer leaf, EncodingChooser.Choice choice, int pageBytes, PageMemory memory, Consumer<DataPage> pages) {
+        PageCutter(
+                LeafBuffer leaf,
+                EncodingChooser.Choice choice,
+                int pageBytes,
+                PageMemory memory,
+                Consumer<DataPage> pages) {
             this.leaf = leaf;
             this.choice = choice;
             this.pageBytes = pageBytes;

@@ -1,11 +1,11 @@
 package io.evenjoin.storage.parquet;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Deque;
+
 import java.io.IOException;
 import java.io.OutputStream;
-
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
@@ -27,14 +27,14 @@ final class PageMemory {
         return size;
     }
 
-    void add(ByteList bytes) {
-        for (int done = 0, step; done < bytes.size(); done += step, size += step) {
+    void add(byte[] bytes, int from, int length) {
+        for (int done = 0, step; done < length; done += step, size += step) {
             int at = (int) (size % BLOCK_BYTES);
             if (at == 0) {
                 blocks.add(freeBlock());
             }
-            step = Math.min(bytes.size() - done, BLOCK_BYTES - at);
-            System.arraycopy(bytes.array(), done, blocks.get(blocks.size() - 1), at, step);
+            step = Math.min(length - done, BLOCK_BYTES - at);
+            System.arraycopy(bytes, from + done, blocks.get(blocks.size() - 1), at, step);
         }
     }
 

@@ -4,7 +4,6 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile.Chunk;
-import java.util.Arrays;
 
 /**
  * Writes result rows that are listed one by one. Matched rows, and the padded rows of each side, have row groups of
@@ -51,7 +50,8 @@ final class PairWriter {
         RowGroupEncoder encoder = encoders[kind];
         int rows = to - from;
         if (rows <= groups.limits().minGroupRows()) {
-            Both<Chunk> sides = Both.of(side -> distinct.on(side).find(pairs, side, from, to));
+            Both<Chunk> sides = Both.of(side ->
+                    kind == MATCHED ? distinct.on(side).find(pairs, side, from, to) : unpaired(pairs, side, from, to));
             encoder.makeRoomFor(rows);
             if (kind == MATCHED) {
                 equalColumns.update(encoder, pairs, from, to, sides);
@@ -59,7 +59,7 @@ final class PairWriter {
             long maxBytes = groups.limits().bufferBytes();
             if (encoder.side(Side.LEFT).fits(sides.left(), maxBytes)
                     && encoder.side(Side.RIGHT).fits(sides.right(), maxBytes)) {
-                add(encoder, sides, rows);
+                add(encoder, kind, sides, rows);
                 return;
             }
         }
@@ -67,16 +67,24 @@ final class PairWriter {
         write(pairs, from + rows / 2, to);
     }
 
-    private void add(RowGroupEncoder encoder, Both<Chunk> sides, int rows) {
+    private void add(RowGroupEncoder encoder, int kind, Both<Chunk> sides, int rows) {
         for (Side side : Side.values()) {
             if (sides.on(side).rows() == 0) {
                 encoder.side(side).addPadding(rows);
+            } else if (kind != MATCHED) {
+                encoder.side(side).addInner(sides.on(side), 1);
             } else {
                 encoder.side(side)
                         .addListed(sides.on(side), distinct.on(side).order.array(), rows);
             }
         }
         encoder.added(rows);
+    }
+
+    /** Returns no rows for padding. A padded row is listed only once. */
+    private static Chunk unpaired(RowPairs pairs, Side side, int from, int to) {
+        int[] positions = pairs.positions(side);
+        return new Chunk(pairs.batch(side), positions, from, positions[from] == RowPairs.PADDING ? from : to);
     }
 
     /** Has a bit for each side that is padding. */
@@ -88,7 +96,11 @@ final class PairWriter {
     /** The end of the positions that are all padding, or all not. The join's own lists are of one kind throughout. */
     private static int endOfKind(int[] positions, int from, int to) {
         int first = positions[from];
-        int end = from + 1;
+        int signs = 0;
+        for (int i = from; i < to; i++) {
+            signs |= positions[i] ^ first;
+        }
+        int end = signs >= 0 ? to : from + 1;
         while (end < to && (positions[end] ^ first) >= 0) {
             end++;
         }
@@ -103,36 +115,31 @@ final class PairWriter {
         private static final int SLOTS = 8192;
 
         /** By the low bits of a position, an index into {@code positions}. It may be stale, so it is checked. */
-        private final int[] latest = new int[SLOTS];
+        private final char[] latest = new char[SLOTS];
 
         private final IntList positions = new IntList();
         final IntList order = new IntList();
 
-        /** Returns the distinct rows, or none for padding, and stores each pair's index among them in {@code order}. */
+        /** Returns the distinct rows, and stores each pair's index among them in {@code order}. */
         Chunk find(RowPairs pairs, Side side, int from, int to) {
-            int[] listed = pairs.positions(side);
-            int count = listed[from] == RowPairs.PADDING ? 0 : find(listed, from, to);
+            int count = find(pairs.positions(side), from, to);
             return new Chunk(pairs.batch(side), positions.array(), 0, count);
         }
 
         private int find(int[] listed, int from, int to) {
-            int[] table = latest;
+            char[] table = latest;
             int[] indexes = order.scratch(to - from);
             int[] found = positions.scratch(to - from);
-            Arrays.fill(found, RowPairs.PADDING);
             int count = 0;
             for (int i = from; i < to; i++) {
                 int position = listed[i];
-                int slot = position & (SLOTS - 1);
-                int earlier = table[slot];
-                // No branch: whether a row is new cannot be predicted.
-                int difference = found[earlier] ^ position;
-                int isNew = (difference | -difference) >>> 31;
-                int index = earlier + ((count - earlier) & -isNew);
-                table[slot] = index;
-                found[index] = position;
+                int index = table[position & (SLOTS - 1)];
+                if (index >= count || found[index] != position) {
+                    index = count++;
+                    table[position & (SLOTS - 1)] = (char) index;
+                    found[index] = position;
+                }
                 indexes[i - from] = index;
-                count += isNew;
             }
             return count;
         }

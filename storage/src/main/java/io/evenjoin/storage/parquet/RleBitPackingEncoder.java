@@ -9,6 +9,7 @@ import io.evenjoin.core.batch.Words;
 final class RleBitPackingEncoder {
     private static final int GROUP = 8;
     private static final int STRETCH = 512;
+    private static final int PROBE = 64;
 
     /** Bit-packed values wait here, so that neighbouring stretches get one header. */
     private static final int MAX_PACKED = 16 * STRETCH;
@@ -64,8 +65,11 @@ final class RleBitPackingEncoder {
         for (int start = from, count; start < to; start += count) {
             // The last few values cannot be packed without filler.
             count = to - start < GROUP ? to - start : Math.min(STRETCH, (to - start) & -GROUP);
-            int runs = gather(table, indexes, start, count, waiting);
-            if (count < GROUP || runs * (1 + valueBytes(width)) < count / GROUP * width) {
+            gather(table, indexes, start, count, waiting);
+            // The first values tell whether it is worth looking at all.
+            boolean mayPay = count < GROUP || runsPay(findRuns(waiting, Math.min(count, PROBE)) - 1, PROBE, width);
+            int runs = mayPay ? findRuns(waiting, count) : count;
+            if (count < GROUP || runsPay(runs, count, width)) {
                 writePacked(waiting, width, out);
                 writeRuns(waiting, runs, width, out);
                 waiting = 0;
@@ -79,20 +83,29 @@ final class RleBitPackingEncoder {
         writePacked(waiting, width, out);
     }
 
-    /** Copies a stretch to {@code values[at ..]}, notes where its runs end, and returns their number. */
-    private int gather(int[] table, int[] indexes, int from, int count, int at) {
+    private void gather(int[] table, int[] indexes, int from, int count, int at) {
         long[] target = values;
+        for (int i = 0; i < count; i++) {
+            target[at + i] = table[indexes[from + i]];
+        }
+    }
+
+    /** Notes where the runs among {@code values[at .. at + count)} end, and returns their number. */
+    private int findRuns(int at, int count) {
+        long[] stretch = values;
         int[] ends = runEnds;
-        int previous = table[indexes[from]];
+        long previous = stretch[at];
         int run = 0;
         for (int i = 0; i < count; i++) {
-            int value = table[indexes[from + i]];
-            target[at + i] = value;
-            run += -(value ^ previous) >>> 31;
-            ends[run & (STRETCH - 1)] = i + 1;
-            previous = value;
+            run += (int) (-(stretch[at + i] ^ previous) >>> (Long.SIZE - 1));
+            ends[run] = i + 1;
+            previous = stretch[at + i];
         }
         return run + 1;
+    }
+
+    private static boolean runsPay(int runs, int count, int width) {
+        return runs * (1 + valueBytes(width)) < count / GROUP * width;
     }
 
     private void writePacked(int count, int width, ByteList out) {

@@ -84,8 +84,8 @@ final class RowGroups implements AutoCloseable {
     /** Called when no further row group will have pages in that memory. */
     void releaseOnceWritten(PageMemory memory) {
         if (memory.size() > 0) {
- files.afterWrites(memory::release);
-}
+            files.afterWrites(memory::release);
+        }
     }
 
     /** Ends the largest open row group if it is full, or all are too large together, and waits for the disk if it must. */

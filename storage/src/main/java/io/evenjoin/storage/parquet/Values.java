@@ -22,6 +22,11 @@ final class Values {
     private ByteList bytes = new ByteList();
     private final IntList offsets = new IntList();
     private int count;
+    private long min = Long.MAX_VALUE;
+    private long max = Long.MIN_VALUE;
+
+    /** The length of all values, if there are any, or {@link BytesColumn#VARIABLE}. */
+    private int fixedLength;
 
     /** Null if no value has an id. */
     private Dictionary jobDictionary;
@@ -71,6 +76,20 @@ final class Values {
         return numbers;
     }
 
+    /** The smallest of the numbers that are not null, read as integers. */
+    long min() {
+        return min;
+    }
+
+    long max() {
+        return max;
+    }
+
+    /** The length of every value once it is decoded, or {@link BytesColumn#VARIABLE} if they may differ. */
+    int fixedLength() {
+        return jobDictionary == null ? fixedLength : BytesColumn.VARIABLE;
+    }
+
     /** Value {@code i} is {@code bytes[offsets[i] .. offsets[i + 1])}, and the array has slack after the last. */
     byte[] bytes() {
         return bytes.array();
@@ -102,14 +121,19 @@ final class Values {
         jobDictionary = null;
         undecodedBytes = 0;
         count = 0;
+        min = Long.MAX_VALUE;
+        max = Long.MIN_VALUE;
     }
 
     void addNumber(long bits) {
         makeRoomForNumbers(1);
         numbers[count++] = bits;
+        min = Math.min(min, bits);
+        max = Math.max(max, bits);
     }
 
     void addBytes(byte[] content, int from, int length) {
+        noteLength(length);
         bytes.write(content, from, length);
         offsets.add(bytes.size());
         count++;
@@ -118,17 +142,19 @@ final class Values {
     /** Adds a value that stands in the place of a null, and is never encoded. */
     void addPlaceholder() {
         if (areNumbers) {
-            addNumber(0);
+            makeRoomForNumbers(1);
+            numbers[count] = 0;
         } else {
+            noteLength(0);
             offsets.add(bytes.size());
-            count++;
         }
+        count++;
     }
 
     /** Adds the column's values at {@code rows[from .. to)}. */
     void gather(Column column, int[] rows, int from, int to) {
         if (column instanceof LongColumn longs) {
-            gatherNumbers(longs.values(), rows, from, to);
+            gatherNumbers(longs, rows, from, to);
         } else if (column instanceof DictionaryColumn coded) {
             gatherIds(coded, rows, from, to);
             gatherBinaries(coded.others(), rows, from, to);
@@ -164,27 +190,52 @@ final class Values {
         undecodedBytes = 0;
     }
 
+    /** Gives every value its bytes instead of its id. */
+    void forgetIds() {
+        if (jobDictionary != null) {
+            decode();
+            jobIds.truncate(0);
+            jobDictionary = null;
+            fixedLength = BytesColumn.VARIABLE;
+        }
+    }
+
     private void makeRoomForNumbers(int more) {
         if (count + more > numbers.length) {
             numbers = Arrays.copyOf(numbers, Math.max(count + more, count + count / 2));
         }
     }
 
-    private void gatherNumbers(long[] source, int[] rows, int from, int to) {
+    private void noteLength(int length) {
+        fixedLength = count == 0 || length == fixedLength ? length : BytesColumn.VARIABLE;
+    }
+
+    /** Finds the bounds on the way, while it waits for the values. */
+    private void gatherNumbers(LongColumn column, int[] rows, int from, int to) {
         makeRoomForNumbers(to - from);
+        long[] source = column.values();
+        boolean[] nulls = column.nulls();
         long[] target = numbers;
         int shift = count - from;
+        long least = min;
+        long greatest = max;
         for (int i = from; i < to; i++) {
-            target[shift + i] = source[rows[i]];
+            long value = source[rows[i]];
+            target[shift + i] = value;
+            if (nulls == null || !nulls[rows[i]]) {
+                least = Math.min(least, value);
+                greatest = Math.max(greatest, value);
+            }
         }
+        min = least;
+        max = greatest;
     }
 
     @SuppressWarnings("ReferenceEquality") // A dictionary is one object throughout a task.
     private void gatherIds(DictionaryColumn column, int[] rows, int from, int to) {
         Dictionary dictionary = column.dictionary();
         if (dictionary != jobDictionary) {
-            decode();
-            jobIds.truncate(0);
+            forgetIds();
             jobDictionary = dictionary;
         }
         jobIds.fillUpTo(count, Dictionary.ABSENT);
@@ -201,6 +252,11 @@ final class Values {
     }
 
     private void gatherBinaries(BytesColumn column, int[] rows, int from, int to) {
+        noteLength(column.fixedLength());
+        if (column.fixedLength() != BytesColumn.VARIABLE) {
+            gatherFixed(column, rows, from, to);
+            return;
+        }
         int shift = offsets.extend(to - from) - from;
         int[] ends = offsets.array();
         int[] starts = column.offsets();
@@ -213,6 +269,19 @@ final class Values {
         if (end > start) {
             bytes.extend(end - start);
             copyBinaries(column, rows, from, to, shift);
+        }
+    }
+
+    private void gatherFixed(BytesColumn column, int[] rows, int from, int to) {
+        int length = column.fixedLength();
+        int last = offsets.extend(to - from) - 1;
+        BytesColumn.countUp(offsets.array(), last, to - from, length);
+        int at = bytes.extend((long) (to - from) * length);
+        int first = column.offsets()[0];
+        byte[] source = column.bytes();
+        byte[] target = bytes.array();
+        for (int i = from; i < to && length > 0; i++, at += length) {
+            Words.copyWithSlack(source, first + rows[i] * length, target, at, length);
         }
     }
 
@@ -229,6 +298,7 @@ final class Values {
 
     /** A column holds a wide decimal in its fewest bytes, and Parquet sign-extends it to a fixed width. */
     private void gatherDecimals(BytesColumn column, int[] rows, int from, int to) {
+        noteLength(width);
         int at = bytes.extend((long) (to - from) * width);
         byte[] target = bytes.array();
         for (int i = from; i < to; i++, at += width) {

@@ -41,7 +41,7 @@ enum ColumnKind {
         this.duckDbText = duckDbText;
     }
 
-    /** The same seed gives the same value, and the integers rise with the seed when {@code rising}. */
+    /** The same seed gives the same value, and when {@code rising} the integers rise with the seed and binaries have one length. */
     String value(long seed, boolean rising) {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         double real = random.nextInt(50) == 0 ? ODD_DOUBLES[random.nextInt(5)] : random.nextGaussian();
@@ -54,7 +54,7 @@ enum ColumnKind {
             case FLOAT -> String.valueOf((float) real);
             case DOUBLE -> String.valueOf(real);
             case STRING -> List.of("", "é", "a long shared prefix ").get(random.nextInt(3)) + hex(bytes);
-            case BINARY -> hex(bytes);
+            case BINARY -> hex(rising ? Arrays.copyOf(bytes, 9) : bytes);
             case DECIMAL ->
                 new BigInteger(random.nextInt(99), random)
                         .multiply(BigInteger.valueOf(random.nextBoolean() ? 1 : -1))
@@ -71,6 +71,8 @@ enum ColumnKind {
         long[] numbers = new long[values.size()];
         int[] offsets = new int[values.size() + 1];
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        bytes.writeBytes(new byte[values.size() % 3]);
+        offsets[0] = bytes.size();
         for (int row = 0; row < values.size(); row++) {
             String value = values.get(row);
             nulls[row] = value == null;
@@ -83,7 +85,12 @@ enum ColumnKind {
         }
         bytes.writeBytes(new byte[BytesColumn.SLACK_BYTES]);
         boolean[] anyNulls = values.stream().anyMatch(value -> value == null) ? nulls : null;
-        return isNumber() ? new LongColumn(numbers, anyNulls) : new BytesColumn(offsets, bytes.toByteArray(), anyNulls);
+        boolean fixed = IntStream.range(0, values.size())
+                .allMatch(row -> offsets[row + 1] - offsets[row] == offsets[1] - offsets[0]);
+        return isNumber()
+                ? new LongColumn(numbers, anyNulls)
+                : new BytesColumn(
+                        offsets, bytes.toByteArray(), anyNulls, fixed ? offsets[1] - offsets[0] : BytesColumn.VARIABLE);
     }
 
     /** The same column of bytes, with a dictionary that has the values of some of its rows. */

@@ -180,7 +180,7 @@ class EncodingsTest {
                     }
                 }
                 PageMemory memory = new PageMemory();
-side.encodeBuffer(memory);
+                side.encodeBuffer(memory);
                 ColumnChunk[] columns = groups.newColumns();
                 side.finishChunks(columns, memory);
                 groups.expect(pairs.count());

@@ -69,7 +69,7 @@ class FileWriterTest {
             side.addInner(new Chunk(sample.outputs.get(0).batch(LEFT), rows, 0, ROWS), 1);
             groups.chooser().choose(side.chunks(), true);
             PageMemory memory = new PageMemory();
-side.encodeBuffer(memory);
+            side.encodeBuffer(memory);
             side.finishChunks(chunk, memory);
         }
 
