@@ -37,6 +37,7 @@
     <roaringbitmap.version>1.6.10</roaringbitmap.version>
 
     <iceberg.version>1.12.0</iceberg.version>
+    <delta.version>4.5.0</delta.version>
     <aws.version>2.59.7</aws.version>
     <duckdb.version>2.0.0.1</duckdb.version>
 

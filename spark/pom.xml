@@ -15,7 +15,6 @@
     <recompileMode>all</recompileMode>
     <!-- Delta has a jar for each line of Spark, and Iceberg has none for this one. -->
     <spark.line>4.3</spark.line>
-    <delta.version>4.5.0</delta.version>
     <notOnThisSpark>org.apache.iceberg:iceberg-spark-runtime-4.1_2.13</notOnThisSpark>
   </properties>
 

@@ -14,6 +14,7 @@ import io.evenjoin.harness.faults.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -40,8 +41,8 @@ final class SqlCommand implements Callable<Integer> {
     @Option(names = "--sides", split = ",")
     private List<Sides> sides = List.of(Sides.values());
 
-    @Option(names = "--sinks", split = ",")
-    private List<Sink> sinks = List.of(Sink.values());
+    @Option(names = "--sinks", split = ",", description = "By default, all but DELTA_TABLE.")
+    private List<Sink> sinks = List.copyOf(EnumSet.complementOf(EnumSet.of(Sink.DELTA_TABLE)));
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {

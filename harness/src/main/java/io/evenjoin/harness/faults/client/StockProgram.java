@@ -46,6 +46,7 @@ public final class StockProgram {
                 rows.collectAsList().forEach(row -> System.out.println(row.getString(0)));
             }
             case WRITE -> rows.write().parquet(out);
+            case DELTA_TABLE -> rows.write().format("delta").partitionBy("slot").save(out);
             case OVERWRITES -> rows.write().mode("overwrite").parquet(out);
             case PARTITIONED_OVERWRITES ->
                 rows.write().mode("overwrite").partitionBy("day").parquet(out);

@@ -2,6 +2,7 @@ package io.evenjoin.harness.faults.client;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import java.io.IOException;
 import java.net.URI;
@@ -74,10 +75,20 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
         settings.put("spark.extraListeners", StageListener.NAME);
         settings.put("spark.log.level", "WARN");
         settings.putAll(AS_IF_LARGE);
+        List<String> jars = new ArrayList<>();
+        List<String> extensions = new ArrayList<>();
+        if (request.sink() == Sink.DELTA_TABLE) {
+            jars.add(Path.of(harnessJar()).resolveSibling("delta") + "/*.jar");
+            extensions.add("io.delta.sql.DeltaSparkSessionExtension");
+            settings.put("spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog");
+        }
         if (request.frontend() == Frontend.SPARK_WITH_JAR) {
-            command.addAll(
-                    List.of("--jars", jarsNamed("evenjoin-spark.*").get(0).toString()));
-            settings.put("spark.sql.extensions", "io.evenjoin.spark.EvenJoinExtensions");
+            jars.add(jarsNamed("evenjoin-spark.*").get(0).toString());
+            extensions.add("io.evenjoin.spark.EvenJoinExtensions");
+        }
+        if (!jars.isEmpty()) {
+            command.addAll(List.of("--jars", String.join(",", jars)));
+            settings.put("spark.sql.extensions", String.join(",", extensions));
         }
         settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
         command.addAll(List.of("--class", StockProgram.NAME, "spark-internal"));

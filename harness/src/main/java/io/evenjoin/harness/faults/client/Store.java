@@ -2,6 +2,8 @@ package io.evenjoin.harness.faults.client;
 
 import static java.util.Map.entry;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +35,7 @@ public final class Store implements AutoCloseable {
     static final String PACKED = "/faults/packed";
     static final String RESULTS = "/faults/results";
 
+    private static final String DELTA_LOG = "_delta_log";
     private static final int SECONDS_TO_DROP_COPIES = 120;
 
     /** The name under which a table's metadata refers to three coordinators. */
@@ -160,6 +163,9 @@ public final class Store implements AutoCloseable {
         List<String> files = new ArrayList<>();
         try {
             FileStatus[] top = hdfs.listStatus(new Path(RESULTS, out));
+            if (Stream.of(top).anyMatch(file -> file.getPath().getName().equals(DELTA_LOG))) {
+                return listDelta(out);
+            }
             Thread.sleep(beforePartitions.toMillis());
             for (FileStatus file : top) {
                 String name = file.getPath().getName();
@@ -183,6 +189,19 @@ public final class Store implements AutoCloseable {
     public void close() throws IOException {
         catalog.close();
         hdfs.close();
+    }
+
+    /** The files that a Delta table's commits have added. The harness makes none that removes a file. */
+    private List<String> listDelta(String out) throws IOException {
+        List<String> files = new ArrayList<>();
+        for (FileStatus commit : hdfs.globStatus(new Path(RESULTS, out + "/" + DELTA_LOG + "/[0-9]*.json"))) {
+            try (InputStream actions = hdfs.open(commit.getPath())) {
+                new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(actions).readAll().stream()
+                        .filter(action -> action.has("add"))
+                        .forEach(action -> files.add(action.get("add").get("path").asText()));
+            }
+        }
+        return files.stream().sorted().toList();
     }
 
     private static boolean isPartition(FileStatus file) {

@@ -17,7 +17,9 @@ public enum Sink {
     /** {@code INSERT OVERWRITE} of a new partition of a table in the catalog. The partition's folder is the result. */
     NEW_PARTITION,
     /** One such statement after another, static and dynamic in turn, each replacing the last. */
-    INSERT_OVERWRITES;
+    INSERT_OVERWRITES,
+    /** A new, partitioned Delta table. */
+    DELTA_TABLE;
 
     public boolean stores() {
         return this != AGGREGATE && this != SLOW_EXPRESSION;

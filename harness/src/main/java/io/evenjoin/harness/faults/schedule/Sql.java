@@ -48,7 +48,7 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
     public List<String> queries() {
         String join = JOIN.formatted(sides.left, how, sides.right, condition.sql);
         return switch (sink) {
-            case WRITE, INSERT_OVERWRITE, NEW_PARTITION -> List.of(join);
+            case WRITE, INSERT_OVERWRITE, NEW_PARTITION, DELTA_TABLE -> List.of(join);
             case AGGREGATE -> List.of(over(join, report(how)));
             case SLOW_EXPRESSION -> List.of(over(join, SLOW_SUM.formatted(sides.number)));
             case OVERWRITES, PARTITIONED_OVERWRITES, INSERT_OVERWRITES ->

@@ -60,7 +60,8 @@ public final class SqlSchedule {
                         Sink.WRITE,
                         Sink.WRITE,
                         Sink.INSERT_OVERWRITE,
-                        Sink.NEW_PARTITION));
+                        Sink.NEW_PARTITION,
+                        Sink.DELTA_TABLE));
         };
     }
 
