@@ -42,7 +42,7 @@ private final class DeltaFiles(
   override protected val output: NewDataFiles = {
     val hadoop = log.newDeltaHadoopConf()
     val folder = new DataFolder(root + _, hadoop, new HadoopObjects(new SerializableConfiguration(hadoop)))
-    new NewDataFiles(s"the Delta table ${log.dataPath}", folder, idsIn(schema))
+    new NewDataFiles(s"the Delta table ${log.dataPath}", folder, FieldId.annotate(_, idsIn(schema)))
   }
 
   /** Once the write has run: its files' entries. */

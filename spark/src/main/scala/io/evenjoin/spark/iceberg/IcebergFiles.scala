@@ -28,7 +28,8 @@ final class IcebergFiles private (write: PlannedWrite) extends TableFiles {
 
   override protected val output: NewDataFiles = {
     val folder = new DataFolder(table.locationProvider.newDataLocation(_), IcebergFiles.hadoopOf(table), new IcebergObjects(SerializableTable.copyOf(table).io))
-    new NewDataFiles(s"the Iceberg table ${table.name}", folder, idsIn(write.schema.asStruct))
+    // Others may read the table with an older Iceberg than this session's.
+    new NewDataFiles(s"the Iceberg table ${table.name}", folder, layout => FieldId.annotate(layout.withVersion1Encodings, idsIn(write.schema.asStruct)))
   }
 
   /** Once the write has run: its files' entries. */

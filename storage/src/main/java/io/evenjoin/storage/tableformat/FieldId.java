@@ -1,5 +1,6 @@
 package io.evenjoin.storage.tableformat;
 
+import io.evenjoin.storage.parquet.ResultLayout;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -13,8 +14,9 @@ import org.apache.parquet.schema.Type;
  * @param inner those of a struct's fields, of a list's element, or of a map's key and value
  */
 public record FieldId(OptionalInt id, List<FieldId> inner) {
-    static MessageType annotate(MessageType schema, List<FieldId> ids) {
-        return new MessageType(schema.getName(), fieldsOf(schema, ids));
+    /** @param ids one for each of the layout's columns */
+    public static ResultLayout annotate(ResultLayout layout, List<FieldId> ids) {
+        return layout.annotated(schema -> new MessageType(schema.getName(), fieldsOf(schema, ids)));
     }
 
     private static List<Type> fieldsOf(GroupType group, List<FieldId> ids) {

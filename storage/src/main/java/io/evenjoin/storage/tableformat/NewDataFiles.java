@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.hadoop.fs.Path;
 import org.slf4j.LoggerFactory;
 
@@ -39,16 +40,16 @@ import org.slf4j.LoggerFactory;
 public final class NewDataFiles implements Output {
     private final String table;
     private final DataFolder data;
-    private final List<FieldId> ids;
+    private final UnaryOperator<ResultLayout> layouts;
     private volatile Optional<Kept> kept = Optional.empty();
 
     private record Kept(JobFiles folder, List<DataFile> files) {}
 
-    /** @param ids one for each column that the files store */
-    public NewDataFiles(String table, DataFolder data, List<FieldId> ids) {
+    /** @param layouts adds to a layout what the format wants besides statistics */
+    public NewDataFiles(String table, DataFolder data, UnaryOperator<ResultLayout> layouts) {
         this.table = table;
         this.data = data;
-        this.ids = ids;
+        this.layouts = layouts;
     }
 
     /** Once the job has ended: describes each file that has rows, given its location. */
@@ -105,9 +106,7 @@ public final class NewDataFiles implements Output {
 
         @Override
         public ResultLayout adaptLayout(ResultLayout layout) {
-            ResultLayout adapted = layout.withStatistics().annotated(schema -> FieldId.annotate(schema, ids));
-            // Iceberg reads only files with field ids, among them those of a Delta table that it shares.
-            return ids.isEmpty() ? adapted : adapted.withVersion1Encodings();
+            return layouts.apply(layout.withStatistics());
         }
 
         @Override

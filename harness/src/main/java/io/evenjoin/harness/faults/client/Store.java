@@ -196,9 +196,11 @@ public final class Store implements AutoCloseable {
         List<String> files = new ArrayList<>();
         for (FileStatus commit : hdfs.globStatus(new Path(RESULTS, out + "/" + DELTA_LOG + "/[0-9]*.json"))) {
             try (InputStream actions = hdfs.open(commit.getPath())) {
-                new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(actions).readAll().stream()
-                        .filter(action -> action.has("add"))
-                        .forEach(action -> files.add(action.get("add").get("path").asText()));
+                new ObjectMapper()
+                        .readerFor(JsonNode.class).<JsonNode>readValues(actions).readAll().stream()
+                                .filter(action -> action.has("add"))
+                                .forEach(action ->
+                                        files.add(action.get("add").get("path").asText()));
             }
         }
         return files.stream().sorted().toList();
