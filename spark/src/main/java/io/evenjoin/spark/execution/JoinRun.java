@@ -1,4 +1,10 @@
 package io.evenjoin.spark.execution;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.store.DaemonThreads;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 
 import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.batch.Both;
@@ -85,6 +91,7 @@ public final class JoinRun implements AutoCloseable {
     private final Timeline timeline;
     private final StageRunner runner;
     private final Runnable check;
+    private final FutureTask<JoinSpec> withDictionaries = new FutureTask<>(this::chooseDictionaries);
     private Both<JoinInput> inputs;
     private Optional<ProfileShuffle> profileShuffle = Optional.empty();
     private List<Long> rowsByScanTask = List.of();
@@ -138,6 +145,7 @@ public final class JoinRun implements AutoCloseable {
         KeyHash hash = spec.hash();
         Both<SideLayout> keys = operands.layouts().map(SideLayout::keysOnly);
         InputScan scan = InputScan.of(spark, inputs, keys, spec, Coverage.SAMPLE);
+        DaemonThreads.named("evenjoin-dictionaries").newThread(withDictionaries).start();
         List<Profile> parts = new ArrayList<>(passOver("profile", scan, keys, (rows, layout) -> {
             KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride);
             rows.batches().forEachRemaining(sampler::add);
@@ -269,7 +277,20 @@ public final class JoinRun implements AutoCloseable {
         return runner.collect(stage, tasks, scan.costs(rowsByScanTask));
     }
 
+    /** Chooses the dictionaries now, unless that has begun beside the profile. */
     private JoinSpec withDictionaries() {
+        withDictionaries.run();
+        try {
+            return withDictionaries.get();
+        } catch (ExecutionException failure) {
+            throw ExceptionUtils.asRuntimeException(failure.getCause());
+        } catch (InterruptedException interrupt) {
+            Thread.currentThread().interrupt();
+            throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", interrupt);
+        }
+    }
+
+    private JoinSpec chooseDictionaries() {
         return spec.with(Both.of(side -> inputs.on(side)
                 .dictionaries(operands.layouts().on(side).scanned(), spec.keys().on(side), spec.tuning())));
     }
