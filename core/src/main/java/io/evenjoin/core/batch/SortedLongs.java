@@ -4,19 +4,20 @@ package io.evenjoin.core.batch;
 public final class SortedLongs {
     private SortedLongs() {}
 
-    /** How many of the first {@code count} values are below this one. */
+    /** How many of the first {@code count} values are below this one. It has no branch on them, which would be mispredicted. */
     public static int below(long[] sorted, int count, long value) {
         int low = 0;
-        int high = count;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (sorted[middle] < value) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+        int left = count;
+        for (; left > 1; left -= left / 2) {
+            low += (left / 2) & -isLess(sorted[low + left / 2 - 1], value);
         }
-        return low;
+        return left == 0 ? 0 : low + isLess(sorted[low], value);
+    }
+
+    /** Returns 1 if a is less than b and otherwise 0, as the sign of their difference corrected for its overflow. */
+    public static int isLess(long a, long b) {
+        long difference = a - b;
+        return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >>> (Long.SIZE - 1));
     }
 
     /** How many of the first {@code count} values are below this one or equal to it. */

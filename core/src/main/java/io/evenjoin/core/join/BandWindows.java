@@ -30,8 +30,11 @@ final class BandWindows {
     private final Band.Bound second;
     private final Side outer;
     private final KeyGroups groups;
-    private final Both<long[]> firstValues;
-    private final Both<long[]> secondValues;
+    private final boolean hasSecond;
+    private final long[] outerFirst;
+    private final long[] outerSecond;
+    private final long[] innerFirst;
+    private final long[] innerSecond;
     private final long inversion;
     private long[] sorted = new long[0];
     private long[] runningMax = new long[0];
@@ -40,13 +43,19 @@ final class BandWindows {
     private int rows;
     private boolean isSorted;
 
+    /** Whether the band allows every row of every window. */
+    private boolean isExact;
+
     BandWindows(JoinSpec spec, Both<Batch> batches, KeyGroups groups) {
         this.groups = groups;
         outer = outerSide(spec);
         first = spec.band().bounds().get(0);
         second = spec.band().bounds().get(spec.band().bounds().size() - 1);
-        firstValues = Both.of(side -> first.values(side, batches.on(side)));
-        secondValues = Both.of(side -> second.values(side, batches.on(side)));
+        hasSecond = !second.equals(first);
+        outerFirst = first.values(outer, batches.on(outer));
+        outerSecond = second.values(outer, batches.on(outer));
+        innerFirst = first.values(outer.other(), batches.on(outer.other()));
+        innerSecond = second.values(outer.other(), batches.on(outer.other()));
         inversion = first.lesser() == outer ? -1 : 0;
     }
 
@@ -64,6 +73,7 @@ final class BandWindows {
         if (next != group) {
             group = next;
             ends = null;
+            isExact = false;
             rows = groups.members().on(outer.other()).rows(group);
             isSorted = Math.min(rows, groups.members().on(outer).rows(group)) >= MIN_SORTED_ROWS;
             if (isSorted) {
@@ -74,10 +84,10 @@ final class BandWindows {
 
     /** Returns where the row's window starts, counted from the group's first inner row. */
     int from(int outerRow) {
-        if (!isSorted || second.equals(first)) {
+        if (!isSorted || !hasSecond) {
             return 0;
         }
-        long value = secondValues.on(outer)[outerRow] ^ inversion;
+        long value = outerSecond[outerRow] ^ inversion;
         return second.strict()
                 ? SortedLongs.atMost(runningMax, rows, value)
                 : SortedLongs.below(runningMax, rows, value);
@@ -87,14 +97,14 @@ final class BandWindows {
         if (!isSorted) {
             return rows;
         }
-        long value = firstValues.on(outer)[outerRow] ^ inversion;
+        long value = outerFirst[outerRow] ^ inversion;
         return first.strict() ? SortedLongs.below(sorted, rows, value) : SortedLongs.atMost(sorted, rows, value);
     }
 
     /** Returns the next index in the window that may match, after one that {@link #allows} has rejected. */
     int nextAfterMiss(int outerRow, int index) {
         int next = index + 1;
-        long value = secondValues.on(outer)[outerRow] ^ inversion;
+        long value = outerSecond[outerRow] ^ inversion;
         if (!isSorted || next % MaxTree.LEAF_VALUES != 0 || value == Long.MIN_VALUE) {
             return next;
         }
@@ -105,10 +115,45 @@ final class BandWindows {
     }
 
     boolean allows(int outerRow, int innerRow) {
-        Side inner = outer.other();
-        return first.holds(outer, firstValues.on(outer)[outerRow], firstValues.on(inner)[innerRow])
-                && second.holds(
-                        outer, secondValues.on(outer)[outerRow], secondValues.on(inner)[innerRow]);
+        return allowed(outerRow, innerRow) == 1;
+    }
+
+    /** Whether {@link #select} is the quickest way through a window. Otherwise long runs of it may have to be skipped. */
+    boolean selectsQuickly() {
+        return isExact || !isSorted;
+    }
+
+    /**
+     * Copies to {@code rows[at ..]} the positions of those inner rows that the band allows, from a part of the outer
+     * row's window. Returns their number. The array must have room for the whole part.
+     */
+    int select(int outerRow, int from, int to, int[] rows, int at) {
+        KeyGroups.Members members = groups.members().on(outer.other());
+        int[] positions = members.positions();
+        int start = members.starts()[group];
+        if (isExact) {
+            System.arraycopy(positions, start + from, rows, at, to - from);
+            return to - from;
+        }
+        int end = at;
+        for (int i = start + from; i < start + to; i++) {
+            rows[end] = positions[i];
+            end += allowed(outerRow, positions[i]);
+        }
+        return end - at;
+    }
+
+    /** Returns 1 or 0, without a branch on the values. */
+    private int allowed(int outerRow, int innerRow) {
+        int byFirst = inOrder(innerFirst[innerRow] ^ inversion, outerFirst[outerRow] ^ inversion, first.strict());
+        return hasSecond
+                ? byFirst
+                        & inOrder(outerSecond[outerRow] ^ inversion, innerSecond[innerRow] ^ inversion, second.strict())
+                : byFirst;
+    }
+
+    private static int inOrder(long lesser, long greater, boolean strict) {
+        return strict ? SortedLongs.isLess(lesser, greater) : 1 - SortedLongs.isLess(greater, lesser);
     }
 
     /** Returns the total size of a group's windows. */
@@ -124,7 +169,7 @@ final class BandWindows {
 
     private long secondValueAt(int index) {
         KeyGroups.Members members = groups.members().on(outer.other());
-        return secondValues.on(outer.other())[members.positions()[members.starts()[group] + index]] ^ inversion;
+        return innerSecond[members.positions()[members.starts()[group] + index]] ^ inversion;
     }
 
     /**
@@ -135,7 +180,7 @@ final class BandWindows {
         KeyGroups.Members members = groups.members().on(outer.other());
         int start = members.starts()[group];
         int[] unsorted = Arrays.copyOfRange(members.positions(), start, start + rows);
-        long[] values = firstValues.on(outer.other());
+        long[] values = innerFirst;
         if (sorted.length < rows) {
             sorted = new long[rows];
             runningMax = new long[rows];
@@ -150,8 +195,11 @@ final class BandWindows {
             members.positions()[start + index + ties[index]++] = row;
         }
         long greatest = Long.MIN_VALUE;
+        isExact = true;
         for (int i = 0; i < rows; i++) {
-            greatest = Math.max(greatest, secondValueAt(i));
+            long value = secondValueAt(i);
+            isExact &= !hasSecond || value >= greatest;
+            greatest = Math.max(greatest, value);
             runningMax[i] = greatest;
         }
     }

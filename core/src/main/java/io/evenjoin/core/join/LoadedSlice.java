@@ -11,7 +11,9 @@ import java.util.BitSet;
 record LoadedSlice(Batch batch, BitSet matched, int firstRow) {
     void mark(int[] positions, int from, int to) {
         for (int i = from; i < to; i++) {
-            matched.set(firstRow + positions[i]);
+            if (i == from || positions[i] != positions[i - 1]) {
+                matched.set(firstRow + positions[i]);
+            }
         }
     }
 

@@ -21,6 +21,7 @@ import io.evenjoin.core.spec.JoinSpec;
  */
 final class PairAccounting {
     private final JoinSpec spec;
+    private final boolean mayReject;
     private long unaccounted;
 
     PairAccounting(JoinSpec spec, Both<SpillableBuffer> buffers) {
@@ -29,6 +30,7 @@ final class PairAccounting {
 
     PairAccounting(JoinSpec spec, long allPairs) {
         this.spec = spec;
+        mayReject = spec.conditional();
         unaccounted = allPairs;
     }
 
@@ -38,7 +40,7 @@ final class PairAccounting {
     }
 
     void rejected(long pairs) {
-        unaccounted -= spec.conditional() ? pairs : 0;
+        unaccounted -= mayReject ? pairs : 0;
     }
 
     /**

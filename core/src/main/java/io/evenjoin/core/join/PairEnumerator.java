@@ -9,6 +9,7 @@ import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.spec.JoinSpec;
+import java.util.Arrays;
 
 /**
  * The join kernel: enumerates the pairs of two batches, key by key, and marks the rows that find a match.
@@ -201,7 +202,9 @@ final class PairEnumerator implements OutputBatches {
                 return false;
             }
             int innerRow = inner.positions()[innerFrom + innerDone];
-            if (windows.allows(outerRow, innerRow)) {
+            if (spec.visitsPairs() && windows.selectsQuickly()) {
+                listAllowed(outerRow, Math.min(to, innerDone + listLimit - listed));
+            } else if (windows.allows(outerRow, innerRow)) {
                 list(outerRow, innerRow);
                 innerDone = spec.visitsPairs() ? innerDone + 1 : to;
             } else {
@@ -212,6 +215,15 @@ final class PairEnumerator implements OutputBatches {
         }
         accounting.rejected(inner.rows(group) - Math.max(0, to - from));
         return true;
+    }
+
+    /** Lists the pairs that the band allows, up to this index of the window. */
+    private void listAllowed(int outerRow, int to) {
+        int allowed = windows.select(outerRow, innerDone, to, innerRows, listed);
+        Arrays.fill(outerRows, listed, listed + allowed, outerRow);
+        accounting.rejected(to - innerDone - allowed);
+        listed += allowed;
+        innerDone = to;
     }
 
     private void list(int outerRow, int innerRow) {
