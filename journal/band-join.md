@@ -50,3 +50,9 @@ sub-partitions.
 - A burst of equal timestamps is enumerated pair by pair, though it could be written as a tile.
 - `abs(a.t - b.t) < 5` and `a.t - b.t BETWEEN ...` have both sides in one operand, and are not recognised.
 - Very long intervals on both sides defeat the range partitioning, and get a full grid.
+
+## Listing a window
+
+The kernel tested the band again for every pair of a window, which cost about 40 ns a pair on `day-window`. But if the second bound rises with the first, as in
+every window of one length, the two binary searches have found exactly the rows that match, and their positions are now copied whole. A key with too few rows to sort
+is tested without a branch. In single profiles on a busy machine, the join went from 175 to 103 ns for each input row.
