@@ -1,7 +1,8 @@
 # Band joins: time windows and other inequalities inside a hot key
 
 **Decision.** Up to two inequalities between the sides form a *band*. Inside a task, one side of each key is sorted, so only pairs
-in range are tested. Across tasks, a hot key is range-partitioned, with boundaries taken from what the first map stage saw.
+in range are tested. Across tasks, a hot key is range-partitioned, with boundaries taken from the profile's sample. Where that misjudges
+a key, a second round takes them from what the first map stage saw.
 
 **Since 0.1.** A tile or bucket that would emit more than was foreseen [hands the work back](load-bound.md).
 
@@ -31,10 +32,28 @@ intervals.
 1. *From the key sample.* The sampling stage would have to read the band's columns too, in every job. A key that it missed would
    need a second mechanism anyway.
 2. *Fixed bins as wide as the window.* That needs constant offsets, and does nothing for bursts.
-3. **From the first map stage.** Chosen. Each shuffle block of a hot key reports its minimum, its maximum and a small sample. If
+3. **From the first map stage.** Chosen for 0.1, and now the fallback. Each shuffle block of a hot key reports its minimum, its maximum and a small sample. If
    the blocks' ranges are already apart, as with files sorted by time, they are tiled at once. Otherwise the key is
    range-partitioned in round 2, on the disks of the workers that have its blocks. On `attribution` at scale 3 with 8 threads,
    that round took 0.1-0.2 s of a 12-23 s job.
+
+### Boundaries from the profile, after all
+
+A day's window over a month (`day-window`) showed what the first option is good for. Counts say nothing of the pairs under a band, so no key was
+hot by its pairs. The buckets found 40 such keys, deferred them, and were fetched and routed again; three quarters of the result came from round 2.
+
+So the profile now also reads the band's columns, and about 130,000 rows of each side reach the driver. `BandPlanner` estimates from them which part of
+a key's pairs passes, by the key's own rows if the sample has 32 on each side, and otherwise by all keys' rows. `day-window` and `attribution` now take one round.
+
+- **Our first plan gave every hot key eight ranges for each tile,** as round 2 does. But in round 1 every mapper writes a block for every range. The
+  giant key of `day-window` 1 has 78,000 rows and 82 tiles' worth of pairs, so by our arithmetic it would have had 80,000 blocks of one row each. Now a key gets only
+  as many ranges as leave 64 rows in a block, and the tiles divide a range further by mapper.
+- **One sample of all keys,** and not one for each key, keeps the profile's size fixed. A key that is too rare for a sample of its own and unlike the others
+  still takes a second round.
+- **It is not free.** The profile decodes one more column, and computes the window's ends. At scale 1, where it reads every row group, that took about 1.1 of
+  50 CPU seconds in a profile, which is about what the second round took. Of larger tables it reads fewer, down to one in eight from scale 13 on.
+
+### Tiles
 
 Tiles are made by halving the key again and again, and dropping the blocks that cannot match. Only the exact minimum and maximum
 can drop a block; the samples only size the tiles.

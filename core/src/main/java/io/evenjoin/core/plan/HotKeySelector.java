@@ -6,6 +6,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskLimits;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -22,7 +23,7 @@ import java.util.Map;
  *
  * @param unseen how many rows a key may have beyond its estimate
  */
-record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
+record HotKeySelector(JoinSpec spec, BandPlanner band, TaskLimits limits, Both<Long> unseen) {
     private static final int MIN_KEY_LIMIT = 1024;
     private static final int MAX_UNCERTAIN_KEYS = 64;
 
@@ -40,10 +41,10 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
     List<KeyCount> of(List<KeyCount> estimates) {
         Map<Reason, List<KeyCount>> byReason = estimates.stream().collect(groupingBy(this::reason));
         return byReason.entrySet().stream()
-                .flatMap(keys ->
-                        keys.getValue().stream().sorted(planner.heaviestFirst()).limit(limit(keys.getKey())))
+                .flatMap(
+                        keys -> keys.getValue().stream().sorted(heaviestFirst()).limit(limit(keys.getKey())))
                 .map(key -> key.plus(new KeyCount(key.hash(), unseen.left(), unseen.right())))
-                .sorted(planner.heaviestFirst())
+                .sorted(heaviestFirst())
                 .toList();
     }
 
@@ -53,27 +54,32 @@ record HotKeySelector(Planner planner, TaskLimits limits, Both<Long> unseen) {
      */
     private Reason reason(KeyCount key) {
         double rows = (double) key.leftRows() + (double) key.rightRows();
-        if (limits.isHot(rows, pairs(key.leftRows(), key.rightRows()))) {
+        if (limits.isHot(rows, pairs(key, 0, 0))) {
             return limits.isHot(rows, 0) ? Reason.ROWS : Reason.PAIRS;
         }
-        double pairs = Math.max(
-                pairs(key.leftRows(), key.rightRows() + unseen.right()),
-                pairs(key.leftRows() + unseen.left(), key.rightRows()));
+        double pairs = Math.max(pairs(key, 0, unseen.right()), pairs(key, unseen.left(), 0));
         return limits.isHot(rows + (double) unseen.left() + (double) unseen.right(), pairs)
                 ? Reason.UNCERTAIN
                 : Reason.NONE;
     }
 
-    /** Under a band only a bucket finds out how many pairs a key has. A lazy join cannot wait for that, and assumes the worst. */
-    private double pairs(long leftRows, long rightRows) {
-        JoinSpec spec = planner.spec();
+    /** A bucket catches a key whose pairs within a band were underestimated. A lazy join cannot wait for that, and assumes the worst. */
+    private double pairs(KeyCount seen, long moreLeft, long moreRight) {
+        KeyCount key = seen.plus(new KeyCount(seen.hash(), moreLeft, moreRight));
         return spec.isLazy() && spec.visitsPairs()
-                ? (double) leftRows * (double) rightRows
-                : spec.pairs(leftRows, rightRows);
+                ? (double) key.leftRows() * (double) key.rightRows()
+                : band.pairs(key);
+    }
+
+    private Comparator<KeyCount> heaviestFirst() {
+        return Comparator.comparingDouble(
+                        (KeyCount key) -> (double) key.leftRows() + (double) key.rightRows() + band.pairs(key))
+                .reversed()
+                .thenComparingLong(KeyCount::hash);
     }
 
     private int limit(Reason reason) {
-        int cores = planner.spec().tuning().cores();
+        int cores = spec.tuning().cores();
         return switch (reason) {
             case ROWS -> Math.max(MIN_KEY_LIMIT, 2 * cores);
             case PAIRS -> Math.min(MIN_KEY_LIMIT, MAX_PRODUCT_BLOCKS / (2 * cores));

@@ -53,16 +53,12 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
 
     public Routes firstRound(Profile profile) {
         int buckets = buckets(profile);
-        double pairs = profile.keys().stream().mapToDouble(this::pairs).sum();
+        BandPlanner band = new BandPlanner(spec, profile);
+        double pairs = profile.keys().stream().mapToDouble(band::pairs).sum();
         TaskLimits limits = TaskLimits.of(
                 spec.tuning(), buckets, profile.rows().left() + profile.rows().right(), pairs);
-        return routes(
-                1,
-                buckets,
-                new HotKeySelector(this, limits, profile.unseenRows()).of(profile.keys()),
-                Map.of(),
-                new long[0],
-                limits);
+        List<KeyCount> hotKeys = new HotKeySelector(spec, band, limits, profile.unseenRows()).of(profile.keys());
+        return routes(1, buckets, hotKeys, band.boundaries(hotKeys, limits), new long[0], limits);
     }
 
     /**

@@ -25,8 +25,10 @@ import java.util.stream.Stream;
  * </pre>
  *
  * @param rows how many the task has; zero in all its parts but the first, so that they are counted once
+ * @param band likewise only in the first part
  */
-public record KeySample(int task, Side side, long rows, long rowsPerHash, long[] hashes) implements Serializable {
+public record KeySample(int task, Side side, long rows, long rowsPerHash, long[] hashes, BandRows band)
+        implements Serializable {
     /** Fewer samples of a key are mostly chance. */
     private static final int MIN_SAMPLES = 4;
 
@@ -35,7 +37,7 @@ public record KeySample(int task, Side side, long rows, long rowsPerHash, long[]
     /** Extrapolates the sample of some of a task's rows to this many. */
     public KeySample scaledTo(long allRows) {
         return new KeySample(
-                task, side, allRows, Math.round((double) rowsPerHash * allRows / Math.max(1, rows)), hashes);
+                task, side, allRows, Math.round((double) rowsPerHash * allRows / Math.max(1, rows)), hashes, band);
     }
 
     /** Divides the sample by hash. */
@@ -51,7 +53,8 @@ public record KeySample(int task, Side side, long rows, long rowsPerHash, long[]
                         side,
                         part == 0 ? rows : 0,
                         rowsPerHash,
-                        byPart.get(part).build().toArray()))
+                        byPart.get(part).build().toArray(),
+                        part == 0 ? band : BandRows.NONE))
                 .toList();
     }
 
@@ -81,7 +84,9 @@ public record KeySample(int task, Side side, long rows, long rowsPerHash, long[]
                         .mapToLong(KeySample::rowsPerHash)
                         .max()
                         .orElse(0)),
-                keys);
+                keys,
+                Both.of(side -> BandRows.concat(
+                        tasksOf(side, samples).map(KeySample::band).toList())));
     }
 
     private static Stream<KeySample> tasksOf(Side side, List<KeySample> samples) {

@@ -2,6 +2,7 @@ package io.evenjoin.core.profile;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
@@ -19,12 +20,20 @@ public final class KeySampler {
     private static final int MAX_SAMPLES = 1 << 15;
     private static final int MAX_KEYS = 1024;
 
+    /** The rows whose band values reach the driver, for each side, if it has two tasks a core. */
+    private static final int BAND_ROWS = 1 << 17;
+
+    private static final int MIN_BAND_ROWS = 16;
+
     private final Side side;
     private final Key key;
     private final KeyHash hash;
     private final int task;
     private long[] samples = new long[1024];
     private long[] hashes = new long[0];
+    private List<Integer> bandColumns = List.of();
+    private long[][] bandValues = new long[0][];
+    private int maxBandRows;
     private int sampleCount;
     private long stride;
     private long rows;
@@ -43,6 +52,14 @@ public final class KeySampler {
         this.stride = stride;
     }
 
+    /** Also samples these columns, one for each bound of a band. Call it before the first batch. */
+    public KeySampler withBand(List<Integer> columns, int cores) {
+        bandColumns = columns;
+        bandValues = new long[columns.size()][samples.length];
+        maxBandRows = columns.isEmpty() ? 0 : Math.max(MIN_BAND_ROWS, BAND_ROWS / 2 / cores);
+        return this;
+    }
+
     public void add(Batch batch) {
         if (hashes.length < batch.rows()) {
             hashes = new long[batch.rows()];
@@ -53,7 +70,7 @@ public final class KeySampler {
             int row = (int) (next - rows);
             strideStart += stride;
             if (unmatchable == null || !unmatchable[row]) {
-                keep(hashes[row]);
+                keep(batch, row);
             }
         }
         rows += batch.rows();
@@ -69,12 +86,17 @@ public final class KeySampler {
         return new Profile(
                 Both.of(each -> each == side ? rows : 0L),
                 Both.of(each -> each == side ? Math.min(rows, stride) / 2 : 0L),
-                new ArrayList<>(keys.subList(0, Math.min(keys.size(), MAX_KEYS))));
+                new ArrayList<>(keys.subList(0, Math.min(keys.size(), MAX_KEYS))),
+                Both.of(each -> each == side ? bandRows() : BandRows.NONE));
     }
 
     /** Returns all the sampled hashes. */
     public KeySample sample() {
-        return new KeySample(task, side, rows, stride, Arrays.copyOf(samples, sampleCount));
+        return new KeySample(task, side, rows, stride, Arrays.copyOf(samples, sampleCount), bandRows());
+    }
+
+    private BandRows bandRows() {
+        return new BandRows(Arrays.copyOf(samples, sampleCount), bandValues).thinnedTo(maxBandRows);
     }
 
     private List<KeyCount> repeatedKeys() {
@@ -102,20 +124,28 @@ public final class KeySampler {
         return strideStart + Key.reduce(Key.mix(strideStart + hash.seed() + ((long) task << 40)), (int) stride);
     }
 
-    private void keep(long sample) {
+    private void keep(Batch batch, int row) {
         if (sampleCount == MAX_SAMPLES) {
             thin();
         } else if (sampleCount == samples.length) {
             samples = Arrays.copyOf(samples, 2 * sampleCount);
+            Arrays.setAll(bandValues, bound -> Arrays.copyOf(bandValues[bound], samples.length));
         }
-        samples[sampleCount++] = sample;
+        for (int bound = 0; bound < bandValues.length; bound++) {
+            bandValues[bound][sampleCount] = ((LongColumn) batch.column(bandColumns.get(bound))).values()[row];
+        }
+        samples[sampleCount++] = hashes[row];
     }
 
     private void thin() {
         sampleCount /= 2;
         stride *= 2;
         for (int i = 0; i < sampleCount; i++) {
-            samples[i] = samples[2 * i + (int) (Key.mix(hash.seed() + stride + i) & 1)];
+            int kept = 2 * i + (int) (Key.mix(hash.seed() + stride + i) & 1);
+            samples[i] = samples[kept];
+            for (long[] values : bandValues) {
+                values[i] = values[kept];
+            }
         }
     }
 }

@@ -14,9 +14,15 @@ import java.util.Map;
  *
  * @param unseenRows how many rows a key may have beyond its estimate
  * @param keys estimates for the frequent keys
+ * @param band some rows of all keys, if the join has a band
  */
-public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys) implements Serializable {
+public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys, Both<BandRows> band)
+        implements Serializable {
     public static final Profile EMPTY = new Profile(new Both<>(0L, 0L), new Both<>(0L, 0L), List.of());
+
+    public Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys) {
+        this(rows, unseenRows, keys, Both.of(side -> BandRows.NONE));
+    }
 
     /** Extrapolates the profile of a sample of one side to a table of this many rows. */
     public Profile scaledTo(long allRows) {
@@ -27,7 +33,8 @@ public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> key
                 keys.stream()
                         .map(key -> new KeyCount(
                                 key.hash(), Math.round(key.leftRows() * factor), Math.round(key.rightRows() * factor)))
-                        .toList());
+                        .toList(),
+                band);
     }
 
     /** Returns the profile of all the rows that these describe. */
@@ -40,6 +47,8 @@ public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> key
                 Both.of(side -> parts.stream()
                         .mapToLong(part -> part.unseenRows.on(side))
                         .sum()),
-                new ArrayList<>(keys.values()));
+                new ArrayList<>(keys.values()),
+                Both.of(side -> BandRows.concat(
+                        parts.stream().map(part -> part.band.on(side)).toList())));
     }
 }

@@ -5,6 +5,7 @@ import static io.evenjoin.core.batch.Side.RIGHT;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.plan.BandSample;
 import io.evenjoin.core.plan.Grid;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
@@ -37,11 +38,10 @@ import java.util.List;
  *                         +---+
  * </pre>
  *
- * Blocks from sorted files give such a diagonal at once. Blocks from unsorted files all span the whole range, and would
- * give a full grid; that is noticed early, and the key is range-partitioned in the next round.
+ * Blocks from sorted files, or from the ranges that the profile gave the key, make such a diagonal at once. Any others all
+ * span the whole range, and would give a full grid; that is noticed early, and the key is range-partitioned in the next round.
  */
 final class BandTiler {
-    private static final int SUB_PARTITIONS_PER_TASK = 8;
     private static final int ESTIMATE_SAMPLE = 2048;
     private static final int BOUNDARY_SAMPLE = 1 << 16;
 
@@ -100,8 +100,8 @@ final class BandTiler {
         if (needsRepartitioning()) {
             Both<BandSample> samples = Both.of(side -> BandSample.of(band, side, blocks.on(side), BOUNDARY_SAMPLE));
             int maxSubPartitions = spec.tuning().maxFanOut() * spec.tuning().maxFanOut();
-            return new Tiling.RepartitionByRange(Both.of(side -> samples.on(side)
-                    .boundaries(samples.on(side.other()), limits, SUB_PARTITIONS_PER_TASK, maxSubPartitions)));
+            return new Tiling.RepartitionByRange(
+                    Both.of(side -> samples.on(side).boundaries(samples.on(side.other()), limits, maxSubPartitions)));
         }
         KeyPath path = new Grid(1, 1).path(key);
         boolean whole = tiles.size() == 1 && prunedPairs.signum() == 0;

@@ -152,7 +152,7 @@ class ExactnessTest {
         return new Job(type, condition, random.nextInt(4) == 0, tuning, tables);
     }
 
-    /** Forgets keys, invents keys, and gets every count wrong by up to a thousand times either way. */
+    /** Forgets keys, invents keys, gets every count wrong by up to a thousand times either way, and swaps the sides' band values. */
     private static Profile lieAbout(Profile truth, Random random) {
         LongUnaryOperator distort = rows -> (long) ((double) (rows + 1) * Math.pow(1000, random.nextDouble(-1, 1)));
         List<KeyCount> keys = truth.keys().stream()
@@ -162,7 +162,10 @@ class ExactnessTest {
                         distort.applyAsLong(key.rightRows())))
                 .toList();
         return new Profile(
-                truth.rows().map(distort::applyAsLong), truth.unseenRows().map(distort::applyAsLong), keys);
+                truth.rows().map(distort::applyAsLong),
+                truth.unseenRows().map(distort::applyAsLong),
+                keys,
+                Both.of(side -> truth.band().on(side.other())));
     }
 
     static void expand(OutputBatch output, LongConsumer rows) {

@@ -50,12 +50,19 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
         List<Profile> parts = new ArrayList<>();
         for (Side side : Side.values()) {
             for (List<Row> file : tables.on(side).files()) {
-                KeySampler sampler = new KeySampler(side, Row.key(nullsEqual), Row.HASH, tuning.sampleStride());
+                KeySampler sampler = new KeySampler(side, Row.key(nullsEqual), Row.HASH, tuning.sampleStride())
+                        .withBand(bandColumns(side), tuning.cores());
                 Table.batches(file, tuning.batchRows()).forEachRemaining(sampler::add);
                 parts.add(sampler.profile());
             }
         }
         return Profile.merge(parts);
+    }
+
+    private List<Integer> bandColumns(Side side) {
+        return condition.band().bounds().stream()
+                .map(bound -> bound.columns().on(side))
+                .toList();
     }
 
     /** Returns the sorted result by SQL's definition, from a nested loop. */

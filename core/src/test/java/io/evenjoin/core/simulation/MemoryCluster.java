@@ -148,6 +148,7 @@ final class MemoryCluster implements Stages, Scans {
 
     @Override
     public ShuffleCounts routeInput(Routes routes) {
+        cover(CodePath.RANGES_FROM_PROFILE, hasRanges(routes));
         List<TaskCost> costs = new ArrayList<>();
         List<Supplier<List<Mapper.Input>>> inputs = new ArrayList<>();
         for (Side side : routed) {
@@ -162,9 +163,7 @@ final class MemoryCluster implements Stages, Scans {
 
     @Override
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
-        cover(
-                CodePath.RANGE_PARTITIONED,
-                routes.hotRoutes().stream().anyMatch(key -> key.subPartitions().left() instanceof Routes.ByRange));
+        cover(CodePath.RANGE_PARTITIONED, hasRanges(routes));
         cover(CodePath.HEAVY_BUCKET, Arrays.stream(routes.joinedBelow()).anyMatch(rank -> rank == 0));
         for (Source source : sources) {
             Both<Long> rows = source.fetch().expected().map(RowStats::rows);
@@ -275,6 +274,10 @@ final class MemoryCluster implements Stages, Scans {
 
     private static Mapper.Input input(Side side, Iterator<Batch> batches) {
         return new Mapper.Input(side, batches, (batch, row) -> "");
+    }
+
+    private static boolean hasRanges(Routes routes) {
+        return routes.hotRoutes().stream().anyMatch(key -> key.subPartitions().left() instanceof Routes.ByRange);
     }
 
     private void cover(CodePath path, boolean seen) {

@@ -99,6 +99,29 @@ class WorstLoadTest {
                 .isOne();
     }
 
+    static Stream<Named<KeySet>> keysUnderAWindow() {
+        return Stream.of(
+                Named.of("a giant key", KeySet.plain(1, 60_000, 20_000)),
+                Named.of("several large keys", KeySet.plain(6, 10_000, 3000)),
+                Named.of("a key that is hot in one", KeySet.plain(1, 60_000, 50)),
+                Named.of("a burst inside a giant key", crowded(40_000, 0.02)),
+                Named.of(
+                        "keys that only their bursts make hot",
+                        new KeySet(3, KeySet.plain(1, 150, 150).sides(), false, 1, 0)));
+    }
+
+    /** The profile's band values tell which keys have many pairs, and where their ranges lie. */
+    @ParameterizedTest
+    @MethodSource("keysUnderAWindow")
+    void aWindowOnHotKeysTakesOneRound(KeySet hot) {
+        List<KeySet> keys = List.of(KeySet.plain(40_000, 1, 1), hot);
+
+        Outcome outcome = new AdversarialJoin(8, 1, 1, JoinType.FULL, LEFT_IN_WINDOW, false, true, keys).run(spills);
+
+        assertThat(outcome.rounds()).isOne();
+        assertThat(outcome.worst()).isLessThanOrEqualTo(BOUND);
+    }
+
     @Test
     void hillClimbingFindsNoInputThatBreaksTheBound() {
         List<Double> worst = Seeds.check(24, this::climb).stream().sorted().toList();

@@ -142,12 +142,14 @@ public final class JoinRun implements AutoCloseable {
 
     private Profile profileOfFiles() {
         int stride = spec.tuning().sampleStride();
+        int cores = spec.tuning().cores();
         KeyHash hash = spec.hash();
-        Both<SideLayout> keys = operands.layouts().map(SideLayout::keysOnly);
+        Both<SideLayout> keys = operands.layouts().map(SideLayout::keysAndBand);
         InputScan scan = InputScan.of(spark, inputs, keys, spec, Coverage.SAMPLE);
         DaemonThreads.named("evenjoin-dictionaries").newThread(withDictionaries).start();
         List<Profile> parts = new ArrayList<>(passOver("profile", scan, keys, (rows, layout) -> {
-            KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride);
+            KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride)
+                    .withBand(layout.key().required(), cores);
             rows.batches().forEachRemaining(sampler::add);
             return sampler.profile();
         }));

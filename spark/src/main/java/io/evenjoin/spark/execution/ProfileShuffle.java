@@ -92,7 +92,7 @@ final class ProfileShuffle {
         this.spark = spark;
         this.inputs = inputs;
         Both<Boolean> copied = inputs.map(JoinInput::isComputed);
-        layouts = Both.of(side -> copied.on(side) ? all.on(side) : all.on(side).keysOnly());
+        layouts = Both.of(side -> copied.on(side) ? all.on(side) : all.on(side).keysAndBand());
         // A reader that skips pages could skip all the rows of a key.
         scan = InputScan.of(spark, inputs, layouts, spec, spec.isLazy() ? Coverage.ALL : Coverage.SAMPLE);
         mappers = scan.partitions().getNumPartitions();
@@ -162,8 +162,10 @@ final class ProfileShuffle {
             Rows rows = input.next();
             Side side = rows.side();
             int task = context.partitionId();
+            Key key = layouts.on(side).key();
             KeySampler sampler = new KeySampler(
-                    side, layouts.on(side).key(), spec.hash(), spec.tuning().sampleStride(), task);
+                            side, key, spec.hash(), spec.tuning().sampleStride(), task)
+                    .withBand(key.required(), spec.tuning().cores());
             Supplier<Iterator<Frame>> copy = () -> Iterators.flatMap(rows.batches(), batch -> {
                 sampler.add(batch);
                 if (!copied.on(side) || batch.rows() == 0) {

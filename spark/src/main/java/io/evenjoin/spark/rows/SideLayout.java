@@ -85,14 +85,25 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
 
     /** The same key, with only the columns that it needs. */
     public SideLayout keysOnly() {
+        return keysAnd(List.of());
+    }
+
+    /** The same key and its required values, which are those of the band, with only the columns that they need. */
+    public SideLayout keysAndBand() {
+        return keysAnd(key.required().stream().map(columns()::get).toList());
+    }
+
+    private SideLayout keysAnd(List<Expression> required) {
         List<Expression> parts =
                 key.parts().stream().map(part -> columns().get(part.column())).toList();
         return of(
-                scanned.stream().filter(column -> isUsedBy(parts, column)).toList(),
+                scanned.stream()
+                        .filter(column -> isUsedBy(parts, column) || isUsedBy(required, column))
+                        .toList(),
                 parts,
                 key.parts().stream().map(Key.Part::nullsEqual).toList(),
                 namedParts,
-                List.of());
+                required);
     }
 
     /** A view of the scanned columns that these expressions read. */

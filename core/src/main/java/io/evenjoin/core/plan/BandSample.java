@@ -1,4 +1,4 @@
-package io.evenjoin.core.tiling;
+package io.evenjoin.core.plan;
 
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.SortedLongs;
@@ -12,13 +12,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * A uniform sample of the band values in some shuffle blocks.
+ * A uniform sample of the band values of one side of a key, from the profile or from some shuffle blocks.
  *
  * @param values by bound, then by sampled row
  * @param rowsEach how many rows each sampled row stands for
  */
-record BandSample(Band band, Side side, long[][] values, double rowsEach) {
-    static BandSample of(Band band, Side side, List<ShuffleBlock> blocks, int maxSize) {
+public record BandSample(Band band, Side side, long[][] values, double rowsEach) {
+    /** A task gets several sub-partitions, so that they can be grouped evenly whatever their exact sizes. */
+    private static final int SUB_PARTITIONS_PER_TASK = 8;
+
+    public static BandSample of(Band band, Side side, List<ShuffleBlock> blocks, int maxSize) {
         long rows = ShuffleCounts.total(blocks).rows();
         long available = blocks.stream()
                 .mapToLong(block -> block.bandStats().sample()[0].length)
@@ -39,7 +42,7 @@ record BandSample(Band band, Side side, long[][] values, double rowsEach) {
         return new BandSample(band, side, values, (double) rows / size);
     }
 
-    double pairs(BandSample other) {
+    public double pairs(BandSample other) {
         return Arrays.stream(partners(other)).sum() * rowsEach;
     }
 
@@ -47,12 +50,12 @@ record BandSample(Band band, Side side, long[][] values, double rowsEach) {
      * Returns range boundaries that divide this side into sub-partitions of about equal load. A value with more than
      * one sub-partition's load is repeated, and so gets several.
      */
-    long[] boundaries(BandSample other, TaskLimits limits, int subPartitionsPerTask, int maxSubPartitions) {
+    public long[] boundaries(BandSample other, TaskLimits limits, int maxSubPartitions) {
         double[] tasks = Arrays.stream(partners(other))
                 .map(partners -> rowsEach * (1.0 / (double) limits.taskRows() + partners / limits.taskPairs()))
                 .toArray();
         double total = Arrays.stream(tasks).sum();
-        int subPartitions = (int) Math.min(maxSubPartitions, Math.ceil(total * subPartitionsPerTask));
+        int subPartitions = (int) Math.max(1, Math.min(maxSubPartitions, Math.ceil(total * SUB_PARTITIONS_PER_TASK)));
         long[] boundaries = new long[subPartitions - 1];
         int made = 0;
         double soFar = 0;
