@@ -70,7 +70,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
             throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of("env", "SPARK_HOME=" + scratch.sparkHome()));
         command.addAll(spark(options, scratch, peers, engine, where));
-        command.addAll(submitted(checkout));
+        command.addAll(submitted(checkout, where));
         return command;
     }
 
@@ -110,7 +110,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
     private List<String> spark(Engine engine, List<String> where, String... statements)
             throws IOException, InterruptedException {
         List<String> command = spark(options, scratch, peers, engine, where);
-        command.addAll(engine == Engine.EVENJOIN_SQL ? submitted(Optional.of(Shell.HOME)) : List.of(STATEMENTS));
+        command.addAll(engine == Engine.EVENJOIN_SQL ? submitted(Optional.of(Shell.HOME), where) : List.of(STATEMENTS));
         command.addAll(List.of(statements));
         return command;
     }
@@ -134,8 +134,12 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
     }
 
     /** What the script spark-submit starts. */
-    private static List<String> submitted(Optional<Path> checkout) {
+    private static List<String> submitted(Optional<Path> checkout, List<String> where) {
         List<String> words = new ArrayList<>(List.of("org.apache.spark.deploy.SparkSubmit"));
+        // It ignores the system property, and would run on local[*].
+        where.stream()
+                .filter(option -> option.startsWith("-Dspark.master="))
+                .forEach(option -> words.add(option.replace("-Dspark.master=", "--master=")));
         checkout.ifPresent(
                 root -> words.addAll(List.of("--jars", root.toAbsolutePath() + "/spark/target/evenjoin-spark*.jar")));
         words.addAll(List.of("--class", STATEMENTS, "spark-internal"));
