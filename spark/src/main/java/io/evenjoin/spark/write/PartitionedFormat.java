@@ -1,5 +1,7 @@
 package io.evenjoin.spark.write;
 
+import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.storage.partitioned.CachedFolderIndex;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.rows.ValueEncoding;
@@ -22,29 +24,34 @@ import org.apache.spark.TaskContext;
  * Plain files in a folder for each value of the partition columns.
  *
  * @param layout of the other columns
+ * @param columns where the partition columns are in the join's output
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
-record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders) implements ResultFormat {
+record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, List<ResultColumn> columns) implements ResultFormat {
     static PartitionedFormat of(PlannedJoin join, Partitioning partitioning, UnaryOperator<ResultLayout> adopt) {
         return new PartitionedFormat(
                 adopt.apply(join.layout(field -> !partitioning.takes(field))),
-                HivePartitionIndex.Spec.of(join, partitioning));
+                HivePartitionIndex.Spec.of(join, partitioning),
+                partitioning.fields().stream().map(field -> join.columns().get(field.ordinal())).toList());
     }
 
     @Override
     public long writerMemoryBytes() {
-        return layout.writerMemoryBytes();
+        return (PartitionedWriter.MAX_OPEN_WRITERS + 1) * layout.writerMemoryBytes();
     }
 
     @Override
     public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
         FileSource files = sources.apply(FileKind.PLAIN);
         FolderBuffers buffers =
-                new FolderBuffers(folders.sides().map(ValueEncoding::columnTypes), memoryBytes, new ExecutorDisk());
+                new FolderBuffers(folders.sides().map(ValueEncoding::columnTypes), Math.min(memoryBytes, layout.writerMemoryBytes()), new ExecutorDisk());
+        long forWriters = memoryBytes - buffers.replayBytes();
+        long writerBytes = Math.max(1, Math.min(forWriters, layout.writerMemoryBytes()));
         return new PartitionedWriter(
-                new HivePartitionIndex(folders),
+                new CachedFolderIndex(new HivePartitionIndex(folders), columns),
                 buffers,
-                folder -> new ResultWriter(layout, files.in(folder), memoryBytes - buffers.replayBytes()),
+                folder -> new ResultWriter(layout, files.in(folder), writerBytes),
+                (int) Math.max(1, forWriters / writerBytes),
                 () -> TaskKill.throwIfKilled(TaskContext.get()));
     }
 

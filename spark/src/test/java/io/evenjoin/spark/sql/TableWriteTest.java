@@ -242,7 +242,7 @@ class TableWriteTest {
 
         assertThat(sorted(spark.table(ours))).isEqualTo(sorted(sparkAlone.table(sparks)));
         assertThat(partitions(ours)).isEqualTo(partitions(sparks));
-        assertThat(readByDuckDb(ours)).isEqualTo(readByDuckDb(sparks));
+        assertThat(readByDuckDb(folder.resolve(ours))).isEqualTo(readByDuckDb(folder.resolve(sparks)));
         try (Stream<Path> all = Files.walk(folder)) {
             assertThat(all).noneMatch(path -> path.getFileName().toString().contains(".evenjoin-"));
         }
@@ -254,12 +254,12 @@ class TableWriteTest {
                 : List.of();
     }
 
-    private List<String> readByDuckDb(String table) throws SQLException {
+    static List<String> readByDuckDb(Path table) throws SQLException {
         String query =
                 "SELECT t::VARCHAR FROM read_parquet('%s/**/part-*', hive_partitioning = true, hive_types_autocast = false) t ORDER BY 1";
         List<String> rows = new ArrayList<>();
         try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
-                ResultSet found = duckDb.createStatement().executeQuery(query.formatted(folder.resolve(table)))) {
+                ResultSet found = duckDb.createStatement().executeQuery(query.formatted(table))) {
             while (found.next()) {
                 rows.add(found.getString(1));
             }

@@ -12,7 +12,9 @@ import io.evenjoin.storage.parquet.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 
@@ -25,22 +27,29 @@ import java.util.function.IntUnaryOperator;
  *                     site=a          site=b
  *                +---------------+--------------+
  *         day=1  | day=1/site=a  | day=1/site=b |
- *                +---------------+--------------+  --> spill --> one folder at a time --> writer
+ *                +---------------+--------------+  --> its open writer, or the spill file
  *         day=2  | day=2/site=a  | day=2/site=b |
  *                +---------------+--------------+
  * </pre>
  *
- * <p>A Parquet writer takes tens of megabytes, and there may be thousands of folders. So the rows wait in
- * {@link FolderBuffers} and are written at the end: one writer is open at a time, and an attempt adds one file to a
- * folder.
+ * <p>A Parquet writer takes tens of megabytes, and there may be thousands of folders. So only the first folders get a
+ * writer that stays open. The rows of the others wait in {@link FolderBuffers}, and are written
+ * at the end, one folder at a time. Either way an attempt adds one file to a folder.
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> {
+    /** Thirty more, with smaller row groups, made a result of 25 folders no faster. */
+    public static final int MAX_OPEN_WRITERS = 4;
+
     private final FolderIndex folders;
     private final FolderBuffers buffers;
     private final Function<String, OutputSink<ArrayList<DataFile>>> writers;
+    private final int openWriters;
     private final Runnable stopIfKilled;
-    private Optional<OutputSink<ArrayList<DataFile>>> open = Optional.empty();
+    private final Map<Integer, OutputSink<ArrayList<DataFile>>> open = new HashMap<>();
+
+    /** By folder; all zero between sorts. */
+    private int[] counts = new int[1];
 
     /** Items {@code [from, to)} of an order by folder. */
     private record Run(int folder, int from, int to) {}
@@ -48,15 +57,16 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     /** The indexes of some items, stably sorted by folder. */
     private record Sorted(int[] items, List<Run> runs) {}
 
-    /** @param writers the writers must give distinct names to all their files, across folders too */
+    /**
+     * @param writers opens a folder's writer. The writers must give distinct names to all their files, across folders too.
+     * @param openWriters how many there is memory for; at least one
+     */
     public PartitionedWriter(
-            FolderIndex folders,
-            FolderBuffers buffers,
-            Function<String, OutputSink<ArrayList<DataFile>>> writers,
-            Runnable stopIfKilled) {
+            FolderIndex folders, FolderBuffers buffers, Function<String, OutputSink<ArrayList<DataFile>>> writers, int openWriters, Runnable stopIfKilled) {
         this.folders = folders;
         this.buffers = buffers;
         this.writers = writers;
+        this.openWriters = openWriters;
         this.stopIfKilled = stopIfKilled;
     }
 
@@ -74,18 +84,17 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     @Override
     public ArrayList<DataFile> finish() {
         ArrayList<DataFile> files = new ArrayList<>();
+        for (int folder : List.copyOf(open.keySet())) {
+            finish(folder, files);
+        }
         for (int folder : buffers.seal()) {
-            String path = folders.path(folder);
-            OutputSink<ArrayList<DataFile>> writer = writers.apply(path);
-            open = Optional.of(writer);
+            OutputSink<ArrayList<DataFile>> writer = writers.apply(folders.path(folder));
+            open.put(folder, writer);
             buffers.replay(folder, output -> {
                 stopIfKilled.run();
                 writer.accept(output);
             });
-            List<String> values = folders.values(folder);
-            writer.finish().forEach(file -> files.add(file.in(path).withPartition(values)));
-            open = Optional.empty();
-            writer.close();
+            finish(folder, files);
         }
         return files;
     }
@@ -93,21 +102,44 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     @Override
     public void close() {
         try (buffers) {
-            open.ifPresent(OutputSink::close);
+            closeAll(open.values().iterator());
         }
+    }
+
+    private static void closeAll(Iterator<OutputSink<ArrayList<DataFile>>> writers) {
+        if (writers.hasNext()) {
+            try (OutputSink<?> unused = writers.next()) {
+                closeAll(writers);
+            }
+        }
+    }
+
+    private void finish(int folder, List<DataFile> files) {
+        String path = folders.path(folder);
+        List<String> values = folders.values(folder);
+        open.get(folder).finish().forEach(file -> files.add(file.in(path).withPartition(values)));
+        open.remove(folder).close();
+    }
+
+    /** Null if the folder's rows must wait. */
+    private OutputSink<ArrayList<DataFile>> writerOf(int folder) {
+        return open.size() < openWriters ? open.computeIfAbsent(folder, first -> writers.apply(folders.path(folder))) : open.get(folder);
     }
 
     private void partition(RowPairs pairs) {
         Sorted sorted = sort(
                 pairs.count(),
                 row -> folders.of(pairs.left(), pairs.leftRows()[row], pairs.right(), pairs.rightRows()[row]));
-        int[] leftRows = pick(pairs.leftRows(), 0, sorted);
-        int[] rightRows = pick(pairs.rightRows(), 0, sorted);
         for (Run run : sorted.runs()) {
-            buffers.addPairs(
-                    run.folder(),
-                    new Chunk(pairs.left(), leftRows, run.from(), run.to()),
-                    new Chunk(pairs.right(), rightRows, run.from(), run.to()));
+            int rows = run.to() - run.from();
+            int[] leftRows = rows == pairs.count() ? pairs.leftRows() : pick(pairs.leftRows(), 0, sorted, run);
+            int[] rightRows = rows == pairs.count() ? pairs.rightRows() : pick(pairs.rightRows(), 0, sorted, run);
+            OutputSink<?> writer = writerOf(run.folder());
+            if (writer != null) {
+                writer.accept(new RowPairs(pairs.left(), leftRows, pairs.right(), rightRows, rows));
+            } else {
+                buffers.addPairs(run.folder(), new Chunk(pairs.left(), leftRows, 0, rows), new Chunk(pairs.right(), rightRows, 0, rows));
+            }
         }
     }
 
@@ -117,38 +149,58 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
             for (Chunk rightPart : rightParts) {
                 stopIfKilled.run();
                 int folder = folders.of(left.batch(), first(leftPart), right.batch(), first(rightPart));
-                buffers.addProduct(folder, leftPart, rightPart);
+                OutputSink<?> writer = writerOf(folder);
+                if (writer != null) {
+                    writer.accept(new Tile(leftPart, rightPart));
+                } else {
+                    buffers.addProduct(folder, leftPart, rightPart);
+                }
             }
         }
     }
 
-    private static List<Chunk> parts(Chunk chunk, IntUnaryOperator folderOfRow) {
+    private List<Chunk> parts(Chunk chunk, IntUnaryOperator folderOfRow) {
         Sorted sorted = sort(chunk.rows(), item -> folderOfRow.applyAsInt(chunk.positions()[chunk.from() + item]));
-        int[] positions = pick(chunk.positions(), chunk.from(), sorted);
         return sorted.runs().stream()
-                .map(run -> new Chunk(chunk.batch(), positions, run.from(), run.to()))
+                .map(run -> new Chunk(chunk.batch(), pick(chunk.positions(), chunk.from(), sorted, run), 0, run.to() - run.from()))
                 .toList();
     }
 
-    private static Sorted sort(int count, IntUnaryOperator folderOfItem) {
-        long[] folderAndItem = new long[count];
-        Arrays.setAll(folderAndItem, item -> (long) folderOfItem.applyAsInt(item) << Integer.SIZE | item);
-        Arrays.sort(folderAndItem);
-        int[] items = new int[count];
-        List<Run> runs = new ArrayList<>();
-        for (int from = 0, to = 0; from < count; from = to) {
-            long folder = folderAndItem[from] >> Integer.SIZE;
-            for (; to < count && folderAndItem[to] >> Integer.SIZE == folder; to++) {
-                items[to] = (int) folderAndItem[to];
+    /** A counting sort, which visits only the folders that occur: there may be far more folders than items. */
+    private Sorted sort(int count, IntUnaryOperator folderOfItem) {
+        int[] folderOf = new int[count];
+        List<Integer> occurring = new ArrayList<>();
+        for (int item = 0; item < count; item++) {
+            int folder = folderOfItem.applyAsInt(item);
+            if (folder >= counts.length) {
+                counts = Arrays.copyOf(counts, 2 * folder);
             }
-            runs.add(new Run((int) folder, from, to));
+            if (counts[folder]++ == 0) {
+                occurring.add(folder);
+            }
+            folderOf[item] = folder;
         }
+        List<Run> runs = new ArrayList<>();
+        int from = 0;
+        for (int folder : occurring) {
+            int to = from + counts[folder];
+            runs.add(new Run(folder, from, to));
+            counts[folder] = from;
+            from = to;
+        }
+        int[] items = new int[count];
+        for (int item = 0; item < count; item++) {
+            items[counts[folderOf[item]]++] = item;
+        }
+        occurring.forEach(folder -> counts[folder] = 0);
         return new Sorted(items, runs);
     }
 
-    private static int[] pick(int[] positions, int from, Sorted sorted) {
-        int[] picked = new int[sorted.items().length];
-        Arrays.setAll(picked, i -> positions[from + sorted.items()[i]]);
+    private static int[] pick(int[] positions, int from, Sorted sorted, Run run) {
+        int[] picked = new int[run.to() - run.from()];
+        for (int i = 0; i < picked.length; i++) {
+            picked[i] = positions[from + sorted.items()[run.from() + i]];
+        }
         return picked;
     }
 

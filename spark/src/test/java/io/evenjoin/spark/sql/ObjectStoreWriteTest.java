@@ -1,0 +1,104 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.S3Server;
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each statement writes a table on S3 with us, and a local one with Spark alone. */
+class ObjectStoreWriteTest {
+    private static final String FROM = " FROM l FULL JOIN r USING (k)";
+
+    @AutoClose
+    private static S3Server server;
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    private final SparkSession spark = sessions.newSession();
+
+    @TempDir
+    private Path folder;
+
+    @BeforeAll
+    static void start(@TempDir Path scratch) throws IOException {
+        server = new S3Server(scratch);
+        sessions = new TestSessions(scratch);
+        Configuration hadoop = sessions.newSession().sparkContext().hadoopConfiguration();
+        server.sparkSettings().forEach((key, value) -> hadoop.set(key.replace("spark.hadoop.", ""), value.toString()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"magic, MagicS3GuardCommitter", "file, FileOutputCommitter"})
+    void aTableEndsAsSparksDoes(String name, String committer) throws IOException, SQLException {
+        SparkSession sparkAlone = sessions.newSession();
+        sparkAlone.conf().set(Setting.MODE.key(), "never");
+        spark.conf().set("fs.s3a.committer.name", name);
+        spark.conf().set(Setting.CORES.key(), 1);
+        String create = "CREATE TABLE %s (a BIGINT, b BIGINT, dt STRING, day INT) USING parquet PARTITIONED BY (dt, day) "
+                + "OPTIONS (partitionOverwriteMode 'dynamic') LOCATION '%s'";
+        spark.sql(create.formatted(name, "s3a://lake/" + name));
+        sparkAlone.sql(create.formatted("sparks_" + name, folder.resolve("sparks")));
+
+        for (String statement : List.of(
+                "INSERT INTO %s SELECT a, b, 'mon', day" + FROM,
+                "INSERT OVERWRITE %s PARTITION (dt = 'mon', day = 1) SELECT b, a" + FROM,
+                "INSERT OVERWRITE %s SELECT a + 1, b, IF(day = 0, 'mon', 'a b:c'), 2" + FROM)) {
+            assertThat(TestSessions.explain(spark, statement.formatted(name))).contains("EvenJoinWrite", "through " + committer);
+            spark.sql(statement.formatted(name));
+            sparkAlone.sql(statement.formatted("sparks_" + name));
+        }
+
+        assertThat(sorted(spark.table(name))).isEqualTo(sorted(sparkAlone.table("sparks_" + name)));
+        assertThat(TableWriteTest.readByDuckDb(download(name))).isEqualTo(TableWriteTest.readByDuckDb(folder.resolve("sparks")));
+        assertThat(folder.resolve(name).toFile().list()).containsExactlyInAnyOrder("_SUCCESS", "dt=mon", "dt=a b%3Ac");
+    }
+
+    @Test
+    void theOldFilesGoOnlyOnceTheNewAreThere() {
+        spark.conf().set("fs.s3a.committer.name", "magic");
+        String out = "s3a://lake/flat";
+        spark.sql("SELECT a, b" + FROM).write().parquet(out);
+
+        assertThatThrownBy(() -> spark.sql("SELECT a, b FROM l JOIN r ON l.k = r.k AND 1 / (a - b) > 0").write().mode("overwrite").parquet(out))
+                .hasMessageContaining("Division by zero");
+        assertThat(sorted(spark.read().parquet(out))).isEqualTo(sessions.sparksRows("SELECT a, b" + FROM));
+
+        spark.sql("SELECT a FROM l JOIN r USING (k) WHERE a + b < 0").write().mode("overwrite").parquet(out);
+        assertThat(spark.read().parquet(out).columns()).containsExactly("a");
+        assertThat(spark.read().parquet(out).count()).isZero();
+    }
+
+    @Test
+    void aCommitterThatStagesOnTheExecutorsStaysSparks() {
+        spark.conf().set("fs.s3a.committer.name", "directory");
+        spark.sql("CREATE TABLE staged (a BIGINT) USING parquet LOCATION 's3a://lake/staged'");
+
+        assertThat(TestSessions.explain(spark, "INSERT INTO staged SELECT a" + FROM))
+                .contains("falls back to Spark", "DirectoryStagingCommitter");
+    }
+
+    private Path download(String table) throws IOException {
+        Configuration hadoop = spark.sessionState().newHadoopConf();
+        org.apache.hadoop.fs.Path source = new org.apache.hadoop.fs.Path("s3a://lake/" + table);
+        FileSystem files = source.getFileSystem(hadoop);
+        FileUtil.copy(files, source, folder.resolve(table).toFile(), false, hadoop);
+        return folder.resolve(table);
+    }
+}

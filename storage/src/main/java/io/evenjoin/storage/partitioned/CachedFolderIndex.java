@@ -1,0 +1,117 @@
+package io.evenjoin.storage.partitioned;
+
+import static io.evenjoin.core.result.RowPairs.PADDING;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Words;
+import io.evenjoin.core.result.ResultColumn;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A cache before a {@link FolderIndex}, which would otherwise make a row of Spark's for every result row. Its key has two
+ * words for each partition column, which hold a number, a dictionary id, or a text of up to 15 bytes. A row with a longer
+ * text goes past the cache, and a collision only costs a look-up.
+ */
+public final class CachedFolderIndex implements FolderIndex {
+    private static final int SLOT_BITS = 10;
+    private static final int MAX_TEXT_BYTES = 15;
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /** The top byte of a value's second word says what it is. That of an empty slot is zero. */
+    private static final int KIND_SHIFT = 56;
+
+    private static final long NULL = 1;
+    private static final long NUMBER = 2;
+    private static final long ID = 3;
+    private static final long EMPTY_TEXT = 4;
+
+    private final FolderIndex index;
+    private final ResultColumn[] columns;
+    private final Dictionary[] dictionaries;
+    private final long[] key;
+    private final long[] keys;
+    private final int[] folders = new int[1 << SLOT_BITS];
+
+    public CachedFolderIndex(FolderIndex index, List<ResultColumn> columns) {
+        this.index = index;
+        this.columns = columns.toArray(ResultColumn[]::new);
+        this.dictionaries = new Dictionary[columns.size()];
+        this.key = new long[2 * columns.size()];
+        this.keys = new long[key.length << SLOT_BITS];
+    }
+
+    @Override
+    public int of(Batch left, int leftRow, Batch right, int rightRow) {
+        long hash = 0;
+        for (int i = 0; i < columns.length; i++) {
+            boolean isLeft = columns[i].side() == Side.LEFT;
+            if (!setKey(i, isLeft ? left : right, isLeft ? leftRow : rightRow)) {
+                return index.of(left, leftRow, right, rightRow);
+            }
+            hash = ((hash ^ key[2 * i]) * MULTIPLIER ^ key[2 * i + 1]) * MULTIPLIER;
+        }
+        int slot = (int) (hash >>> (Long.SIZE - SLOT_BITS));
+        for (int word = 0; word < key.length; word++) {
+            if (keys[slot * key.length + word] != key[word]) {
+                folders[slot] = index.of(left, leftRow, right, rightRow);
+                System.arraycopy(key, 0, keys, slot * key.length, key.length);
+                break;
+            }
+        }
+        return folders[slot];
+    }
+
+    @Override
+    public String path(int folder) {
+        return index.path(folder);
+    }
+
+    @Override
+    public List<String> values(int folder) {
+        return index.values(folder);
+    }
+
+    /** Returns false if the value does not fit. */
+    private boolean setKey(int i, Batch batch, int row) {
+        Column column = row == PADDING ? null : batch.column(columns[i].index());
+        if (column == null || column.isNull(row)) {
+            return setKey(i, NULL, 0, 0);
+        }
+        if (column instanceof LongColumn numbers) {
+            return setKey(i, NUMBER, numbers.values()[row], 0);
+        }
+        if (column instanceof DictionaryColumn encoded) {
+            if (encoded.dictionary() != dictionaries[i]) {
+                dictionaries[i] = encoded.dictionary();
+                Arrays.fill(keys, 0);
+            }
+            int id = encoded.ids()[row];
+            return id == Dictionary.ABSENT ? setText(i, encoded.others(), row) : setKey(i, ID, id, 0);
+        }
+        return setText(i, (BytesColumn) column, row);
+    }
+
+    private boolean setText(int i, BytesColumn texts, int row) {
+        int from = texts.offsets()[row];
+        int length = texts.length(row);
+        return length <= MAX_TEXT_BYTES
+                && setKey(i, EMPTY_TEXT + length, word(texts, from, length), word(texts, from + Long.BYTES, length - Long.BYTES));
+    }
+
+    private boolean setKey(int i, long kind, long first, long second) {
+        key[2 * i] = first;
+        key[2 * i + 1] = kind << KIND_SHIFT | second;
+        return true;
+    }
+
+    private static long word(BytesColumn texts, int from, int bytes) {
+        return bytes <= 0 ? 0 : Words.get(texts.bytes(), from) & Words.mask(Math.min(bytes, Long.BYTES));
+    }
+}
