@@ -53,6 +53,9 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [One version of the inputs](input-versions.md): how a changed file is noticed, and when a repeated command is the same job.
 - [Partitioned writes](partitioned-writes.md): tiles are cut by partition value, and one folder is written at a time.
 - [Appends, and what readers see](appends-and-readers.md): only a rerun of the same job replaces an interrupted append; which writes are atomic, and which cannot be.
+- [Tables of the catalog](catalog-tables.md): partitions are swapped one by one, and a rerun finishes an overwrite of its own input.
+- [Plain Parquet on an object store](object-stores.md): Hadoop's committers, with the driver committing the winning tasks.
+- [A store that refuses writes](refused-writes.md): the stage waits, and the shuffle is kept.
 - [Iceberg tables](iceberg.md): the plain Java API, and one compare-and-set of our own.
 - [Table formats from Spark SQL](table-formats.md): only the data files are ours, and the format commits them.
 - [Commit requests that arrive late](unknown-outcomes.md): a job deletes nothing once it has sent its commit to a catalog.

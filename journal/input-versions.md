@@ -60,7 +60,7 @@ affected by `chmod`, since their versions have no change time.
 
 A check before the commit misses a folder that was swapped and swapped back. So a reader also compares the version after it has opened a
 file, which costs one call to the file system. Spark's own scans get there through a subclass of its Parquet format that
-carries the versions. Scans of other formats have only the check before the commit, and Hive's own readers have none.
+carries the versions. Scans of other formats, and Hive's own readers, have only the check before the commit.
 
 Four things must not fail, since Spark finishes them:
 

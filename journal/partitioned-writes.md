@@ -1,7 +1,7 @@
 # Partitioned writes (`partitionBy`) without expanding tiles
 
-**Decision.** A task cuts its tiles by partition value, buffers them unexpanded on its local disk, and writes one partition folder
-at a time. The driver moves the files into their folders inside the staging directory, so the commit is still one rename.
+**Decision.** A task cuts its tiles by partition value, and writes its first four folders at once. It buffers the others unexpanded on its local disk,
+and writes them one at a time. The driver moves the files into their folders inside the staging directory, so the commit is still one rename.
 
 ## The problem
 
@@ -15,7 +15,7 @@ A partition column belongs to one side. So sorting each chunk by its own side's 
 each of which lies in one folder. The key of a full join [is a left column by then](spark-sql.md#which-writes), and needs no
 special case.
 
-## One open writer at a time
+## Few open writers
 
 A Parquet writer of ours may take 68 MB. Only the third option was built.
 
@@ -28,6 +28,19 @@ A Parquet writer of ours may take 68 MB. Only the third option was built.
 
 The same write then took **13 s and 393 MB, against 148 s and 679 MB,** in the same 6,869 files and with the same fingerprint of
 its rows (single runs, on four cores of a busy machine).
+
+The buffer is wasted on the usual nightly write, which has one or two folders. It also loses the job's dictionaries. So the first four folders now keep a writer
+open, memory allowing; a row's folder comes from a cache keyed by its raw values; and a counting sort replaces a comparison sort. CPU seconds of warm
+writes of `nightly` 0.5, on a busy machine, so good to about a tenth:
+
+| | no partitions | by day: 2 folders | by hour: 25 folders |
+| --- | --- | --- | --- |
+| all through the buffer (6 cores) | 11 | 23 | 25 |
+| 2 open writers (4 cores) | 13 | 15 | 24 |
+| 32 open writers, 30 of them with small row groups | 13 | 15 | 26 |
+
+We expected the 32 writers to help with 25 folders. They did not, and were not kept: there the cost is in the tiles, which are cut 24 ways and
+encode less well, in 450 MB instead of 283. A partition column that is constant never reaches the writer at all.
 
 ## Folder names
 
@@ -44,7 +57,6 @@ check, which on HDFS is a call for each file. After that, the commit is the usua
 The command line still refuses to overwrite a partitioned table. There, an `--out` that is one level too high would destroy every
 earlier day.
 
-Two writes look like an overwrite and are not: `partitionOverwriteMode=dynamic`, and `INSERT OVERWRITE ... PARTITION`. Replacing
-the folder would lose the other partitions, so both stay Spark's, and each has a test.
+Overwrites of some partitions are in [tables of the catalog](catalog-tables.md).
 
 [Appends, and what a reader of partitions may see,](appends-and-readers.md) have an entry of their own.

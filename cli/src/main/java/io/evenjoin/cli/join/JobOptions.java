@@ -8,12 +8,17 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.write.Partitioning;
 import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -32,6 +37,13 @@ public final class JobOptions {
             paramLabel = "NAME",
             description = "Instead of --out: an Iceberg table of --catalog, such as ads.joined. It may be on S3.")
     private Optional<String> outTable = Optional.empty();
+
+    @Option(
+            names = "--partition",
+            paramLabel = "COLUMN=VALUE",
+            description =
+                    "Writes one partition of the table in --out. Repeat it for each partition column, outermost first.")
+    private Map<String, String> partition = new LinkedHashMap<>();
 
     @Option(
             names = "--overwrite",
@@ -65,6 +77,7 @@ public final class JobOptions {
         JoinQuery query = inputs.query(spark);
         options.putAll(query.optionsAsRun());
         size.requireStorable(query);
+        requireNewColumns(List.of(query.joined().columns()));
         WriteRequest request = new WriteRequest(
                 destination,
                 overwrite,
@@ -89,9 +102,35 @@ public final class JobOptions {
                     "A table's readers cannot unpack a result.",
                     "Leave --packed out, or use --out.");
         }
+        if (!partition.isEmpty() && (outTable.isPresent() || size.isPacked())) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--partition does not go with " + (size.isPacked() ? "--packed." : "--out-table."),
+                    "Leave one of them out. Spark SQL can write a partition of an Iceberg table.");
+        }
         return out.isPresent()
-                ? TableFiles.qualified(session.hadoop(), out.get()).toString()
+                ? TableFiles.qualified(session.hadoop(), out.get() + partitionFolder())
+                        .toString()
                 : IcebergCatalog.SCHEME + outTable.get();
+    }
+
+    /** The partition's path within its table, escaped as Spark and Hive expect. */
+    private String partitionFolder() {
+        return partition.entrySet().stream()
+                .map(column -> "/" + ExternalCatalogUtils.getPartitionPathString(column.getKey(), column.getValue()))
+                .collect(Collectors.joining());
+    }
+
+    /** A reader takes a partition column from the folder's name, and would hide a column of that name in the files. */
+    private void requireNewColumns(List<String> columns) {
+        for (String name : partition.keySet()) {
+            if (name.isEmpty() || ColumnNames.find(name, columns).isPresent()) {
+                throw new EvenJoinException(
+                        ErrorCode.BAD_OPTION,
+                        "--partition cannot have the column '" + name + "', which is empty or in the result already.",
+                        "Give it another name, or leave the result's column out with --select.");
+            }
+        }
     }
 
     private Map<String, String> manifestOptions(SparkSession spark) {

@@ -48,6 +48,25 @@ class JoinCommandTest {
     }
 
     @Test
+    void writesOnePartitionOfATable() throws Exception {
+        work.tables(LEFT, RIGHT)
+                .join("--on=k", "--partition=day=1", "--partition=at=9:00")
+                .succeeded();
+        work.join("--on=k", "--partition=day=2", "--partition=at=9:00").succeeded();
+        work.join("--on=k", "--how=full", "--partition=day=1", "--partition=at=9:00", "--overwrite")
+                .succeeded();
+
+        Run.of("verify", work.path("out/day=1/at=9%3A00")).succeeded();
+        Run read = Run.of(
+                "sql",
+                "--master=local[2]",
+                "--table=t=" + work.out(),
+                "SELECT concat_ws(' ', day, at, count(*)) FROM t GROUP BY day, at");
+        assertThat(read.out()).contains("1 9:00 6", "2 9:00 2");
+        work.join("--on=k", "--partition=V=1").failed(2, "BAD_OPTION", "'V'", "--select");
+    }
+
+    @Test
     void endsWithASummary() throws Exception {
         Run run = work.tables(LEFT, RIGHT).join("--on", "k", "--how", "full");
 

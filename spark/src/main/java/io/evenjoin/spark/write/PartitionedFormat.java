@@ -1,8 +1,7 @@
 package io.evenjoin.spark.write;
 
-import io.evenjoin.core.result.ResultColumn;
-import io.evenjoin.storage.partitioned.CachedFolderIndex;
 import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.ExecutorDisk;
@@ -12,6 +11,7 @@ import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
+import io.evenjoin.storage.partitioned.CachedFolderIndex;
 import io.evenjoin.storage.partitioned.FolderBuffers;
 import io.evenjoin.storage.partitioned.PartitionedWriter;
 import java.util.ArrayList;
@@ -27,12 +27,15 @@ import org.apache.spark.TaskContext;
  * @param columns where the partition columns are in the join's output
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
-record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, List<ResultColumn> columns) implements ResultFormat {
+record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, List<ResultColumn> columns)
+        implements ResultFormat {
     static PartitionedFormat of(PlannedJoin join, Partitioning partitioning, UnaryOperator<ResultLayout> adopt) {
         return new PartitionedFormat(
                 adopt.apply(join.layout(field -> !partitioning.takes(field))),
                 HivePartitionIndex.Spec.of(join, partitioning),
-                partitioning.fields().stream().map(field -> join.columns().get(field.ordinal())).toList());
+                partitioning.fields().stream()
+                        .map(field -> join.columns().get(field.ordinal()))
+                        .toList());
     }
 
     @Override
@@ -43,8 +46,10 @@ record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, L
     @Override
     public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
         FileSource files = sources.apply(FileKind.PLAIN);
-        FolderBuffers buffers =
-                new FolderBuffers(folders.sides().map(ValueEncoding::columnTypes), Math.min(memoryBytes, layout.writerMemoryBytes()), new ExecutorDisk());
+        FolderBuffers buffers = new FolderBuffers(
+                folders.sides().map(ValueEncoding::columnTypes),
+                Math.min(memoryBytes, layout.writerMemoryBytes()),
+                new ExecutorDisk());
         long forWriters = memoryBytes - buffers.replayBytes();
         long writerBytes = Math.max(1, Math.min(forWriters, layout.writerMemoryBytes()));
         return new PartitionedWriter(

@@ -51,8 +51,9 @@ class ObjectStoreWriteTest {
         sparkAlone.conf().set(Setting.MODE.key(), "never");
         spark.conf().set("fs.s3a.committer.name", name);
         spark.conf().set(Setting.CORES.key(), 1);
-        String create = "CREATE TABLE %s (a BIGINT, b BIGINT, dt STRING, day INT) USING parquet PARTITIONED BY (dt, day) "
-                + "OPTIONS (partitionOverwriteMode 'dynamic') LOCATION '%s'";
+        String create =
+                "CREATE TABLE %s (a BIGINT, b BIGINT, dt STRING, day INT) USING parquet PARTITIONED BY (dt, day) "
+                        + "OPTIONS (partitionOverwriteMode 'dynamic') LOCATION '%s'";
         spark.sql(create.formatted(name, "s3a://lake/" + name));
         sparkAlone.sql(create.formatted("sparks_" + name, folder.resolve("sparks")));
 
@@ -60,13 +61,15 @@ class ObjectStoreWriteTest {
                 "INSERT INTO %s SELECT a, b, 'mon', day" + FROM,
                 "INSERT OVERWRITE %s PARTITION (dt = 'mon', day = 1) SELECT b, a" + FROM,
                 "INSERT OVERWRITE %s SELECT a + 1, b, IF(day = 0, 'mon', 'a b:c'), 2" + FROM)) {
-            assertThat(TestSessions.explain(spark, statement.formatted(name))).contains("EvenJoinWrite", "through " + committer);
+            assertThat(TestSessions.explain(spark, statement.formatted(name)))
+                    .contains("EvenJoinWrite", "through " + committer);
             spark.sql(statement.formatted(name));
             sparkAlone.sql(statement.formatted("sparks_" + name));
         }
 
         assertThat(sorted(spark.table(name))).isEqualTo(sorted(sparkAlone.table("sparks_" + name)));
-        assertThat(TableWriteTest.readByDuckDb(download(name))).isEqualTo(TableWriteTest.readByDuckDb(folder.resolve("sparks")));
+        assertThat(TableWriteTest.readByDuckDb(download(name)))
+                .isEqualTo(TableWriteTest.readByDuckDb(folder.resolve("sparks")));
         assertThat(folder.resolve(name).toFile().list()).containsExactlyInAnyOrder("_SUCCESS", "dt=mon", "dt=a b%3Ac");
     }
 
@@ -76,11 +79,17 @@ class ObjectStoreWriteTest {
         String out = "s3a://lake/flat";
         spark.sql("SELECT a, b" + FROM).write().parquet(out);
 
-        assertThatThrownBy(() -> spark.sql("SELECT a, b FROM l JOIN r ON l.k = r.k AND 1 / (a - b) > 0").write().mode("overwrite").parquet(out))
+        assertThatThrownBy(() -> spark.sql("SELECT a, b FROM l JOIN r ON l.k = r.k AND 1 / (a - b) > 0")
+                        .write()
+                        .mode("overwrite")
+                        .parquet(out))
                 .hasMessageContaining("Division by zero");
         assertThat(sorted(spark.read().parquet(out))).isEqualTo(sessions.sparksRows("SELECT a, b" + FROM));
 
-        spark.sql("SELECT a FROM l JOIN r USING (k) WHERE a + b < 0").write().mode("overwrite").parquet(out);
+        spark.sql("SELECT a FROM l JOIN r USING (k) WHERE a + b < 0")
+                .write()
+                .mode("overwrite")
+                .parquet(out);
         assertThat(spark.read().parquet(out).columns()).containsExactly("a");
         assertThat(spark.read().parquet(out).count()).isZero();
     }

@@ -102,7 +102,11 @@ public final class CachedFolderIndex implements FolderIndex {
         int from = texts.offsets()[row];
         int length = texts.length(row);
         return length <= MAX_TEXT_BYTES
-                && setKey(i, EMPTY_TEXT + length, word(texts, from, length), word(texts, from + Long.BYTES, length - Long.BYTES));
+                && setKey(
+                        i,
+                        EMPTY_TEXT + length,
+                        word(texts, from, length),
+                        word(texts, from + Long.BYTES, length - Long.BYTES));
     }
 
     private boolean setKey(int i, long kind, long first, long second) {

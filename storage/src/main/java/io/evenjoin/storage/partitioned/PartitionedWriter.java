@@ -11,9 +11,9 @@ import io.evenjoin.core.result.Tile.Chunk;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -62,7 +62,11 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
      * @param openWriters how many there is memory for; at least one
      */
     public PartitionedWriter(
-            FolderIndex folders, FolderBuffers buffers, Function<String, OutputSink<ArrayList<DataFile>>> writers, int openWriters, Runnable stopIfKilled) {
+            FolderIndex folders,
+            FolderBuffers buffers,
+            Function<String, OutputSink<ArrayList<DataFile>>> writers,
+            int openWriters,
+            Runnable stopIfKilled) {
         this.folders = folders;
         this.buffers = buffers;
         this.writers = writers;
@@ -123,7 +127,9 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
 
     /** Null if the folder's rows must wait. */
     private OutputSink<ArrayList<DataFile>> writerOf(int folder) {
-        return open.size() < openWriters ? open.computeIfAbsent(folder, first -> writers.apply(folders.path(folder))) : open.get(folder);
+        return open.size() < openWriters
+                ? open.computeIfAbsent(folder, first -> writers.apply(folders.path(folder)))
+                : open.get(folder);
     }
 
     private void partition(RowPairs pairs) {
@@ -138,7 +144,10 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
             if (writer != null) {
                 writer.accept(new RowPairs(pairs.left(), leftRows, pairs.right(), rightRows, rows));
             } else {
-                buffers.addPairs(run.folder(), new Chunk(pairs.left(), leftRows, 0, rows), new Chunk(pairs.right(), rightRows, 0, rows));
+                buffers.addPairs(
+                        run.folder(),
+                        new Chunk(pairs.left(), leftRows, 0, rows),
+                        new Chunk(pairs.right(), rightRows, 0, rows));
             }
         }
     }
@@ -162,7 +171,8 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     private List<Chunk> parts(Chunk chunk, IntUnaryOperator folderOfRow) {
         Sorted sorted = sort(chunk.rows(), item -> folderOfRow.applyAsInt(chunk.positions()[chunk.from() + item]));
         return sorted.runs().stream()
-                .map(run -> new Chunk(chunk.batch(), pick(chunk.positions(), chunk.from(), sorted, run), 0, run.to() - run.from()))
+                .map(run -> new Chunk(
+                        chunk.batch(), pick(chunk.positions(), chunk.from(), sorted, run), 0, run.to() - run.from()))
                 .toList();
     }
 

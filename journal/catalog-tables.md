@@ -1,0 +1,52 @@
+# Tables of the catalog
+
+**Decision.** An `INSERT` into a Parquet table is our write. It stages inside the table's folder, and then swaps each partition that it replaces by two renames.
+The catalog is told before the commit counts as complete. After a crash the statement is run again; if it reads what it overwrites, the rerun finishes the interrupted
+commit instead of joining.
+
+## The problem
+
+Pipelines write `INSERT OVERWRITE t PARTITION (dt = ...)`, and hardly ever a bare folder. That went to Spark's writer, which expands every tile, and took about 20
+times as long as the bare write. Spark's command also deletes the old partition before it writes the new, so a failure leaves neither.
+
+Spark turns inserts into Hive's Parquet tables into the same command as those into its own, so one class serves both, and the jar needs nothing of Hive.
+
+## Replacing partitions
+
+Only the chosen option was built.
+
+| option | |
+| --- | --- |
+| Write each partition to a new location, and change it in the catalog | The only atomic way. But the folders no longer have their partitions' names, which breaks every reader that goes by path, and `MSCK REPAIR`. Several partitions would still change one by one. |
+| Move the new files in, then delete the old | A reader gets every row twice meanwhile, and after a crash. Missing rows can be noticed; doubled ones look real. It is what [an object store](object-stores.md) forces on us. |
+| The folder commit, once for each partition | A lease, a manifest and a dozen calls for each of perhaps thousands. And no one place records how far the statement got. |
+| **One staging directory, and two renames for each partition** | Chosen. It is the append's commit with other moves, and shares its lease, its fence and its record. |
+
+The price against the folder commit: of two statements that replace one partition at once, the later wins, as in Spark, where the folder commit fails one.
+
+## After a crash
+
+Whoever finds the job dead puts back the one partition that may be missing, and changes nothing else. Going forward for it could overwrite what another program has written since, and
+going back would take away rows that readers have seen. The table is then part old and part new, until the statement runs again.
+
+That is not enough for `INSERT OVERWRITE t SELECT ... FROM t JOIN ...`. Its rerun would read the new partitions, and update their rows twice. Worse, it lists its input
+when it is planned: it would take the missing partition for empty, and then overwrite it for good. So such a statement first recovers the folder and lists it again. If it then finds an interrupted commit with its own digest,
+leaving out the replaced partitions, and nobody has changed these, it takes the dead job's directory over by one rename and makes the remaining moves.
+Rolling back instead would need a second plan, and a second join. A statement without a [digest](appends-and-readers.md#an-append-whose-driver-dies) cannot be recognised, and joins again with a warning.
+
+## When the catalog is told
+
+Before the moves, a scheduler that waits for the partition would start on an empty folder. After the commit, a crash in between leaves an append whose files are all
+in place but unlisted: the user sees no rows, runs it again, and gets them twice. So telling the catalog is the commit's last step, and a commit is interrupted until then.
+
+## What stays Spark's
+
+- **A partition with a location of its own.** Our staging directory may be on another file system than it, or in another encryption zone.
+- **Timestamps in a Hive table.** Spark writes INT96 by default because Hive before version 4 reads nothing else, and we write only microseconds.
+- **`PARTITION (day = '01')` where Spark keeps the spelling.** The folder that it clears and the one that it fills would differ, and we do not imitate that.
+
+## How it is tested
+
+`TableWriteTest` runs each statement on two equal tables, with us and with Spark alone, and compares rows and partitions through Spark and DuckDB.
+`.ci/hive-check.py` does so on a Hive metastore, and reads through Hive's SerDe too. `PartitionContract` injects a fault at every call of the commit and of the rerun.
+Three dbt models (dbt-spark 1.9: `table`, `insert_overwrite` and `append`) were run twice by hand: all their files were ours, with the rows of Spark's own join.
