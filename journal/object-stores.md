@@ -23,6 +23,9 @@ S3's staging committers keep files on the executor's disk, so they stay Spark's.
 themselves; here it means one rename for each file, which on S3 is a copy, instead of two. The driver then lists the folders and compares names and sizes, because a committer
 reports no error if another job's clean-up has taken its files.
 
+The winners are committed in parallel. At first a failure of one was reported while others were still moving their files, which could then appear after a rerun had
+cleaned up. The fault test found that only on a loaded machine. The driver now waits for them all.
+
 ## Old files last
 
 Spark deletes first, so a query that fails leaves nothing. We delete last, so readers may for a moment get old and new rows together, and after a crash until the statement runs

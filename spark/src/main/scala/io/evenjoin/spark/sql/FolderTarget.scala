@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.write.Partitioning
@@ -103,7 +104,9 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
    * it would take it for empty, and then overwrite it for good. So it is put back, and listed again.
    */
   def recoverOwnInput(): Unit = if (write.mode == SaveMode.Overwrite && ownInputs.nonEmpty && !isOnObjectStore) {
-    if (FolderOutput.of(hadoop, root.toString).recover() | inPlace.recover()) ownInputs.foreach(_.refresh())
+    // Where we may not look, such as in the folder's parent, no job of ours has set anything aside.
+    def recover(output: => Output) = try output.recover() catch { case refusal: EvenJoinException if refusal.code.kind == USER => false }
+    if (recover(FolderOutput.of(hadoop, root.toString)) | recover(inPlace)) ownInputs.foreach(_.refresh())
   }
 
   private def inPlace = InPlaceOutput.of(hadoop, root.toString, statement)

@@ -29,19 +29,19 @@ import scala.jdk.CollectionConverters._
 private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand) extends SQLConfHelper {
   import ParquetCommand._
 
-  val query: LogicalPlan = withoutPreparation(write.query)
+  lazy val query: LogicalPlan = withoutPreparation(write.query)
 
-  private val all: Seq[Attribute] = query.output.zip(write.outputColumnNames).map { case (column, name) => column.withName(name) }
+  private lazy val all: Seq[Attribute] = query.output.zip(write.outputColumnNames).map { case (column, name) => column.withName(name) }
 
-  private val partitionOrdinals = write.partitionColumns.map(column => write.outputColumns.indexWhere(_.exprId == column.exprId))
+  private lazy val partitionOrdinals = write.partitionColumns.map(column => write.outputColumns.indexWhere(_.exprId == column.exprId))
 
   /** The outermost partition columns that are constant, each with its value as text. */
-  val constants: Seq[(String, String)] = write.partitionColumns.zip(partitionOrdinals)
+  lazy val constants: Seq[(String, String)] = write.partitionColumns.zip(partitionOrdinals)
     .map { case (column, ordinal) => constantText(all(ordinal), query).map(column.name -> _) }
     .takeWhile(_.nonEmpty).flatten
 
   /** The columns that the writer gets. */
-  val columns: Seq[Attribute] = varying.map(all)
+  lazy val columns: Seq[Attribute] = varying.map(all)
 
   def partitioning: Partitioning = {
     val fields = write.partitionColumns.zip(partitionOrdinals).drop(constants.size).map { case (column, ordinal) =>

@@ -149,6 +149,21 @@ class TableWriteTest {
         both(statement);
     }
 
+    /** The files are as a driver leaves them that dies between a partition's two renames. */
+    @Test
+    void aPartitionThatADeadJobHasSetAsideIsPutBackBeforeItIsRead() throws Exception {
+        createPartitioned();
+        set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        Path dead = folder.resolve(ours + "/._append.evenjoin-0123456789abcdef.staging");
+        Files.createDirectories(dead.resolve("result/dt=mon/day=1"));
+        Files.move(
+                folder.resolve(ours + "/dt=mon/day=1"),
+                Files.createDirectory(dead.resolve("aside")).resolve("0"));
+        Files.writeString(dead.resolve("moves.json"), "{\"statement\": \"\", \"replaced\": [\"dt=mon/day=1\"]}");
+
+        both(update());
+    }
+
     @Test
     void aFailedOverwriteKeepsTheOldRows() {
         createPartitioned();

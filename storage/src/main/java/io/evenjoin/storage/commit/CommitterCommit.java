@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -161,13 +162,24 @@ final class CommitterCommit implements PendingCommit {
         files.delete(record, false);
     }
 
+    /** After a failure it waits for the tasks that are being committed, or their files could appear after a rerun's. */
     private void commitWinners(List<DataFile> written) throws IOException {
+        AtomicReference<Exception> failure = new AtomicReference<>();
         Concurrently.map(
                 written.stream().map(CommitterStaging::attemptOf).distinct().toList(), attempt -> {
-                    Task task = staging.task(attempt);
-                    task.committer().commitTask(task.context());
+                    try {
+                        if (failure.get() == null) {
+                            Task task = staging.task(attempt);
+                            task.committer().commitTask(task.context());
+                        }
+                    } catch (IOException | RuntimeException e) {
+                        failure.compareAndSet(null, e);
+                    }
                     return attempt;
                 });
+        if (failure.get() != null) {
+            throw new IOException(failure.get());
+        }
         driver.committer().commitJob(driver.context());
         committed = true;
     }
