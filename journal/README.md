@@ -40,6 +40,8 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Rows in the shuffle](row-format.md): bit-packed records, partitioned as they are packed, and parts that stay in the cache.
 - [One dictionary for a column](dictionaries.md): frequent text is an id from the input's pages to the result's.
 - [Our own Parquet reader](scan.md): it decodes straight into our batches, in tasks of equal rows.
+- [Expressions over a tile](projection.md): computed columns, filters, lookups and UDFs run for a chunk's rows, and not for its pairs.
+- [Filters under the join](filtered-scan.md): our reader evaluates them, and prunes row groups as Spark's would.
 - [The tile writer](tile-writer.md): a Cartesian product is written as ordinary Parquet without being expanded.
 - [Parquet encodings](encodings.md): each column chunk tries three, and zstd runs at level 1.
 - [Spilling](spilling.md): a shuffle partition that does not fit in memory is partitioned again as it arrives.

@@ -1,0 +1,68 @@
+# Expressions over a tile
+
+**Decision.** Projections, filters, Python UDFs and broadcast hash joins between the join and our write become a `Projection`: steps
+that turn output batches into output batches. A step that reads one side maps that side's chunk, and the tile stays a tile. A last
+column that reads both sides is computed by the writer, slice by slice, beside the unexpanded others. All expressions are Spark's own code.
+
+    Spark's operators --> Pipeline --> ProjectionPlanner --> steps:  RowMapper (one side, or pairs), PairCondition, PythonCall
+                                                             last:   TileExtender --> ExtendedTile --> PairColumnEncoder
+
+## The problem
+
+Any computed column cost a write our writer and our commit. On `nightly` 1 in a warm session, the bare write took 1.9 s, and the same
+with one-sided columns 42.4 s, with a column of both sides 32.8 s, and with a lookup 36.4 s. Such a write was not atomic either.
+
+## Where a new column goes
+
+| option | |
+| --- | --- |
+| Compute it under the join | No. It would be evaluated on rows that are in no result, so ANSI errors appear that Spark does not raise; padding needs its value for nulls; and it would be shuffled. |
+| Give each column of an output batch its own positions | No. It saves a copy, but every sink and encoder would have to know. |
+| **Gather the side's distinct rows, and append the column** | The sinks see an ordinary tile or list, and know nothing of expressions. It costs one more copy of that side's rows, which the figures below include. |
+
+A filter copies nothing: it drops positions. A lookup may give a row several results, which makes the chunk longer. So columns, filters and
+lookups are one algorithm, `RowMapper`, over a function from a row to any number of rows. Padding goes through it as one row of nulls.
+`coalesce(left.key, right.key)` reads both sides, but on a matched row it is the left key, so `USING` costs nothing.
+
+## Errors and random values
+
+Spark's rows decide Spark's errors, so `Pipeline` follows its generated code and not the algebra: conjuncts run in order and stop at a null,
+tests of a column for null go first, and a value with one use is evaluated at that use, where a `CASE` may guard it. A one-sided step sees only
+rows that have a partner left. `ProjectionFuzzTest` holds that a write fails if and only if a stock Spark's query does.
+
+A value that is not deterministic is computed once for each pair, before any filter or lookup above it. The join has several stages, whose tasks
+each begin at partition 0. With Spark's partition index, `rand(7)` and `monotonically_increasing_id()` would repeat in each stage. So the tasks
+are numbered through the whole join.
+
+Filters and lookups change the number of rows, and the commit compares the files' rows with the join's. Each step counts what it adds
+and removes from its function's answers, not from what it hands on, so the comparison still finds a lost row.
+
+## A column of both sides
+
+CPU seconds of the whole write on a busy machine, as a multiple of the bare write's, with `nightly` 0.2 or 0.3 on six cores. They are single runs and
+served only to find the way. The writer was replaced between the first row and the second.
+
+| | `cost - bid` | `clicked_at > shown_at` | a filter of both |
+| --- | --- | --- | --- |
+| expand the tile, and copy one side for each pair | 5.9 | 4.6 | 3.5 |
+| expand only that column; take `cast(cost AS double)` out of the pair | 4.8 | 3.5 | 3.7 |
+| evaluate in a generated loop, without rows (`PairLoop`) | 5.6 | 2.3 | 2.9 |
+
+We guessed that expanding the other eleven columns was nearly all of the cost. The profile then showed the rows: reading two columns into a row,
+`UnsafeProjection`, and reading the result out of it. `PairLoop` puts Spark's generated code into a loop over our arrays. It also serves a join's own
+condition and a filter under the join. The next profile showed a third of the time in slices under half a million pairs, which the writer listed as
+it does for plain tiles; an extended slice now gets a row group from 32,000 pairs on, and listed pairs use the loop too.
+
+Only columns of fixed width are left to the writer, because it must know a row group's size before it encodes the sides. `cost - bid` is nearly
+incompressible, so its result is nine times the bare one, whatever the code does.
+
+## Python UDFs
+
+Spark's Python runner pulls rows, and a projection is pushed. Three ways did not work out on paper. Its public entry point keeps a page of memory until the task ends,
+so it cannot be called for each batch. Spilling a task's output for one call at the end needs disk that Spark's write does not. A thread of its own would
+evaluate expressions away from the task's context. So `PythonCall` collects 32 MB of unexpanded output batches and calls the runner underneath, through a shim.
+A UDF that takes an iterator would load its model again for each call, so such a write stays Spark's.
+
+## The figures
+
+FIGURES
