@@ -1,5 +1,10 @@
 package io.evenjoin.spark.projection;
 
+import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.spark.rows.PairLoop;
+import java.util.Arrays;
+import java.util.Optional;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Gatherer;
@@ -53,6 +58,7 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
                 Expressions.predicate(Expressions.bind(condition, stored), TaskContext.getPartitionId());
         private final UnsafeProjection projection = Expressions.projection(Expressions.bind(computed, stored));
         private final RowBatcher newColumns = RowBatcher.of(computed, 0);
+        private final Optional<PairLoop> loop = PairLoop.of(List.of(condition), new Both<>(stored, List.of()));
         private final Gatherer gatherer = new Gatherer();
         private Batch batch;
 
@@ -102,6 +108,11 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
             passed = passed.length < next.rows() ? new int[next.rows()] : passed;
             count = 0;
             done = 0;
+            if (loop.isPresent()) {
+                Arrays.setAll(passed, row -> row);
+                count = loop.get().retain(new RowPairs(next, passed, next, passed, next.rows()));
+                return;
+            }
             for (int row = 0; row < next.rows(); row++) {
                 passed[count] = row;
                 count += predicate.eval(tested.at(next, row)) ? 1 : 0;

@@ -1,5 +1,9 @@
 package io.evenjoin.spark.projection;
 
+import org.apache.spark.TaskContext;
+import io.evenjoin.spark.shim.TaskKill;
+import io.evenjoin.spark.rows.PairLoop;
+import java.util.Optional;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.result.ExtendedTile;
 import io.evenjoin.core.result.OutputBatch;
@@ -20,11 +24,13 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
 
     private final RowMapper.Spec spec;
     private final RowMapper mapper;
+    private final Optional<PairLoop> loop;
     private final RowBatcher values;
 
     private TileExtender(RowMapper.Spec spec, ProjectionPlan.Task task) {
         this.spec = spec;
         mapper = spec.open(task);
+        loop = PairLoop.of(spec.function().expressions(), spec.input());
         values = RowBatcher.of(spec.function().output(), task.batchRows);
     }
 
@@ -42,9 +48,13 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
         return spec.function().output().size();
     }
 
-    /** It shares the mapper's compiled expressions, so that a random one continues its sequence. */
     @Override
     public Batch of(RowPairs pairs) {
+        if (loop.isPresent()) {
+            TaskKill.throwIfKilled(TaskContext.get());
+            return loop.get().evaluate(pairs);
+        }
+        // With the mapper's compiled expressions, so that a random one continues its sequence.
         values.begin();
         mapper.forEachResult(pairs, values::append);
         return values.build();

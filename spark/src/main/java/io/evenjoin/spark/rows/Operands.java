@@ -1,5 +1,6 @@
 package io.evenjoin.spark.rows;
 
+import java.util.Optional;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
@@ -43,8 +44,15 @@ public record Operands(
     public PairFilter filter() {
         return residual.stream()
                 .reduce(And::new)
-                .<PairFilter>map(condition -> new ConditionFilter(predicate(condition), condition, layouts))
+                .map(this::filter)
                 .orElse(RowPairs::count);
+    }
+
+    /** A semi or anti join goes on after an error, and so must see the pairs one by one. */
+    private PairFilter filter(Expression condition) {
+        return (type.emitsPairs() ? PairLoop.of(List.of(condition), layouts.map(SideLayout::scanned)) : Optional.<PairLoop>empty())
+                .<PairFilter>map(loop -> loop::retain)
+                .orElseGet(() -> new ConditionFilter(predicate(condition), condition, layouts));
     }
 
     private Predicate<InternalRow> predicate(Expression condition) {

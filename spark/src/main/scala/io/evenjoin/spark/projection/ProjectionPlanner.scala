@@ -99,7 +99,8 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
   /** Adds a step that reads these sides, and returns the side that gets its columns. */
   private def add(function: RowFunction, sides: Set[Side]): Side = {
     val side = if (sides.size == 1) sides.head else narrowerSide
-    steps += new RowMapper.Spec(function, attributes, side, sides.size > 1)
+    val step = new RowMapper.Spec(function, attributes, side, sides.size > 1)
+    steps += (if (step.ofPairs && function.isInstanceOf[RowFunction.Filter]) new PairCondition(step) else step)
     columns.on(side) ++= Expressions.seq(function.output)
     side
   }

@@ -1,0 +1,96 @@
+package io.evenjoin.spark.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.result.RowPairs;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.JoinedRow;
+import org.apache.spark.sql.catalyst.optimizer.ReplaceExpressions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The generated loop against Spark's interpreter, on all pairs of some awkward rows and on padding. */
+class PairLoopTest {
+    private static final String ROWS = """
+            SELECT * FROM VALUES
+              (true, -128Y, -3S, -2147483648, -9L, -0F, double('NaN'), -1.25BD, DATE'1500-01-01', TIMESTAMP'1969-12-31 23:59:59', 'a'),
+              (false, 127Y, 7S, 5, 9007199254740993L, -1.5F, -0D, 99.99BD, DATE'2027-01-05', TIMESTAMP'2027-01-05 10:00:00', ''),
+              (NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL) AS t(b, y, s, i, n, f, d, m, day, ts, text)""";
+
+    private static SparkSession spark;
+    private static Both<Dataset<Row>> tables;
+    private static Both<List<Attribute>> sides;
+
+    @BeforeAll
+    static void start() {
+        spark = SparkSession.builder().master("local[1]").config("spark.log.level", "OFF").getOrCreate();
+        tables = new Both<>(spark.sql(ROWS).as("l"), spark.sql(ROWS).as("r"));
+        sides = tables.map(table -> Expressions.list(table.queryExecution().analyzed().output()));
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "l.b AND NOT r.b",
+                "least(l.y, r.y)",
+                "coalesce(l.s, r.s)",
+                "greatest(l.i, r.i, -1)",
+                "l.n - r.i",
+                "l.f * r.f",
+                "l.d + r.m",
+                "l.m * r.m > 1",
+                "l.day <=> r.day",
+                "l.ts - r.ts",
+                "IF(l.b, l.day, date_add(r.day, 1))",
+                "hour(l.ts) + length(string(r.n))",
+                "CASE WHEN l.i IN (1, 5) THEN r.f WHEN r.b THEN 2F END"
+            })
+    void givesSparksValues(String sql) {
+        Expression expression = parsed(sql);
+        PairLoop loop = PairLoop.of(List.of(expression), sides).orElseThrow();
+        Expression bound = Expressions.bind(expression, SideLayout.sideBySide(sides.map(side -> new SideLayout(side, List.of(), null, 0))));
+        InternalRow[] rows = tables.left().queryExecution().executedPlan().executeCollect();
+        Batch batch = RowBatcher.of(sides.left(), 3).take(List.of(rows).iterator(), 3);
+        int[] left = IntStream.range(0, 9).map(pair -> pair / 3).toArray();
+        int[] right = IntStream.range(0, 9).map(pair -> pair % 3).toArray();
+        int[] padding = IntStream.range(0, 9).map(pair -> RowPairs.PADDING).toArray();
+        RowView view = new RowView(List.of(expression), column -> true);
+
+        for (int[] partners : List.of(right, padding)) {
+            Batch values = loop.evaluate(new RowPairs(batch, left, batch, partners, 9));
+            for (int pair = 0; pair < 9; pair++) {
+                Object expected = bound.eval(new JoinedRow(rows[left[pair]], rows[Math.floorMod(partners[pair], 3)]));
+                assertThat(Objects.toString(view.at(values, pair).get(0, expression.dataType()))).isEqualTo(Objects.toString(expected));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"l.text = r.text", "string(l.n + r.n)", "l.m + r.m", "l.d + rand()", "reflect('java.lang.Math', 'abs', l.i) = '5'"})
+    void leavesOtherExpressionsToRows(String sql) {
+        assertThat(PairLoop.of(List.of(parsed(sql)), sides)).isEmpty();
+    }
+
+    private static Expression parsed(String sql) {
+        Dataset<Row> query = tables.left().crossJoin(tables.right()).selectExpr(sql + " AS value");
+        return ((Alias) ReplaceExpressions.apply(query.queryExecution().analyzed()).expressions().head()).child();
+    }
+}
