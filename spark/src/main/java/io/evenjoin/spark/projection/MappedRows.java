@@ -10,7 +10,7 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 
 /** The rows that a {@link RowMapper} has made and not yet handed on: each is a row of a source batch, with new columns. */
 final class MappedRows {
-    private static final long MAX_BYTES = 2 << 20;
+    static final long MAX_BYTES = 2 << 20;
 
     private final boolean copies;
     private final int[] sourceRows;

@@ -1,5 +1,8 @@
 package io.evenjoin.spark.projection;
 
+import java.util.stream.IntStream;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Gatherer;
 import org.apache.spark.TaskContext;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.rows.PairLoop;
@@ -26,9 +29,13 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
     private final RowMapper mapper;
     private final Optional<PairLoop> loop;
     private final RowBatcher values;
+    private final Gatherer gatherer = new Gatherer();
+    private final int batchRows;
+    private int[] inOrder = {};
 
     private TileExtender(RowMapper.Spec spec, ProjectionPlan.Task task) {
         this.spec = spec;
+        batchRows = task.batchRows;
         mapper = spec.open(task);
         loop = PairLoop.of(spec.function().expressions(), spec.input());
         values = RowBatcher.of(spec.function().output(), task.batchRows);
@@ -39,8 +46,22 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
         if (rows instanceof Tile tile) {
             next.accept(new ExtendedTile(tile, spec.side(), this));
         } else {
-            mapper.apply(rows, next);
+            extend((RowPairs) rows, next);
         }
+    }
+
+    /** Gives each pair a copy of its row on one side, with the new columns. The mapper does so too, but row by row. */
+    private void extend(RowPairs pairs, Consumer<OutputBatch> next) {
+        Side side = spec.side();
+        if (pairs.isPadding(side) || pairs.batch(side).sizeBytes(pairs.positions(side), 0, pairs.count()) > MappedRows.MAX_BYTES) {
+            mapper.apply(pairs, next);
+            return;
+        }
+        if (inOrder.length < pairs.count()) {
+            inOrder = IntStream.range(0, pairs.count()).toArray();
+        }
+        Batch copies = gatherer.gather(pairs.batch(side), pairs.positions(side), 0, pairs.count());
+        next.accept(pairs.with(side, copies.plus(of(pairs).columns()), inOrder));
     }
 
     @Override
@@ -62,6 +83,6 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
 
     @Override
     public void expand(Tile part, Consumer<OutputBatch> lists) {
-        mapper.apply(part, lists);
+        part.expand(batchRows, pairs -> extend(pairs, lists));
     }
 }

@@ -83,7 +83,7 @@ final class TileWriter {
         Map<Integer, ColumnChunk[]> innerByRepeats = new HashMap<>();
         for (Chunk outer : cut(innerSide.other(), allOuter, sliceRows)) {
             int rows = outer.rows() * inner.rows();
-            if (rows < Math.min(groups.limits().minGroupRows(), maxRows()) / 2) {
+            if (rows < minSliceRows()) {
                 addToSharedGroup(innerSide, inner, outer);
                 continue;
             }
@@ -102,6 +102,11 @@ final class TileWriter {
             groups.keepWithinMemory();
         }
         groups.releaseOnceWritten(innerMemory);
+    }
+
+    /** Listing an extended slice costs far more than sharing a plain one, so a smaller one is worth a row group. */
+    private int minSliceRows() {
+        return Math.min(groups.limits().minGroupRows(), maxRows()) / (further == null ? 2 : 32);
     }
 
     private int maxRows() {

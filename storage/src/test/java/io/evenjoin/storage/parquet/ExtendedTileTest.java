@@ -70,7 +70,7 @@ class ExtendedTileTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"LEFT, 700, 300, 0.1", "RIGHT, 700, 300, 0.1", "LEFT, 130, 999, 0.1", "RIGHT, 9, 7, 1"})
+    @CsvSource({"LEFT, 700, 300, 0.1", "RIGHT, 700, 300, 0.1", "LEFT, 130, 999, 0.1", "RIGHT, 7, 5, 1"})
     void everyPairGetsItsOwnValue(Side side, int leftRows, int rightRows, double mostExpanded, @TempDir Path folder)
             throws Exception {
         ResultLayout layout = new ResultLayout(
