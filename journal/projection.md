@@ -65,4 +65,4 @@ A UDF that takes an iterator would load its model again for each call, so such a
 
 ## The figures
 
-FIGURES
+`harness/run pipelines --scale 5` times each form against the bare write, and checks it against DuckDB.

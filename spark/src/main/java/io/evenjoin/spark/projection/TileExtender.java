@@ -1,20 +1,20 @@
 package io.evenjoin.spark.projection;
 
-import java.util.stream.IntStream;
-import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.batch.Gatherer;
-import org.apache.spark.TaskContext;
-import io.evenjoin.spark.shim.TaskKill;
-import io.evenjoin.spark.rows.PairLoop;
-import java.util.Optional;
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Gatherer;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.ExtendedTile;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.Projection;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
+import io.evenjoin.spark.rows.PairLoop;
 import io.evenjoin.spark.rows.RowBatcher;
+import io.evenjoin.spark.shim.TaskKill;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.spark.TaskContext;
 
 /** The last step of a projection, if that adds columns of fixed width from both sides. It leaves a tile's to the writer. */
 final class TileExtender implements Projection, ExtendedTile.PairColumns {
@@ -53,7 +53,8 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
     /** Gives each pair a copy of its row on one side, with the new columns. The mapper does so too, but row by row. */
     private void extend(RowPairs pairs, Consumer<OutputBatch> next) {
         Side side = spec.side();
-        if (pairs.isPadding(side) || pairs.batch(side).sizeBytes(pairs.positions(side), 0, pairs.count()) > MappedRows.MAX_BYTES) {
+        if (pairs.isPadding(side)
+                || pairs.batch(side).sizeBytes(pairs.positions(side), 0, pairs.count()) > MappedRows.MAX_BYTES) {
             mapper.apply(pairs, next);
             return;
         }

@@ -1,6 +1,5 @@
 package io.evenjoin.spark.rows;
 
-import java.util.Optional;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
@@ -12,6 +11,7 @@ import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -42,15 +42,14 @@ public record Operands(
 
     /** Compiles the residual condition. For use in one task. */
     public PairFilter filter() {
-        return residual.stream()
-                .reduce(And::new)
-                .map(this::filter)
-                .orElse(RowPairs::count);
+        return residual.stream().reduce(And::new).map(this::filter).orElse(RowPairs::count);
     }
 
     /** A semi or anti join goes on after an error, and so must see the pairs one by one. */
     private PairFilter filter(Expression condition) {
-        return (type.emitsPairs() ? PairLoop.of(List.of(condition), layouts.map(SideLayout::scanned)) : Optional.<PairLoop>empty())
+        return (type.emitsPairs()
+                        ? PairLoop.of(List.of(condition), layouts.map(SideLayout::scanned))
+                        : Optional.<PairLoop>empty())
                 .<PairFilter>map(loop -> loop::retain)
                 .orElseGet(() -> new ConditionFilter(predicate(condition), condition, layouts));
     }

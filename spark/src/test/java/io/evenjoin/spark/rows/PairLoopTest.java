@@ -36,9 +36,13 @@ class PairLoopTest {
 
     @BeforeAll
     static void start() {
-        spark = SparkSession.builder().master("local[1]").config("spark.log.level", "OFF").getOrCreate();
+        spark = SparkSession.builder()
+                .master("local[1]")
+                .config("spark.log.level", "OFF")
+                .getOrCreate();
         tables = new Both<>(spark.sql(ROWS).as("l"), spark.sql(ROWS).as("r"));
-        sides = tables.map(table -> Expressions.list(table.queryExecution().analyzed().output()));
+        sides = tables.map(
+                table -> Expressions.list(table.queryExecution().analyzed().output()));
     }
 
     @AfterAll
@@ -66,7 +70,8 @@ class PairLoopTest {
     void givesSparksValues(String sql) {
         Expression expression = parsed(sql);
         PairLoop loop = PairLoop.of(List.of(expression), sides).orElseThrow();
-        Expression bound = Expressions.bind(expression, SideLayout.sideBySide(sides.map(side -> new SideLayout(side, List.of(), null, 0))));
+        Expression bound = Expressions.bind(
+                expression, SideLayout.sideBySide(sides.map(side -> new SideLayout(side, List.of(), null, 0))));
         InternalRow[] rows = tables.left().queryExecution().executedPlan().executeCollect();
         Batch batch = RowBatcher.of(sides.left(), 3).take(List.of(rows).iterator(), 3);
         int[] left = IntStream.range(0, 9).map(pair -> pair / 3).toArray();
@@ -78,19 +83,30 @@ class PairLoopTest {
             Batch values = loop.evaluate(new RowPairs(batch, left, batch, partners, 9));
             for (int pair = 0; pair < 9; pair++) {
                 Object expected = bound.eval(new JoinedRow(rows[left[pair]], rows[Math.floorMod(partners[pair], 3)]));
-                assertThat(Objects.toString(view.at(values, pair).get(0, expression.dataType()))).isEqualTo(Objects.toString(expected));
+                assertThat(Objects.toString(view.at(values, pair).get(0, expression.dataType())))
+                        .isEqualTo(Objects.toString(expected));
             }
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"l.text = r.text", "string(l.n + r.n)", "l.m + r.m", "l.d + rand()", "reflect('java.lang.Math', 'abs', l.i) = '5'"})
+    @ValueSource(
+            strings = {
+                "l.text = r.text",
+                "string(l.n + r.n)",
+                "l.m + r.m",
+                "l.d + rand()",
+                "reflect('java.lang.Math', 'abs', l.i) = '5'"
+            })
     void leavesOtherExpressionsToRows(String sql) {
         assertThat(PairLoop.of(List.of(parsed(sql)), sides)).isEmpty();
     }
 
     private static Expression parsed(String sql) {
         Dataset<Row> query = tables.left().crossJoin(tables.right()).selectExpr(sql + " AS value");
-        return ((Alias) ReplaceExpressions.apply(query.queryExecution().analyzed()).expressions().head()).child();
+        return ((Alias) ReplaceExpressions.apply(query.queryExecution().analyzed())
+                        .expressions()
+                        .head())
+                .child();
     }
 }
