@@ -21,6 +21,9 @@ final class EncodingTrial {
     /** With fewer rows in the sample, its size says little. */
     private static final int MIN_SAMPLE_ROWS = 16;
 
+    /** A reader copies a plain number that repeats, but must add up its differences each time, which takes twice as long. */
+    private static final int MAX_DELTA_REPEATS = 8;
+
     private static final int TYPICAL_BUFFERS_PER_CHUNK = 32;
 
     /** The values in each window of the first look at whether a column's values recur. */
@@ -30,6 +33,9 @@ final class EncodingTrial {
 
     /** If a smaller part of its distinct values is in several windows, a column is one of ids or free text. */
     private static final double MIN_RECURRING = 0.005;
+
+    /** A value that occurs so often in one place, as a frequent key does, is worth a dictionary's entry too. */
+    private static final int MANY_OCCURRENCES = 16;
 
     /** A look-up in a larger dictionary misses the CPU's cache. */
     private static final int CACHED_ENTRIES = 16 << 10;
@@ -78,7 +84,8 @@ final class EncodingTrial {
             return only(chunk.isNew() && rows.expandedSize() > leaf.rows() ? FORCED_DICTIONARY : Choice.PLAIN);
         }
         boolean recurring = mayRecur();
-        if (version2 && (values.is(PrimitiveTypeName.INT32) || values.is(PrimitiveTypeName.INT64))) {
+        boolean deltas = version2 && rows.expandedSize() < (long) MAX_DELTA_REPEATS * leaf.rows();
+        if (deltas && (values.is(PrimitiveTypeName.INT32) || values.is(PrimitiveTypeName.INT64))) {
             attempt(ValueEncoding.PLAIN, Effort.HUFFMAN);
             attempt(ValueEncoding.DELTA, Effort.NONE);
             attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.MATCHES, Effort.HUFFMAN);
@@ -172,8 +179,9 @@ final class EncodingTrial {
             windows.addAll(defined, window * stride, window * stride + length);
         }
         HashDictionary dictionary = new HashDictionary(values.type());
-        return countByWindows(dictionary, windows.array(), windows.size())[1]
-                < (1 - MIN_RECURRING) * dictionary.entries().count();
+        double inOneWindow = countByWindows(dictionary, windows.array(), windows.size())[1];
+        int distinct = dictionary.entries().count();
+        return inOneWindow < (1 - MIN_RECURRING) * distinct || distinct * MANY_OCCURRENCES < windows.size();
     }
 
     /**

@@ -1,4 +1,5 @@
 package io.evenjoin.storage.parquet;
+import java.util.function.Consumer;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -52,26 +53,26 @@ final class PageCompressor implements AutoCloseable {
 
     private static final int SMALL_HASH_BITS = 12;
 
-    /** The magic number; a descriptor that announces four bytes of content size; and a window of one block. */
-    private static final byte[] FRAME_HEADER = {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD, (byte) 0x80, 0x38};
-
-    private static final int MAX_BLOCK_BYTES = 128 << 10;
-    private static final int BLOCK_HEADER_BYTES = 3;
-
-    private interface Target {
-        void write(byte[] bytes, int from, int length);
-    }
-
     private final ZstdCompressCtx zstd = new ZstdCompressCtx();
     private final ByteList frame = new ByteList();
+    private final ByteList extendedFrame = new ByteList();
     private final ByteList headerBytes = new ByteList();
     private final CRC32 crc = new CRC32();
 
-    Page dataPage(ByteList body, int entries, Encoding encoding, Effort effort, PageMemory memory) {
+    /** The page's content is the body, and then the body's last {@code cycleBytes} so many more times. */
+    Page dataPage(ByteList body, int cycleBytes, int moreCycles, int entries, Encoding encoding, Effort effort, PageMemory memory) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DATA_PAGE)
                 .setData_page_header(new DataPageHeader(entries, encoding, Encoding.RLE, Encoding.RLE));
-        return page(header, body, effort, memory);
+        int copiedBytes = Math.multiplyExact(cycleBytes, moreCycles);
+        if (copiedBytes < ZstdFrames.MIN_COPIED_BYTES || effort == Effort.NONE) {
+            body.repeatFrom(body.size() - cycleBytes, 1 + moreCycles);
+            return page(header, body, effort, memory);
+        }
+        compress(body, effort);
+        extendedFrame.truncate(0);
+        ZstdFrames.extend(frame, body.size(), cycleBytes, copiedBytes, extendedFrame);
+        return page(header, body.size() + copiedBytes, extendedFrame, memory);
     }
 
     Page dictionaryPage(ByteList body, int entries, PageMemory memory) {
@@ -84,8 +85,7 @@ final class PageCompressor implements AutoCloseable {
     /** Returns the size of the body's frame. */
     int compress(ByteList body, Effort effort) {
         if (effort == Effort.NONE) {
-            int blocks = (body.size() - 1) / MAX_BLOCK_BYTES + 1;
-            return FRAME_HEADER.length + Integer.BYTES + blocks * BLOCK_HEADER_BYTES + body.size();
+            return ZstdFrames.storedSize(body.size());
         }
         boolean thorough = effort == Effort.THOROUGH;
         // Zero stands for the level's own setting.
@@ -105,34 +105,23 @@ final class PageCompressor implements AutoCloseable {
 
     private Page page(PageHeader header, ByteList body, Effort effort, PageMemory memory) {
         int size = compress(body, effort);
-        crc.reset();
-        writeFrame(body, effort, crc::update);
-        serialize(header.setUncompressed_page_size(body.size())
-                .setCompressed_page_size(size)
-                .setCrc((int) crc.getValue()));
-        Page page = new Page(memory, memory.size(), headerBytes.size() + size, headerBytes.size() + body.size());
-        memory.add(headerBytes.array(), 0, headerBytes.size());
-        writeFrame(body, effort, memory::add);
-        return page;
+        return effort == Effort.NONE
+                ? page(header, body.size(), size, out -> ZstdFrames.store(body, frame, out), memory)
+                : page(header, body.size(), frame, memory);
     }
 
-    /** Writes the frame of the body that was last compressed. A stored body is not copied on the way. */
-    private void writeFrame(ByteList body, Effort effort, Target out) {
-        if (effort != Effort.NONE) {
-            out.write(frame.array(), 0, frame.size());
-            return;
-        }
-        frame.truncate(0);
-        frame.write(FRAME_HEADER, 0, FRAME_HEADER.length);
-        frame.writeNumber(body.size(), Integer.BYTES);
-        for (int from = 0, size; from < body.size(); from += size) {
-            size = Math.min(MAX_BLOCK_BYTES, body.size() - from);
-            int isLast = from + size == body.size() ? 1 : 0;
-            frame.writeNumber((long) size << 3 | isLast, BLOCK_HEADER_BYTES);
-            out.write(frame.array(), 0, frame.size());
-            out.write(body.array(), from, size);
-            frame.truncate(0);
-        }
+    private Page page(PageHeader header, int rawBytes, ByteList compressed, PageMemory memory) {
+        return page(header, rawBytes, compressed.size(), out -> out.write(compressed.array(), 0, compressed.size()), memory);
+    }
+
+    private Page page(PageHeader header, int rawBytes, int bytes, Consumer<ZstdFrames.Target> content, PageMemory memory) {
+        crc.reset();
+        content.accept(crc::update);
+        serialize(header.setUncompressed_page_size(rawBytes).setCompressed_page_size(bytes).setCrc((int) crc.getValue()));
+        Page page = new Page(memory, memory.size(), headerBytes.size() + bytes, headerBytes.size() + rawBytes);
+        memory.add(headerBytes.array(), 0, headerBytes.size());
+        content.accept(memory::add);
+        return page;
     }
 
     private void serialize(PageHeader header) {

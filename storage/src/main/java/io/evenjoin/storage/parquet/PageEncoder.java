@@ -37,6 +37,11 @@ final class PageEncoder implements AutoCloseable {
     private int idBits;
     private ValueEncoding bodyEncoding;
 
+    /** The page goes on after the body: that many of the body's last bytes occur so many more times. */
+    private int cycleBytes;
+
+    private int moreCycles;
+
     /** The rows of the page that is being cut, and of the one before it. */
     private IndexList page = new IndexList();
 
@@ -119,7 +124,15 @@ final class PageEncoder implements AutoCloseable {
 
     /** Encodes the rows as one page's body, which stays valid until the next call, and returns its size. */
     int encodeBody(LeafBuffer leaf, IndexList rows, ValueEncoding encoding) {
+        encodeUpToLastCycle(leaf, rows, encoding);
+        body.repeatFrom(body.size() - cycleBytes, 1 + moreCycles);
+        return body.size();
+    }
+
+    private void encodeUpToLastCycle(LeafBuffer leaf, IndexList rows, ValueEncoding encoding) {
         body.truncate(0);
+        cycleBytes = 0;
+        moreCycles = 0;
         IndexList all = rows;
         if (leaf.isRepeated()) {
             leaf.listEntries(rows, entries);
@@ -138,7 +151,6 @@ final class PageEncoder implements AutoCloseable {
         // Not every reader takes a delta page without values. But a dictionary's pages must follow each other.
         bodyEncoding = notNull.expandedSize() > 0 || encoding.hasRuns() ? encoding : ValueEncoding.PLAIN;
         writeValues(leaf.values(), notNull, bodyEncoding);
-        return body.size();
     }
 
     /** The size of the latest body after compression. */
@@ -152,12 +164,12 @@ final class PageEncoder implements AutoCloseable {
     }
 
     private DataPage encodePage(LeafBuffer leaf, IndexList rows, EncodingChooser.Choice choice, PageMemory memory) {
-        encodeBody(leaf, rows, choice.encoding());
+        encodeUpToLastCycle(leaf, rows, choice.encoding());
         int count = Math.toIntExact((leaf.isRepeated() ? entries : rows).expandedSize());
         int nulls = leaf.hasNulls() ? count - (int) defined.expandedSize() : 0;
         Encoding encoding = bodyEncoding.inParquet();
         return new DataPage(
-                compressor.dataPage(body, count, encoding, choice.effort(), memory), encoding, count, nulls);
+                compressor.dataPage(body, cycleBytes, moreCycles, count, encoding, choice.effort(), memory), encoding, count, nulls);
     }
 
     private int idBits(ValueEncoding encoding) {
@@ -170,7 +182,8 @@ final class PageEncoder implements AutoCloseable {
             case PLAIN -> writePlain(values, order.expand(expanded), count);
             case DICTIONARY, DICTIONARY_IN_WHOLE_BYTES -> {
                 body.write(idBits(encoding));
-                rle.write(ids.array(), order, idBits(encoding), body);
+                cycleBytes = rle.writeUpToLastCycle(ids.array(), order, idBits(encoding), body);
+moreCycles = cycleBytes == 0 ? 0 : order.times(order.spans() - 1) - 1;
             }
             case BOOLEAN_RUNS -> rle.writeWithLength(bitsOf(values), order, 1, body);
             case DELTA -> delta.writeIntegers(values, order.expand(expanded), count, body);

@@ -38,18 +38,30 @@ final class RleBitPackingEncoder {
 
     /** Writes the table's value for each index of the list. */
     void write(int[] table, IndexList order, int width, ByteList out) {
+        int cycleBytes = writeUpToLastCycle(table, order, width, out);
+        if (cycleBytes > 0) {
+            out.repeatFrom(out.size() - cycleBytes, order.times(order.spans() - 1));
+        }
+    }
+
+    /** Does the same, but writes the last span only once. Returns the bytes that are to be repeated: none if it is a run. */
+    int writeUpToLastCycle(int[] table, IndexList order, int width, ByteList out) {
         int[] indexes = order.indexes().array();
         for (int span = 0; span < order.spans(); span++) {
             int from = order.from(span);
             int to = order.to(span);
             if (isOneRun(table, indexes, from, to)) {
                 writeRun(table[indexes[from]], (to - from) * order.times(span), width, out);
-            } else {
-                int start = out.size();
-                writeOnce(table, indexes, from, to, width, out);
-                out.repeatFrom(start, order.times(span));
+                continue;
             }
+            int start = out.size();
+            writeOnce(table, indexes, from, to, width, out);
+            if (span == order.spans() - 1) {
+                return out.size() - start;
+            }
+            out.repeatFrom(start, order.times(span));
         }
+        return 0;
     }
 
     private static boolean isOneRun(int[] table, int[] indexes, int from, int to) {

@@ -60,6 +60,16 @@ class ResultWriterTest {
         result.assertExact();
     }
 
+    /** Its pages of ids are long enough to end in copies. */
+    @Test
+    void aSliceWithManyOuterRowsReadsBack() throws Exception {
+        SampleResult sample = distinct(600, ColumnKind.LONG, ColumnKind.STRING);
+        sample.addTile(512, 200, random);
+        WriterLimits limits = new WriterLimits(MIB, MIB, MIB, 4 * MIB, 1 << 17, 1 << 17, 1 << 30);
+
+        new ReadBack(sample, folder, sample.write(folder, limits)).assertExact();
+    }
+
     @Test
     void smallTilesShareRowGroups() throws IOException {
         SampleResult sample = distinct(1000, ColumnKind.LONG, ColumnKind.STRING);

@@ -1,0 +1,127 @@
+package io.evenjoin.storage.parquet;
+import io.evenjoin.core.batch.Words;
+
+/**
+ * Writes those parts of a zstd frame (RFC 8878) that need no search, because the writer knows what the library would
+ * find. Every zstd reader takes them.
+ *
+ * <pre>
+ *   a body that does not shrink    header | raw block | raw block | ...
+ *   a body that ends in a cycle    header | the library's blocks, up to the first lap | copy | copy | ...
+ * </pre>
+ */
+final class ZstdFrames {
+    /** A shorter tail is better left to the library. A block must copy at least 131 bytes here. */
+    static final int MIN_COPIED_BYTES = 32 << 10;
+
+    private static final int MAGIC = 0xFD2FB528;
+
+    /** The magic number, a descriptor, the window's size, and the content's. */
+    private static final int HEADER_BYTES = 10;
+
+    private static final int HAS_FOUR_BYTE_SIZE = 0x80;
+    private static final int IS_SINGLE_SEGMENT = 0x20;
+    private static final int MIN_WINDOW_BITS = 10;
+
+    private static final int MAX_BLOCK_BYTES = 128 << 10;
+    private static final int BLOCK_HEADER_BYTES = 3;
+    private static final int RAW = 0;
+    private static final int ONE_REPEATED_BYTE = 1;
+    private static final int COMPRESSED = 2;
+
+    /** No literals; one sequence; each of its three codes is given as a byte; and the first, for no literals, is zero. */
+    private static final int ONE_COPY = 0x00_54_01_00;
+
+    private static final int ONE_COPY_BYTES = 4;
+
+    /** The format adds this to an offset, and takes it from a match's length. */
+    private static final int BIAS = 3;
+
+    /** The code of a long match is the position of its length's highest bit, plus this. */
+    private static final int MATCH_CODE_BASE = 36;
+
+    interface Target {
+        void write(byte[] bytes, int from, int length);
+    }
+
+    private ZstdFrames() {}
+
+    static int storedSize(int bodyBytes) {
+        return HEADER_BYTES + BLOCK_HEADER_BYTES * blocksOf(bodyBytes) + bodyBytes;
+    }
+
+    /** Writes the body as raw blocks, without copying it on the way. */
+    static void store(ByteList body, ByteList scratch, Target out) {
+        scratch.truncate(0);
+        writeHeader(body.size(), MAX_BLOCK_BYTES, scratch);
+        for (int from = 0, size; from < body.size(); from += size) {
+            size = Math.min(MAX_BLOCK_BYTES, body.size() - from);
+            writeBlockHeader(RAW, size, from + size == body.size(), scratch);
+            out.write(scratch.array(), 0, scratch.size());
+            out.write(body.array(), from, size);
+            scratch.truncate(0);
+        }
+    }
+
+    /**
+     * Writes a frame whose content is that of another, followed by further bytes that each repeat the one a period before.
+     *
+     * @param frame as the library writes it, without a checksum, from {@code bodyBytes} bytes
+     */
+    static void extend(ByteList frame, int bodyBytes, int period, int copiedBytes, ByteList out) {
+        writeHeader(Math.addExact(bodyBytes, copiedBytes), Math.max(MAX_BLOCK_BYTES, bodyBytes), out);
+        for (int at = headerBytes(frame.array()), size; at < frame.size(); at += size) {
+            int header = (int) (Words.get(frame.array(), at) & Words.mask(BLOCK_HEADER_BYTES));
+            int type = header >>> 1 & 3;
+            size = type == ONE_REPEATED_BYTE ? 1 : header >>> 3;
+            at += BLOCK_HEADER_BYTES;
+            writeBlockHeader(type, header >>> 3, false, out);
+            out.write(frame.array(), at, size);
+        }
+        for (int blocks = blocksOf(copiedBytes), left = copiedBytes; blocks > 0; blocks--) {
+            int length = left / blocks;
+            writeCopy(period, length, blocks == 1, out);
+            left -= length;
+        }
+    }
+
+    /** Each number's highest bit is in its code. The other bits follow, and a one marks their end. */
+    private static void writeCopy(int offset, int length, boolean last, ByteList out) {
+        int lengthBits = highestBit(length - BIAS);
+        int offsetBits = highestBit(offset + BIAS);
+        long bits = (long) (offset + BIAS) << lengthBits | (length - BIAS - (1 << lengthBits));
+        int bitBytes = (offsetBits + lengthBits) / Byte.SIZE + 1;
+        writeBlockHeader(COMPRESSED, ONE_COPY_BYTES + 2 + bitBytes, last, out);
+        out.writeNumber(ONE_COPY, ONE_COPY_BYTES);
+        out.write(offsetBits);
+        out.write(MATCH_CODE_BASE + lengthBits);
+        out.writeNumber(bits, bitBytes);
+    }
+
+    private static void writeHeader(int contentBytes, int windowBytes, ByteList out) {
+        out.writeNumber(MAGIC, Integer.BYTES);
+        out.write(HAS_FOUR_BYTE_SIZE);
+        out.write((highestBit(windowBytes - 1) + 1 - MIN_WINDOW_BITS) << 3);
+        out.writeNumber(contentBytes, Integer.BYTES);
+    }
+
+    /** A frame of a single segment has no window's size, and then at least one byte for the content's. */
+    private static int headerBytes(byte[] frame) {
+        int descriptor = Byte.toUnsignedInt(frame[Integer.BYTES]);
+        int sizeCode = descriptor >>> 6;
+        boolean singleSegment = (descriptor & IS_SINGLE_SEGMENT) != 0;
+        return Integer.BYTES + 1 + (singleSegment ? 0 : 1) + (sizeCode > 0 || singleSegment ? 1 << sizeCode : 0);
+    }
+
+    private static void writeBlockHeader(int type, int size, boolean last, ByteList out) {
+        out.writeNumber(size << 3 | type << 1 | (last ? 1 : 0), BLOCK_HEADER_BYTES);
+    }
+
+    private static int blocksOf(int bytes) {
+        return (bytes - 1) / MAX_BLOCK_BYTES + 1;
+    }
+
+    private static int highestBit(int value) {
+        return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(value);
+    }
+}
