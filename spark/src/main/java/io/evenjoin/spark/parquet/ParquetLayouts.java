@@ -87,7 +87,7 @@ public final class ParquetLayouts {
     }
 
     /** Whether Spark holds a value of this type just as Parquet stores it. A time of day, for one, changes its unit. */
-    private static boolean isFlat(DataType type) {
+    static boolean isFlat(DataType type) {
         if (type instanceof UserDefinedType<?> userDefined) {
             return isFlat(userDefined.sqlType());
         }

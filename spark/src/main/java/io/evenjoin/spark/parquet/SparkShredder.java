@@ -4,6 +4,8 @@ import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.storage.parquet.Shredder;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
@@ -13,15 +15,23 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.Platform;
 
 /**
- * Shreds a nested field with Spark's Parquet write support. Each value is an {@link UnsafeRow} with
- * that one field.
+ * Shreds a nested field. Each value is an {@link UnsafeRow} with that one field. Structs, arrays and maps of ordinary
+ * types are walked by a {@link NestedValue}, and all others by Spark's Parquet write support.
  */
 record SparkShredder(StructField field) implements Shredder {
     @Override
-    public ObjIntConsumer<Column> writingTo(RecordConsumer consumer) {
+    public ObjIntConsumer<Column> writingTo(RecordConsumer consumer, List<? extends Leaf> leaves) {
+        if (NestedValue.canWalk(field.dataType())) {
+            NestedValue value = NestedValue.ofField(field.dataType(), leaves);
+            return asRows(row -> value.write(row, 0, 0));
+        }
         ParquetWriteSupport writer =
                 SparkParquet.of(new StructType().add(field)).rowWriter();
         writer.prepareForWrite(consumer);
+        return asRows(writer::write);
+    }
+
+    private static ObjIntConsumer<Column> asRows(Consumer<UnsafeRow> writer) {
         UnsafeRow row = new UnsafeRow(1);
         long[] nullBitsAndNumber = new long[2];
         return (column, position) -> {
@@ -32,7 +42,7 @@ record SparkShredder(StructField field) implements Shredder {
                 nullBitsAndNumber[1] = ((LongColumn) column).values()[position];
                 row.pointTo(nullBitsAndNumber, Platform.LONG_ARRAY_OFFSET, 2 * Long.BYTES);
             }
-            writer.write(row);
+            writer.accept(row);
         };
     }
 }

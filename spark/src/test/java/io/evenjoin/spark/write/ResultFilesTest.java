@@ -99,6 +99,28 @@ class ResultFilesTest {
         assertSameAsSparksResult(table("l", RARER_TYPES, 100), table("r", RARER_TYPES, 50), folder);
     }
 
+    /** Every type that is not left to Spark's write support, in a struct, an array and a map, and in all of them. */
+    @Test
+    void nestedTypes(@TempDir Path folder) throws IOException {
+        List<String> leaves = Stream.concat(
+                        COMMON_TYPES.stream(), RARER_TYPES.stream().limit(5))
+                .filter(leaf -> !leaf.contains("DECIMAL(30"))
+                .toList();
+        List<String> types = new ArrayList<>();
+        for (String leaf : leaves) {
+            String orNull = "if(h % 5 = 0, NULL, " + leaf + ")";
+            types.add(
+                    ("named_struct('v', %1$s, 'a', if(h %% 7 = 0, NULL, slice(array(%2$s, %1$s, %2$s), 1, int(id %% 4))),"
+                                    + " 'm', if(id %% 3 = 0, map(), map(%2$s, array(if(h %% 2 = 0, NULL, named_struct('x', %1$s))))))")
+                            .formatted(orNull, leaf));
+        }
+        types.add("map(id, if(h % 3 = 0, NULL, map('a', h, 'b', NULL)), -1, map())");
+        types.add("array(array(), NULL, array(id, NULL), slice(array(h, 1), 1, int(id % 3)))");
+        Dataset<Row> joined = join(table("l", types, 10), table("r", types.subList(0, 1), 10));
+
+        assertThat(textFingerprint(writeOurs(joined, folder))).isEqualTo(textFingerprint(joined));
+    }
+
     /** Dates before 1582 are among the values. */
     @Test
     void theSessionsCalendarSettingChangesNothing(@TempDir Path folder) throws IOException {
@@ -157,6 +179,14 @@ class ResultFilesTest {
     private static NewFile create(File directory) throws IOException {
         String name = UUID.randomUUID() + ".parquet";
         return new NewFile(name, Files.newOutputStream(directory.toPath().resolve(name)));
+    }
+
+    private static Row textFingerprint(Dataset<Row> rows) {
+        return fingerprint(
+                rows.selectExpr(Stream.of(rows.columns())
+                        .map(name -> "string(" + name + ") AS " + name)
+                        .toArray(String[]::new)),
+                "true");
     }
 
     /** Maps and variants have no hash, and -0.0 hashes as 0.0, so those are hashed as text. */

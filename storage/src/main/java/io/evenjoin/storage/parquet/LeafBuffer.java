@@ -16,7 +16,7 @@ import org.apache.parquet.column.ColumnDescriptor;
  *   values          5   7     -       -     2
  * </pre>
  */
-final class LeafBuffer {
+final class LeafBuffer implements Shredder.Leaf {
     private final ColumnDescriptor descriptor;
     private final int defined;
     private final boolean repeated;
@@ -36,7 +36,8 @@ final class LeafBuffer {
         this.values = new Values(descriptor.getPrimitiveType());
     }
 
-    ColumnDescriptor descriptor() {
+    @Override
+    public ColumnDescriptor descriptor() {
         return descriptor;
     }
 
@@ -90,17 +91,20 @@ final class LeafBuffer {
         nulls = 0;
     }
 
-    /** Starts an entry, whose value the caller then adds. */
-    void startEntry(int repetition) {
-        if (repeated) {
-            repetitions.add(repetition);
-            if (repetition == 0) {
-                rowStarts.add(values.count());
-            }
-        }
+    @Override
+    public void addNumber(int repetition, long bits) {
+        startEntry(repetition);
+        values.addNumber(bits);
     }
 
-    void addNull(int repetition, int definition) {
+    @Override
+    public void addBytes(int repetition, byte[] bytes, int from, int length) {
+        startEntry(repetition);
+        values.addBytes(bytes, from, length);
+    }
+
+    @Override
+    public void addNull(int repetition, int definition) {
         startEntry(repetition);
         definitions.fillUpTo(values.count(), defined);
         definitions.add(definition);
@@ -148,6 +152,15 @@ final class LeafBuffer {
             count += (belowDefined - levels[entries[i]]) >>> 31;
         }
         kept.truncate(count);
+    }
+
+    private void startEntry(int repetition) {
+        if (repeated) {
+            repetitions.add(repetition);
+            if (repetition == 0) {
+                rowStarts.add(values.count());
+            }
+        }
     }
 
     private void gatherLevels(boolean[] isNull, int[] rows, int from, int to) {

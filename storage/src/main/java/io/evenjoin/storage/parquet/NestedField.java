@@ -12,8 +12,8 @@ import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.MessageType;
 
 /**
- * Copies a nested field into the buffers of its leaf columns. The field's {@link Shredder} takes each value apart, and
- * parquet-java computes the levels. That is done once for each row, which then repeats as cheaply as a flat one.
+ * Copies a nested field into the buffers of its leaf columns. The field's {@link Shredder} takes each value apart, and may
+ * leave the levels to parquet-java. That is done once for each row, which then repeats as cheaply as a flat one.
  */
 final class NestedField implements ColumnWriteStore {
     private final List<LeafBuffer> leaves;
@@ -24,19 +24,19 @@ final class NestedField implements ColumnWriteStore {
     NestedField(MessageType schema, Shredder shredder, List<LeafBuffer> leaves) {
         this.leaves = leaves;
         this.consumer = new ColumnIOFactory().getColumnIO(schema).getRecordWriter(this);
-        this.shredder = shredder.writingTo(consumer);
+        this.shredder = shredder.writingTo(consumer, leaves);
     }
 
     void gather(Column column, int[] rows, int from, int to) {
         for (int i = from; i < to; i++) {
             if (column.isNull(rows[i])) {
-                consumer.startMessage();
-                consumer.endMessage();
+                // The consumer holds back nulls, which must come first.
+                consumer.flush();
+                leaves.forEach(leaf -> leaf.addNull(0, 0));
             } else {
                 shredder.accept(column, rows[i]);
             }
         }
-        // The consumer buffers nulls until it is flushed.
         consumer.flush();
     }
 
@@ -76,8 +76,7 @@ final class NestedField implements ColumnWriteStore {
     private record LeafWriter(LeafBuffer leaf) implements ColumnWriter {
         @Override
         public void write(long value, int repetition, int definition) {
-            leaf.startEntry(repetition);
-            leaf.values().addNumber(value);
+            leaf.addNumber(repetition, value);
         }
 
         @Override
@@ -102,8 +101,7 @@ final class NestedField implements ColumnWriteStore {
 
         @Override
         public void write(Binary value, int repetition, int definition) {
-            leaf.startEntry(repetition);
-            leaf.values().addBytes(value.getBytesUnsafe(), 0, value.length());
+            leaf.addBytes(repetition, value.getBytesUnsafe(), 0, value.length());
         }
 
         @Override

@@ -1,11 +1,11 @@
 package io.evenjoin.storage.parquet;
-import java.util.function.Consumer;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
@@ -60,7 +60,14 @@ final class PageCompressor implements AutoCloseable {
     private final CRC32 crc = new CRC32();
 
     /** The page's content is the body, and then the body's last {@code cycleBytes} so many more times. */
-    Page dataPage(ByteList body, int cycleBytes, int moreCycles, int entries, Encoding encoding, Effort effort, PageMemory memory) {
+    Page dataPage(
+            ByteList body,
+            int cycleBytes,
+            int moreCycles,
+            int entries,
+            Encoding encoding,
+            Effort effort,
+            PageMemory memory) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DATA_PAGE)
                 .setData_page_header(new DataPageHeader(entries, encoding, Encoding.RLE, Encoding.RLE));
@@ -111,13 +118,21 @@ final class PageCompressor implements AutoCloseable {
     }
 
     private Page page(PageHeader header, int rawBytes, ByteList compressed, PageMemory memory) {
-        return page(header, rawBytes, compressed.size(), out -> out.write(compressed.array(), 0, compressed.size()), memory);
+        return page(
+                header,
+                rawBytes,
+                compressed.size(),
+                out -> out.write(compressed.array(), 0, compressed.size()),
+                memory);
     }
 
-    private Page page(PageHeader header, int rawBytes, int bytes, Consumer<ZstdFrames.Target> content, PageMemory memory) {
+    private Page page(
+            PageHeader header, int rawBytes, int bytes, Consumer<ZstdFrames.Target> content, PageMemory memory) {
         crc.reset();
         content.accept(crc::update);
-        serialize(header.setUncompressed_page_size(rawBytes).setCompressed_page_size(bytes).setCrc((int) crc.getValue()));
+        serialize(header.setUncompressed_page_size(rawBytes)
+                .setCompressed_page_size(bytes)
+                .setCrc((int) crc.getValue()));
         Page page = new Page(memory, memory.size(), headerBytes.size() + bytes, headerBytes.size() + rawBytes);
         memory.add(headerBytes.array(), 0, headerBytes.size());
         content.accept(memory::add);

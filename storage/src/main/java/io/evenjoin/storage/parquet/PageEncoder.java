@@ -169,7 +169,10 @@ final class PageEncoder implements AutoCloseable {
         int nulls = leaf.hasNulls() ? count - (int) defined.expandedSize() : 0;
         Encoding encoding = bodyEncoding.inParquet();
         return new DataPage(
-                compressor.dataPage(body, cycleBytes, moreCycles, count, encoding, choice.effort(), memory), encoding, count, nulls);
+                compressor.dataPage(body, cycleBytes, moreCycles, count, encoding, choice.effort(), memory),
+                encoding,
+                count,
+                nulls);
     }
 
     private int idBits(ValueEncoding encoding) {
@@ -183,7 +186,7 @@ final class PageEncoder implements AutoCloseable {
             case DICTIONARY, DICTIONARY_IN_WHOLE_BYTES -> {
                 body.write(idBits(encoding));
                 cycleBytes = rle.writeUpToLastCycle(ids.array(), order, idBits(encoding), body);
-moreCycles = cycleBytes == 0 ? 0 : order.times(order.spans() - 1) - 1;
+                moreCycles = cycleBytes == 0 ? 0 : order.times(order.spans() - 1) - 1;
             }
             case BOOLEAN_RUNS -> rle.writeWithLength(bitsOf(values), order, 1, body);
             case DELTA -> delta.writeIntegers(values, order.expand(expanded), count, body);

@@ -1,4 +1,5 @@
 package io.evenjoin.storage.parquet;
+
 import io.evenjoin.core.batch.Words;
 
 /**

@@ -117,7 +117,7 @@ enum ColumnKind {
         if (this != LIST) {
             return new ResultField.Flat(source);
         }
-        return new ResultField.Shredded(source, consumer -> (column, row) -> {
+        return new ResultField.Shredded(source, (consumer, leaves) -> (column, row) -> {
             BytesColumn lists = (BytesColumn) column;
             shred(new String(lists.bytes(), lists.offsets()[row], lists.length(row), UTF_8), name, consumer);
         });

@@ -1,13 +1,13 @@
 package io.evenjoin.storage.parquet;
-import java.util.Arrays;
-import java.util.Random;
-import java.io.IOException;
-import com.github.luben.zstd.Zstd;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,9 +57,11 @@ class ZstdFramesTest {
     }
 
     private void assertContent(ByteList expected) throws IOException {
-        assertThat(Arrays.mismatch(Zstd.decompress(frame.toArray(), expected.size()), expected.toArray())).isEqualTo(-1);
+        assertThat(Arrays.mismatch(Zstd.decompress(frame.toArray(), expected.size()), expected.toArray()))
+                .isEqualTo(-1);
         try (ZstdInputStream stream = new ZstdInputStream(new ByteArrayInputStream(frame.toArray()))) {
-            assertThat(Arrays.mismatch(stream.readAllBytes(), expected.toArray())).isEqualTo(-1);
+            assertThat(Arrays.mismatch(stream.readAllBytes(), expected.toArray()))
+                    .isEqualTo(-1);
         }
     }
 }
