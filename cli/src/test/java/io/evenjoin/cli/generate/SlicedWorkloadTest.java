@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SlicedWorkloadTest {
-    private static final BigDecimal SCALE = new BigDecimal("0.001");
+    private static final BigDecimal SCALE = new BigDecimal("0.002");
     private static final long RIGHT_ROWS = 1001;
 
     @TempDir
@@ -47,8 +47,8 @@ class SlicedWorkloadTest {
 
     @Test
     void theRightTableCannotOutgrowTheLeft() {
-        Run.of("generate", "uniform", "--scale", SCALE, "--right-rows", 20_001, "--out", folder)
-                .failed(2, "BAD_OPTION", "20000");
+        Run.of("generate", "uniform", "--scale", SCALE, "--right-rows", 40_001, "--out", folder)
+                .failed(2, "BAD_OPTION", "40000");
     }
 
     private List<String> fingerprint(DuckDb duckDb, String table) throws SQLException {
