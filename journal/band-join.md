@@ -50,6 +50,8 @@ a key's pairs passes, by the key's own rows if the sample has 32 on each side, a
   as many ranges as leave 64 rows in a block, and the tiles divide a range further by mapper.
 - **One sample of all keys,** and not one for each key, keeps the profile's size fixed. A key that is too rare for a sample of its own and unlike the others
   still takes a second round.
+- **The new tiles showed a fault in the writer.** Under `r.t <= l.t` a tile lists the same 500 to 1,000 rows again and again. The writer judges compression by
+  windows of 1,024 rows, saw no repeats unless the tile happened to have a round size, and stored eight times the bytes. It now always compresses the ids of rows that repeat.
 - **It is not free.** The profile decodes one more column, and computes the window's ends. At scale 1, where it reads every row group, that took about 1.1 of
   50 CPU seconds in a profile, which is about what the second round took. Of larger tables it reads fewer, down to one in eight from scale 13 on.
 

@@ -43,6 +43,12 @@ final class EncodingTrial {
     /** No dictionary is begun that is expected to grow larger than this. */
     private static final int MAX_ENTRIES = 128 << 10;
 
+    /**
+     * Ids are always compressed if a row is listed this often. A band lists a window of hundreds of rows again and again, which a
+     * sample is too short to show.
+     */
+    private static final int MIN_REPEATS_TO_COMPRESS = 4;
+
     /** The time to checksum a stored byte and to hand it to the kernel. */
     private static final double NANOS_PER_STORED_BYTE = 0.6;
 
@@ -215,7 +221,11 @@ final class EncodingTrial {
         Candidate own = costOf(dictionary, entries);
         double growth = (double) RleBitPackingEncoder.bitWidth((int) entries - 1)
                 / RleBitPackingEncoder.bitWidth(dictionary.entries().count() - 1);
-        attempt(ValueEncoding.DICTIONARY, own, growth, Effort.NONE, Effort.HUFFMAN);
+        if (rows.expandedSize() < (long) MIN_REPEATS_TO_COMPRESS * leaf.rows()) {
+            attempt(ValueEncoding.DICTIONARY, own, growth, Effort.NONE, Effort.HUFFMAN);
+        } else {
+            attempt(ValueEncoding.DICTIONARY, own, growth, Effort.HUFFMAN);
+        }
         attempt(ValueEncoding.DICTIONARY_IN_WHOLE_BYTES, own, growth, Effort.MATCHES, Effort.HUFFMAN);
     }
 
