@@ -37,6 +37,11 @@ class LocalCommitTest extends CommitContract {
     }
 
     @Override
+    int callsBetweenCrashesOfARerun() {
+        return 1;
+    }
+
+    @Override
     String delayedCalls() {
         return "(rename|gather|delete|makeFolder).*";
     }

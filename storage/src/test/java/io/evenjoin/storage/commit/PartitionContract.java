@@ -46,6 +46,11 @@ abstract class PartitionContract extends CommitFaultContract {
         return List.of(Fault.CRASH);
     }
 
+    /** Each such crash needs an interrupted commit first, which takes a second on HDFS. A local disk gets them all. */
+    int callsBetweenCrashesOfARerun() {
+        return 4;
+    }
+
     @Test
     void aPartitionedOverwriteIsAllOrNothing() throws IOException {
         for (Fault fault : faults()) {
@@ -140,7 +145,7 @@ abstract class PartitionContract extends CommitFaultContract {
 
     @Test
     void aRerunThatCrashesLeavesTheRestToTheNextRerun() throws IOException {
-        for (int call = 0; ; call++) {
+        for (int call = 0; ; call += callsBetweenCrashesOfARerun()) {
             CommitFixture fixture = fixtureWithOld();
             dieHalfwayThroughAnAppend(fixture).dropLeases();
             FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
@@ -211,7 +216,7 @@ abstract class PartitionContract extends CommitFaultContract {
     @Test
     void aRerunFinishesAnInterruptedOverwriteOfItsOwnInput() throws IOException {
         Statement statement = replacingWritten(Optional.of("update"), Optional.empty());
-        for (int call = 0; ; call++) {
+        for (int call = 0; ; call += callsBetweenCrashesOfARerun()) {
             CommitFixture fixture = fixtureWithInterrupted(statement);
             FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
             Throwable unused = catchThrowable(() -> rerun(inPlace(fixture, injector, statement)));
