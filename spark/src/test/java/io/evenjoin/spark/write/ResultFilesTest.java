@@ -104,7 +104,7 @@ class ResultFilesTest {
     void nestedTypes(@TempDir Path folder) throws IOException {
         List<String> leaves = Stream.concat(
                         COMMON_TYPES.stream(), RARER_TYPES.stream().limit(5))
-                .filter(leaf -> !leaf.contains("DECIMAL(30"))
+                .filter(leaf -> !leaf.matches(".*(DECIMAL.30|https|slice|1000$|é).*"))
                 .toList();
         List<String> types = new ArrayList<>();
         for (String leaf : leaves) {

@@ -43,8 +43,8 @@ final class ChunkEncoder {
     private double latestRepeats;
     private int chunksLeft;
 
-    /** Whether a chunk's dictionary overflowed. Then no other is tried, unless only a dictionary will do. */
-    private boolean overflowed;
+    /** What {@link #repeats} returns for the buffered rows, or zero until it is asked. */
+    private double repeats;
 
     private static final class OpenChunk {
         final ColumnChunkStatistics statistics;
@@ -103,14 +103,13 @@ final class ChunkEncoder {
         if (leaf.definedCount() == 0) {
             return true;
         }
-        boolean repeatsMore = repeats() > REPEATS_FOR_NEW_CHOICE * latestRepeats;
         if (chunk.choice != null) {
             return chunk.choice.encoding().isDictionary()
                     ? chunk.dictionary.entries().count() <= chunk.choice.maxEntries() || needsDictionary()
-                    : !repeatsMore;
+                    : repeats() <= REPEATS_FOR_NEW_CHOICE * latestRepeats;
         }
-        boolean repeatsLess = REPEATS_FOR_NEW_CHOICE * repeats() < latestRepeats;
-        if (chunksLeft == 0 || repeatsMore || repeatsLess || needsDictionary() || last) {
+        boolean similar = Math.max(repeats() / latestRepeats, latestRepeats / repeats()) <= REPEATS_FOR_NEW_CHOICE;
+        if (chunksLeft == 0 || !similar || needsDictionary() || last) {
             return false;
         }
         chunksLeft--;
@@ -123,13 +122,8 @@ final class ChunkEncoder {
         return chunk.choice == null;
     }
 
-    boolean hasOverflowed() {
-        return overflowed;
-    }
-
     /** @param last whether no further buffer will follow in this chunk */
     void use(Choice choice, boolean last) {
-        overflowed |= chunk.dictionary != null;
         latest = choice;
         latestRepeats = repeats();
         chunksLeft = CHUNKS_PER_CHOICE - 1;
@@ -147,6 +141,7 @@ final class ChunkEncoder {
         }
         pageEncoder.encodePages(leaf, rows, choice, pageBytes, memory, this::add);
         leaf.clear();
+        repeats = 0;
     }
 
     ColumnChunk finish(PageMemory memory) {
@@ -195,9 +190,20 @@ final class ChunkEncoder {
         chunk.statistics.addNulls(page.nulls());
     }
 
-    /** How often a buffered row occurs in the result, on average. */
+    /** How often a buffered row occurs in the result on average, or a buffered byte, if wide rows repeat more. */
     private double repeats() {
-        return (double) rows.expandedSize() / leaf.rows();
+        if (repeats == 0) {
+            int[] indexes = rows.indexes().array();
+            double expandedBytes = 0;
+            for (int span = 0; span < rows.spans(); span++) {
+                long bytes = pageEncoder.bytesOf(leaf, ValueEncoding.PLAIN, indexes, rows.from(span), rows.to(span));
+                expandedBytes += (double) bytes * rows.times(span);
+            }
+            repeats = Math.max(
+                    (double) rows.expandedSize() / leaf.rows(),
+                    expandedBytes / (double) leaf.values().heldBytes());
+        }
+        return repeats;
     }
 
     private org.apache.parquet.format.Type physicalType() {

@@ -1,9 +1,11 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.storage.parquet.EncodingChooser.Candidate;
 import io.evenjoin.storage.parquet.EncodingChooser.Choice;
 import io.evenjoin.storage.parquet.PageCompressor.Effort;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
@@ -53,7 +55,7 @@ final class EncodingTrial {
     private static final double NANOS_PER_STORED_BYTE = 0.6;
 
     private static final Choice FORCED_DICTIONARY =
-            new Choice(ValueEncoding.DICTIONARY, Effort.HUFFMAN, CACHED_ENTRIES);
+            new Choice(ValueEncoding.DICTIONARY, Effort.HUFFMAN, Dictionary.MAX_ENTRIES);
 
     private final ChunkEncoder chunk;
     private final PageEncoder encoder;
@@ -64,6 +66,9 @@ final class EncodingTrial {
     private final int buffers;
     private final IndexList sample = new IndexList();
     private final List<Candidate> candidates = new ArrayList<>();
+
+    /** How many times more often a row occurs in the buffer than in the sample, whose windows may be shorter than a cycle. */
+    private double unseenRepeats;
 
     /** @param last whether no further buffer will follow in the chunk */
     EncodingTrial(ChunkEncoder chunk, PageEncoder encoder, boolean version2, boolean last) {
@@ -106,7 +111,7 @@ final class EncodingTrial {
                     Effort.MATCHES,
                     Effort.HUFFMAN);
         }
-        if (recurring && chunk.isNew() && !chunk.hasOverflowed()) {
+        if (recurring && chunk.isNew()) {
             attemptDictionary();
         }
         return candidates;
@@ -122,6 +127,12 @@ final class EncodingTrial {
             int start = (int) ((long) rows.indexes().size() * window / windows);
             next = addWindow(Math.max(next, start), SAMPLE_ROWS / windows, SAMPLE_BYTES / windows);
         }
+        BitSet sampledRows = new BitSet();
+        for (int i = 0; i < sample.indexes().size(); i++) {
+            sampledRows.set(sample.indexes().array()[i]);
+        }
+        double sampleRepeats = (double) sample.expandedSize() / sampledRows.cardinality();
+        unseenRepeats = Math.max(1, (double) rows.expandedSize() / leaf.rows() / sampleRepeats);
     }
 
     /**
@@ -163,7 +174,9 @@ final class EncodingTrial {
         double encoded = encoding.hasRuns() ? rows.indexes().size() : (double) rows.expandedSize();
         double nanos = dictionary.nanos() + encoded * values.count() / leaf.rows() * nanosPerValue(encoding);
         for (Effort effort : efforts) {
-            double pageBytes = scale * encoder.compressedSize(effort);
+            // Bit-packed ids repeat as bytes only by chance.
+            boolean findsRepeats = effort != Effort.NONE && encoding != ValueEncoding.DICTIONARY;
+            double pageBytes = scale * encoder.compressedSize(effort) / (findsRepeats ? unseenRepeats : 1);
             double bytes = dictionary.bytes() + pageBytes;
             candidates.add(new Candidate(
                     new Choice(encoding, effort, dictionary.choice().maxEntries()),

@@ -2,7 +2,6 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.DictionaryColumn;
-import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.result.Tile.Chunk;
@@ -19,6 +18,8 @@ import org.apache.parquet.schema.MessageType;
 final class SideEncoder {
     /** The bytes that a buffered entry may take besides its size in a batch. */
     private static final int LEVEL_BYTES = Integer.BYTES;
+
+    private static final int SHORT_ENTRY_BYTES = 64;
 
     /** One top-level field of the result. */
     private static final class Field {
@@ -101,7 +102,12 @@ final class SideEncoder {
 
     /** Whether these rows are a single one, or would add no more than that to {@link #bufferedBytes}. */
     boolean fits(Chunk rows, long maxBytes) {
-        return rows.rows() <= 1 || bytesOf(rows, false) <= maxBytes || bytesOf(rows, true) <= maxBytes;
+        long bytes = (long) LEVEL_BYTES * chunks.size() * rows.rows();
+        for (Field field : fields) {
+            bytes +=
+                    field.skipped || rows.rows() == 0 ? 0 : bytesOf(rows.batch().column(field.column), rows);
+        }
+        return rows.rows() <= 1 || bytes <= maxBytes;
     }
 
     /** Adds rows of which the result's next are those at {@code indexes[0 .. count)}. */
@@ -158,23 +164,12 @@ final class SideEncoder {
         }
     }
 
-    /** Unless it is to be exact, it returns an upper bound that takes no look at each row. */
-    private long bytesOf(Chunk rows, boolean exact) {
-        long bytes = (long) LEVEL_BYTES * chunks.size() * rows.rows();
-        for (Field field : fields) {
-            bytes += field.skipped ? 0 : bytesOf(rows.batch().column(field.column), rows, exact);
+    /** An upper bound. A dictionary of short entries spares it a look at each row. */
+    private static long bytesOf(Column column, Chunk rows) {
+        if (column instanceof DictionaryColumn coded && coded.dictionary().maxLength() <= SHORT_ENTRY_BYTES) {
+            return (long) coded.dictionary().maxLength() * rows.rows() + bytesOf(coded.others(), rows);
         }
-        return bytes;
-    }
-
-    private static long bytesOf(Column column, Chunk rows, boolean exact) {
-        if (exact || column instanceof LongColumn) {
-            return column.sizeBytes(rows.positions(), rows.from(), rows.to());
-        }
-        return column instanceof DictionaryColumn coded
-                ? (long) coded.dictionary().maxLength() * rows.rows()
-                        + coded.others().sizeBytes(0, rows.batch().rows())
-                : column.sizeBytes(0, rows.batch().rows());
+        return column.sizeBytes(rows.positions(), rows.from(), rows.to());
     }
 
     /** Returns the index of the first of these rows in the buffer. */

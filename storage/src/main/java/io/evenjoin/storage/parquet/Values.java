@@ -20,6 +20,7 @@ final class Values {
     private final boolean areNumbers;
     private long[] numbers = new long[0];
     private ByteList bytes = new ByteList();
+    private ByteList spare = new ByteList();
     private final IntList offsets = new IntList();
     private int count;
     private long min = Long.MAX_VALUE;
@@ -116,6 +117,7 @@ final class Values {
 
     void clear() {
         bytes.recycle();
+        spare.recycle();
         offsets.truncate(1);
         jobIds.truncate(0);
         jobDictionary = null;
@@ -174,7 +176,8 @@ final class Values {
         int[] ids = jobIds();
         int[] ends = offsets.array();
         BytesColumn entries = jobDictionary.entries();
-        ByteList decoded = new ByteList();
+        ByteList decoded = spare;
+        decoded.truncate(0);
         decoded.extend(bytes.size() + undecodedBytes);
         for (int i = 0, from = 0; i < count; i++) {
             int to = ends[i + 1];
@@ -186,6 +189,7 @@ final class Values {
             from = to;
         }
         decoded.truncate(ends[count]);
+        spare = bytes;
         bytes = decoded;
         undecodedBytes = 0;
     }

@@ -89,7 +89,7 @@ class EncodingsTest {
     }
 
     @Test
-    void aDictionaryThatOutgrowsItsEstimateIsLeftAndNotBegunAgain() throws Exception {
+    void aDictionaryThatOutgrowsItsEstimateIsLeftAndNotBegunInTheNextChunk() throws Exception {
         int rows = 60_000;
         SampleResult sample = new SampleResult(
                 List.of(field(ColumnKind.STRING, rows, row -> "name " + (row < 10_000 ? random.nextInt(40) : row))));
@@ -121,6 +121,22 @@ class EncodingsTest {
         assertThat(write(sample, new WriterLimits(MIB / 8, MIB, MIB, 16 * MIB, MIB, MIB, 1 << 30))
                         .bytes())
                 .isLessThan(20L * rows);
+    }
+
+    /** A band lists a window of rows again and again. */
+    @Test
+    void aCycleThatIsLongerThanTheSampleIsStillCompressed() throws Exception {
+        int rows = 1300;
+        SampleResult sample = new SampleResult(List.of(
+                SampleResult.distinct(ColumnKind.DOUBLE, LEFT, 20 * rows),
+                field(ColumnKind.LONG, 20 * rows, row -> "" + random.nextLong(1L << 38))));
+        for (int window = 0; window < 20; window++) {
+            int first = window * rows;
+            sample.addPairs(
+                    IntStream.range(0, 3 * rows).map(row -> first + row % rows).toArray(), new int[3 * rows]);
+        }
+
+        assertThat(write(sample, sample.layout().limits()).bytes()).isLessThan((long) (1.2 * 20 * rows * (8 + 5)));
     }
 
     @Test

@@ -165,6 +165,20 @@ class ResultWriterTest {
     }
 
     @Test
+    void norIsOneAmongManyNarrowRowsThatMatchOnce() throws IOException {
+        List<String> values = new ArrayList<>(wide(1, MIB / 2).fields.get(0).values());
+        random.longs(100_000).forEach(value -> values.add(HexFormat.of().toHexDigits(value)));
+        SampleResult sample = new SampleResult(List.of(field(ColumnKind.BINARY, values)));
+        for (int from = 1; from < 100_000; from += 4000) {
+            int[] rows = IntStream.range(from, from + 4000).toArray();
+            Arrays.fill(rows, 0, from > 96_000 ? 500 : 0, 0);
+            sample.addPairs(rows, new int[rows.length]);
+        }
+
+        assertThat(write(sample).bytes()).isLessThan(3L * MIB);
+    }
+
+    @Test
     void thousandsOfColumnsReadBack() throws Exception {
         ColumnKind[] kinds = new ColumnKind[1000];
         Arrays.setAll(kinds, i -> ColumnKind.values()[i % ColumnKind.values().length]);
