@@ -35,7 +35,7 @@ public final class PipelinesCommand implements Callable<Integer> {
     @Option(
             names = "--check-one-in",
             description =
-                    "Each form's first result is counted, and compared with DuckDB's for one click in this many. 1 compares all rows.")
+                    "Each form's first result is counted, and compared with DuckDB's for one click in this many. 1 compares all rows, and 0 checks nothing.")
     private int checkOneIn = 101;
 
     @Option(names = "--workload", description = "One with the columns of nightly, such as uniform.")
@@ -99,7 +99,9 @@ public final class PipelinesCommand implements Callable<Integer> {
             }
             for (Form form : forms) {
                 write(form, spark);
-                check(form);
+                if (checkOneIn > 0) {
+                    check(form);
+                }
             }
             for (int repeat = 0; repeat < options.repeats; repeat++) {
                 for (Form form : forms) {
