@@ -73,6 +73,8 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 ## Spark SQL and the command line
 
 - [Spark SQL integration](spark-sql.md): which joins and writes the extension takes, and what it costs.
+- [Leaving the jar on](leave-it-on.md): a join is taken for our write, or on evidence from a small sample or from Spark's own shuffle.
+- [Our nodes and Spark's optimizer](optimizer-rules.md): a join stays Spark's own `Join` until the last rule has run.
 - [Undocumented Spark behaviour](what-spark-users-assume.md): overwriting one's own input, `randomSplit`, and other things that users rely on.
 - [Errors in an ON clause](errors-in-conditions.md): counted first, and raised only if Spark would reach them.
 - [Progress and metrics](progress.md): our tasks report Spark's own metrics, and progress is computed from them.

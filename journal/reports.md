@@ -4,7 +4,7 @@
 inside the join, on column batches. Otherwise a logical rewrite pre-aggregates the sides by key and group (eager aggregation).
 Spark's own functions finish both.
 
-**Since 0.1.** Only the joins that our operator takes are rewritten, because the others [became slower](mechanisms.md).
+**Since 0.1.** Only a join with [evidence of a large product](leave-it-on.md) is rewritten, because the others [became slower](mechanisms.md).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Decision.** The extension takes an equi-join that Spark would not broadcast, if it is large by the planner's estimates or has
 our hint. A Parquet write directly over that join uses our writer and commit. Everything else stays Spark's.
 
-**Since 0.1.** A join whose [sides may differ when they are computed again](repeatable-sides.md) can also stay Spark's. [The
+**Since 0.1.** Size alone now decides only under our write. Any other join needs [evidence of skew](leave-it-on.md). [The
 docs](../docs/spark.md) have the present rules.
 
 ## Which joins

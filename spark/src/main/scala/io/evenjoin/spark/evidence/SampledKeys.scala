@@ -32,7 +32,12 @@ private final class SampledKeys private (private val entries: Array[Long], readS
 
   def rows: Double = entries.length * tableScale
 
-  def joinedWith(right: SampledKeys): Evidence = {
+  /** Adaptive execution plans each join again after every stage of its query. */
+  private val joined = java.util.Collections.synchronizedMap(new java.util.WeakHashMap[SampledKeys, Evidence])
+
+  def joinedWith(right: SampledKeys): Evidence = joined.computeIfAbsent(right, evidenceWith)
+
+  private def evidenceWith(right: SampledKeys): Evidence = {
     val heavy = (frequent.keySet ++ right.frequent.keySet).toSeq.map {
       case NullKey => KeyRows(rowsOf(NullKey) + right.rowsOf(NullKey), 1)
       case hash => KeyRows(rowsOf(hash), right.rowsOf(hash))

@@ -13,7 +13,9 @@ object EvenJoinStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case join: Join =>
       SparkSession.getActiveSession.foreach(FallbackReasons.showIn)
-      JoinPolicy.underSparksOperators(join).map(reason => ColumnarOutput.allowFor(EvenJoinExec.of(join, reason))).toSeq
+      val decision = JoinPolicy.underSparksOperators(join)
+      decision.left.foreach(FallbackReasons.note(join, _))
+      decision.map(reason => ColumnarOutput.allowFor(EvenJoinExec.of(join, reason))).toSeq
     case other =>
       WritePolicy.plan(other) match {
         case Some(Right(direct)) => Seq(EvenJoinWriteExec(direct, direct.source.plan))

@@ -1,10 +1,10 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.JoinPolicy
 import org.apache.spark.sql.{ExtendedExplainGenerator, SparkSession}
 import org.apache.spark.sql.catalyst.expressions.{Expression, TaggingExpression}
 import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero
 import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{CommandResultExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.joins.BaseJoinExec
@@ -20,7 +20,7 @@ final class FallbackReasons extends ExtendedExplainGenerator with AdaptiveSparkP
     case operator: BaseJoinExec =>
       operator.logicalLink.flatMap(_.collectFirst { case join: Join => join }).flatMap { join =>
         val on = join.condition.fold("")(" on " + asWritten(_).sql)
-        JoinPolicy.underSparksOperators(join).left.toOption.map(why => s"${operator.nodeName}$on falls back to Spark: $why.")
+        join.getTagValue(FallbackReasons.Reason).map(why => s"${operator.nodeName}$on falls back to Spark: $why.")
       }
     case finished: CommandResultExec => reasons(finished.commandPhysicalPlan)
     case operator => WriteFallbackReasons.of(operator)
@@ -33,6 +33,10 @@ final class FallbackReasons extends ExtendedExplainGenerator with AdaptiveSparkP
 }
 
 object FallbackReasons {
+  private val Reason = TreeNodeTag[String]("evenjoin.joinReason")
+
+  /** Keeps the reason with the join, since Spark describes a plan again after each of its stages. */
+  private[sql] def note(join: Join, why: String): Unit = join.setTagValue(Reason, why)
 
   /**
    * Registers this class, to spare the user a second setting. Every plan shows our title from then
