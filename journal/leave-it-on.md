@@ -39,7 +39,7 @@ outweigh two cores' share.
 | `attribution` | 300 x 90 | 270 x 86 | 140 x 43 |
 | `day-window` | 43 x 13 | 44 x 13 | 28 x 8.4 |
 | `placeholder` | 8,000 x 0.003 | 7,800 x 0.001 | 4,800 x 0.001 |
-| `mid-keys` | 14 x 4.1 | under an aggregate only | 310 x 25, **wrong**: two keys in one partition |
+| `mid-keys` | 14 x 4.1 | under an aggregate only | 310 x 25, **wrong**, probably two keys in one partition |
 | `composite` | 3.2 x 1 | no | 18 x 4.9, **wrong**, probably for its null keys |
 | `zipf-both` | 11 x 3.3 | under an aggregate only | no |
 | `mid-products`, 100 million pairs in all | 1 x 0.025 | under an aggregate only: 97 million | no |
@@ -59,8 +59,6 @@ affect speed only.
 
 All 103 queries of TPC-DS at scale 5 get Spark's own initial plan. In a profile of eight of them on tiny tables, our rules were 9% of the query thread's time at first and 6% when warm. Much of
 the latter was the same two samples compared again after each stage, and for each description of the plan. Both results are now kept.
-
-FIGURES
 
 ## What is left
 

@@ -43,5 +43,14 @@ No wrong row, in about 3,000 queries on new seeds while the operator was being c
 above. In about 1 in 100 Spark itself fails for another reason than data, such as a correlated subquery that it cannot plan.
 
 It missed a bug that reading found: a hot key at the extreme of a date or timestamp failed the join, because its label went through
-`java.sql`. The fuzzer has such values, but collects them with `java.time`. It also runs in one JVM, always forces our operator,
+`java.sql`. The fuzzer has such values, but collects them with `java.time`. It also runs in one JVM,
 and has no UDFs, maps or limits without an order. The case files cover UDFs and limits.
+
+## Subqueries, self-joins and set operations
+
+It also missed [a wrong count over a correlated subquery](optimizer-rules.md), because it put no aggregate over a subquery. It now writes correlated scalar, `EXISTS`, `IN` and
+`LATERAL` subqueries, self-joins, reused CTEs and set operations, most of them under an aggregate, with Spark's plan validation on. On `ca96c7b`, CI's 128 queries then
+found that bug unaided, in one `LATERAL` join under a count. One case in four now runs under `auto`, mostly on tables that give no sample, so that joins are also taken over after Spark's shuffle.
+
+Its first long run differed twice, and both were Spark's own: it loses the `ORDER BY` of a limit that lies between a scalar subquery and an aggregate, and then gives
+other rows from run to run. The fuzzer leaves that shape out.
