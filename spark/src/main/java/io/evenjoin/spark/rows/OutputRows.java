@@ -9,6 +9,7 @@ import io.evenjoin.core.result.Tile;
 import io.evenjoin.spark.shim.TaskKill;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.NoSuchElementException;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -17,56 +18,20 @@ import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 
 /** Expands the join's output batches into rows, for a result that {@link OutputVectors} cannot hold. For use in one task. */
-public final class OutputRows implements Iterator<InternalRow> {
-    private final OutputBatches outputs;
-    private final Both<RowView> views;
-    private final UnsafeProjection projection;
-    private final JoinedRow joined = new JoinedRow();
-    private final TaskContext task = TaskContext.get();
-    private OutputBatch current;
-    private long rowsDone;
-    private int lastLeftRow;
+public final class OutputRows {
+    private OutputRows() {}
 
-    public OutputRows(OutputBatches outputs, Both<SideLayout> layouts, List<Attribute> columns) {
-        this.outputs = outputs;
-        views = layouts.map(layout -> layout.viewFor(columns));
-        projection = SideLayout.projection(layouts, columns);
-    }
-
-    @Override
-    public boolean hasNext() {
-        if (current == null || rowsDone == current.rows()) {
-            current = outputs.next();
-            rowsDone = 0;
-        }
-        return current != null;
-    }
-
-    @Override
-    public InternalRow next() {
-        if (!hasNext()) {
-            throw new NoSuchElementException();
-        }
-        if (current instanceof RowPairs pairs) {
-            pointAt(pairs.leftRows()[(int) rowsDone], pairs.rightRows()[(int) rowsDone]);
-        } else {
-            Tile.Chunk left = ((Tile) current).left();
-            Tile.Chunk right = ((Tile) current).right();
-            pointAt(
-                    left.positions()[left.from() + (int) (rowsDone / right.rows())],
-                    right.positions()[right.from() + (int) (rowsDone % right.rows())]);
-        }
-        rowsDone++;
-        return projection.apply(joined);
-    }
-
-    private void pointAt(int leftRow, int rightRow) {
-        TaskKill.throwIfKilled(task);
-        if (rowsDone == 0 || leftRow != lastLeftRow) {
-
-            lastLeftRow = leftRow;
-            joined.withLeft(views.left().at(current.batch(Side.LEFT), leftRow));
-        }
-        joined.withRight(views.right().at(current.batch(Side.RIGHT), rightRow));
+    /** Returns the same row each time. */
+    public static Iterator<InternalRow> of(OutputBatches outputs, Both<SideLayout> layouts, List<Attribute> columns) {
+        Both<RowView> views = layouts.map(layout -> layout.viewFor(columns));
+        UnsafeProjection projection = SideLayout.projection(layouts, columns);
+        JoinedRow joined = new JoinedRow();
+        return Iterators.flatMap(
+                new ListedPairs(outputs),
+                pairs -> Iterators.map(
+                        IntStream.range(0, pairs.count()).iterator(),
+                        row -> projection.apply(joined.apply(
+                                views.left().at(pairs.left(), pairs.leftRows()[row]),
+                                views.right().at(pairs.right(), pairs.rightRows()[row])))));
     }
 }

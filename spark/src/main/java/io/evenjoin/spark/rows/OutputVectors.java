@@ -32,74 +32,27 @@ import org.apache.spark.unsafe.types.UTF8String;
 
 /**
  * Presents the join's output to Spark's operators as columnar batches. No value is copied: a vector looks each up in its side's batch
- * when Spark's generated code asks for it. A tile is expanded only into positions, a batch at a time. For use in one task.
- *
- * <pre>
- *   tile   a b x p q r      left positions   0 0 0 1 1 1   -->  a a a b b b
- *                           right positions  0 1 2 0 1 2   -->  p q r p q r
- * </pre>
+ * when Spark's generated code asks for it. For use in one task.
  */
-public final class OutputVectors implements Iterator<ColumnarBatch> {
-    /** Also bounds how long a killed task goes on. */
-    private static final int TILE_BATCH_ROWS = 1024;
+public final class OutputVectors {
+    private OutputVectors() {}
 
-    private final OutputBatches outputs;
-    private final Vector[] vectors;
-    private final ColumnarBatch batch;
-    private final Both<int[]> ofTile = Both.of(side -> new int[TILE_BATCH_ROWS]);
-    private final TaskContext task = TaskContext.get();
-    private OutputBatch current;
-    private long rowsDone;
-
-    public OutputVectors(OutputBatches outputs, Both<SideLayout> layouts, List<Attribute> columns) {
-        this.outputs = outputs;
-        vectors = columns.stream().map(column -> new Vector(column, layouts)).toArray(Vector[]::new);
-        batch = new ColumnarBatch(vectors);
+    /** Returns the same batch each time, which is valid until the next is asked for. */
+    public static Iterator<ColumnarBatch> of(OutputBatches outputs, Both<SideLayout> layouts, List<Attribute> columns) {
+        Vector[] vectors = columns.stream().map(column -> new Vector(column, layouts)).toArray(Vector[]::new);
+        ColumnarBatch batch = new ColumnarBatch(vectors);
+        return Iterators.map(new ListedPairs(outputs), pairs -> {
+            for (Vector vector : vectors) {
+                vector.pointAt(pairs);
+            }
+            batch.setNumRows(pairs.count());
+            return batch;
+        });
     }
 
     /** Nested values are opaque to the join, and can be handed on only in rows. */
     public static boolean supports(DataType type) {
         return !(type instanceof UserDefinedType<?>) && ValueEncoding.of(type) != ValueEncoding.OPAQUE;
-    }
-
-    @Override
-    public boolean hasNext() {
-        if (current == null || rowsDone == current.rows()) {
-            current = outputs.next();
-            rowsDone = 0;
-        }
-        return current != null;
-    }
-
-    /** Returns the same batch each time, which is valid until {@link #hasNext} is called. */
-    @Override
-    public ColumnarBatch next() {
-        if (!hasNext()) {
-            throw new NoSuchElementException();
-        }
-        TaskKill.throwIfKilled(task);
-        RowPairs pairs = current instanceof Tile tile ? nextRowsOf(tile) : (RowPairs) current;
-        for (Vector vector : vectors) {
-            vector.pointAt(pairs);
-        }
-        batch.setNumRows(pairs.count());
-        rowsDone += pairs.count();
-        return batch;
-    }
-
-    private RowPairs nextRowsOf(Tile tile) {
-        Tile.Chunk left = tile.left();
-        Tile.Chunk right = tile.right();
-        int count = (int) Math.min(TILE_BATCH_ROWS, tile.rows() - rowsDone);
-        int leftRow = (int) (rowsDone / right.rows());
-        int rightRow = (int) (rowsDone % right.rows());
-        for (int at = 0; at < count; leftRow++, rightRow = 0) {
-            int run = Math.min(count - at, right.rows() - rightRow);
-            Arrays.fill(ofTile.left(), at, at + run, left.positions()[left.from() + leftRow]);
-            System.arraycopy(right.positions(), right.from() + rightRow, ofTile.right(), at, run);
-            at += run;
-        }
-        return new RowPairs(left.batch(), ofTile.left(), right.batch(), ofTile.right(), count);
     }
 
     /** One column of one side, at some positions. */

@@ -96,7 +96,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   override protected def doExecuteColumnar(): RDD[ColumnarBatch] = {
     val (layouts, columns) = (operands.layouts, Expressions.list(output))
-    lazily().flatMap(new OutputVectors(_, layouts, columns).asScala)
+    lazily().flatMap(OutputVectors.of(_, layouts, columns).asScala)
   }
 
   private def lazily(): RDD[OutputBatches] = {
@@ -143,6 +143,6 @@ object EvenJoinExec {
 
   private[operator] def rows(tasks: RDD[OutputBatches], operands: Operands, output: Seq[Attribute]): RDD[InternalRow] = {
     val (layouts, columns) = (operands.layouts, Expressions.list(output))
-    tasks.flatMap(new OutputRows(_, layouts, columns).asScala)
+    tasks.flatMap(OutputRows.of(_, layouts, columns).asScala)
   }
 }
