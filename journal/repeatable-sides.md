@@ -68,7 +68,8 @@ in `NOT_REPEATABLE`, where stock Spark finished all four exactly. That is allowe
 | Compare all columns but the sums of doubles | Rows that differ only in those could swap unnoticed, and a sum of a random UDF would be mixed. |
 | **Order the map tasks' partial results by their content** | Chosen, in `OrderPartialResults`. On a cluster their order is chance anyway. It covers sums of doubles, `first`, `max_by` and `row_number() = 1`. |
 
-Other window functions have no partial results, so `lag` over ties can still fail. So can an aggregate that spills at another row in its rerun.
+Other window functions have no partial results, so `lag` over ties can still fail. So can an aggregate that spills at another row in its rerun, and a side
+that Spark had already shuffled when we took its join over. With both additions, the same eight statements under the same faults all finished exactly.
 
 ## A query that is evaluated twice
 

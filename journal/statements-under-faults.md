@@ -67,6 +67,10 @@ at a load average of 20 to 115 on 32 cores, and 15 to 35 s if it replaced an inp
 | `5c04528` | 103 | 10 | none | a report's join was left to Spark for a sum of doubles that our rewrite had added |
 | `5c04528` | 104 | 8 | `--scenarios LOST_EXECUTORS,SHRINKING,EXCLUSION,ALL_EXECUTORS,CHANGING_INPUT,DYNAMIC_ALLOCATION --sides NUMBERED,SUMMED,REPARTITIONED,GROUPED --sinks WRITE,INSERT_OVERWRITE` | nothing |
 | `5c04528` | 105 | 8 | `--scenarios CHANGING_INPUT` | nothing: all eight said `INPUT_CHANGED` |
+| `1b0034d` | 2401 | 8 | `--scenarios LOST_EXECUTORS,SHRINKING --sides ROW_NUMBER,DROP_DUPLICATES,MAX_BY,LAG,SUMMED --sinks SLOW_EXPRESSION,WRITE,INSERT_OVERWRITE` | no wrong row, but [three `NOT_REPEATABLE`](repeatable-sides.md#making-a-difference-rarer) where the control finished |
+| `ddd53dc` | 2401 | 8 | the same | nothing: all eight exact, and one control failed |
+| `ddd53dc` | 2402 | 6 | `--scenarios LOST_EXECUTORS,SHRINKING,ALL_EXECUTORS,SQL_COMMAND,DECOMMISSIONING --sides ROW_NUMBER,DROP_DUPLICATES,MAX_BY,LAG,DISTINCT` | a hang: every executor declined a stage's last task, which `e0f8383` mends. The run was stopped before its rows were checked. |
+| about `61f7cca` | 2402 | 6 | the same; new sinks changed the last three episodes | nothing |
 
 No time is promised with only the jar, but one difference stood out. With an executor excluded, we took 56, 64 and 75 s at
 `5c04528`, and the control 28, 28 and 33. The log of one shows pauses of about 7 s in each stage, probably for tasks that still

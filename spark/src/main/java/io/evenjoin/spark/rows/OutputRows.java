@@ -1,17 +1,10 @@
 package io.evenjoin.spark.rows;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
-import io.evenjoin.core.result.RowPairs;
-import io.evenjoin.core.result.Tile;
-import io.evenjoin.spark.shim.TaskKill;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.NoSuchElementException;
-import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;

@@ -7,19 +7,13 @@ import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
-import io.evenjoin.core.result.Tile;
-import io.evenjoin.spark.shim.TaskKill;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.stream.IntStream;
-import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Decimal;
@@ -39,7 +33,8 @@ public final class OutputVectors {
 
     /** Returns the same batch each time, which is valid until the next is asked for. */
     public static Iterator<ColumnarBatch> of(OutputBatches outputs, Both<SideLayout> layouts, List<Attribute> columns) {
-        Vector[] vectors = columns.stream().map(column -> new Vector(column, layouts)).toArray(Vector[]::new);
+        Vector[] vectors =
+                columns.stream().map(column -> new Vector(column, layouts)).toArray(Vector[]::new);
         ColumnarBatch batch = new ColumnarBatch(vectors);
         return Iterators.map(new ListedPairs(outputs), pairs -> {
             for (Vector vector : vectors) {
