@@ -68,8 +68,8 @@ class SharedClusterTest {
     @BeforeEach
     void reset() throws InterruptedException {
         cluster.awaitExecutors(WORKERS);
-        spark.conf().unset(Setting.PLACEMENT_WAIT_SECONDS.key());
-        spark.conf().unset(Setting.TASK_MEMORY_BYTES.key());
+        List.of(Setting.PLACEMENT_WAIT_SECONDS, Setting.TASK_MEMORY_BYTES, Setting.CORES, Setting.BATCH_ROWS)
+                .forEach(setting -> spark.conf().unset(setting.key()));
     }
 
     @Test
@@ -132,6 +132,23 @@ class SharedClusterTest {
         assertThat(calls.list().length).as("pairs joined").isLessThan(ROWS + ROWS / 8);
     }
 
+    @Test
+    void bothPassesOfARoutingRunAgainWhenAnExecutorDies() {
+        spark.conf().set(Setting.CORES.key(), 4 * WORKERS);
+        spark.conf().set(Setting.BATCH_ROWS.key(), 16);
+        File died = folder.resolve("died").toFile();
+
+        JoinReport report = join("out", any -> {
+            if (died.createNewFile()) {
+                Runtime.getRuntime().halt(1);
+            }
+            return true;
+        });
+
+        assertThat(died).exists();
+        assertThat(report.stages()).map(StageSpan::name).containsSubsequence("route 0", "route 1", "join 1");
+    }
+
     private static UDF1<Long, Boolean> slowly() {
         return any -> {
             Thread.sleep(2);
@@ -175,6 +192,7 @@ class SharedClusterTest {
                 .manifest()
                 .report();
         assertThat(report.counts().result()).isEqualTo(ROWS);
+        assertThat(spark.read().parquet(out).where("a = b").collectAsList()).hasSize(ROWS).doesNotHaveDuplicates();
         return report;
     }
 }

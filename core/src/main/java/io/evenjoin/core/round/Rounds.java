@@ -38,7 +38,7 @@ public final class Rounds {
     }
 
     public static void run(Planner fromEstimates, Profile profile, Stages stages, RowAccounting accounting) {
-        ShuffleCounts counts = stages.routeInput(fromEstimates.firstRound(profile));
+        ShuffleCounts counts = TwoPassRouting.routeInput(fromEstimates, profile, stages, accounting);
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
         JobSize jobSize = new JobSize(planner.spec(), counts);
         while (counts.routes().round() <= MAX_ROUNDS) {

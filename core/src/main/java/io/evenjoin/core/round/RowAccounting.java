@@ -70,6 +70,14 @@ public final class RowAccounting {
         loads.addRouting(counts);
     }
 
+    /** Counts the first of two passes as load, and checks that the second read every row. */
+    void routedTwice(ShuffleCounts first, ShuffleCounts second) {
+        for (Side side : Side.values()) {
+            require(first.rowsRead(side) - second.rowsRead(side), side + " rows were not routed a second time");
+        }
+        loads.addRouting(first);
+    }
+
     void bucketed(long rows) {
         expectedBucketRows += rows;
     }

@@ -1,5 +1,6 @@
 package io.evenjoin.core.shuffle;
 
+import java.util.stream.IntStream;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
 /**
  * The rows and bytes that the mappers put in each bucket. They are kept for ranges of mappers, so that a bucket that is
  * too large for one task can be fetched in parts. A range is a single mapper, unless that would take too much of the
- * driver's memory.
+ * driver's memory. Round 0 has so few buckets that it never does.
  */
 public final class BucketCounts {
     /** The most statistics that are kept for ranges. Each takes 24 bytes. */
@@ -40,7 +41,7 @@ public final class BucketCounts {
     BucketCounts(Routes routes, int mappers) {
         this.routes = routes;
         this.mappers = mappers;
-        rangeMappers = (int) ((long) mappers * routes.buckets() / MAX_RANGE_STATS + 1);
+        rangeMappers = routes.round() == 0 ? 1 : (int) ((long) mappers * routes.buckets() / MAX_RANGE_STATS + 1);
         totals = Both.of(
                 side -> Collections.nCopies(routes.buckets(), RowStats.NONE).toArray(RowStats[]::new));
         byRange = Both.of(side -> new long[mappers / rangeMappers + 1][]);
@@ -67,8 +68,13 @@ public final class BucketCounts {
 
     /** Divides a bucket into parts of at most this size, or of one range. Each begins with a range that has rows. */
     public List<Fetch> parts(int bucket, Volume most) {
+        return parts(bucket, IntStream.iterate(0, from -> from < mappers, from -> from + rangeMappers).boxed().toList(), most);
+    }
+
+    /** Like {@link #parts(int, Volume)}, for only the ranges that begin at these mappers. */
+    public List<Fetch> parts(int bucket, List<Integer> firstMappers, Volume most) {
         List<Fetch> parts = new ArrayList<>();
-        for (int from = 0; from < mappers; from += rangeMappers) {
+        for (int from : firstMappers) {
             Fetch range = range(bucket, from);
             if (range.rows() > 0) {
                 int last = parts.size() - 1;
@@ -99,10 +105,17 @@ public final class BucketCounts {
     }
 
     private Fetch joined(Fetch first, Fetch second) {
-        Span from = first.spans().get(0);
+        List<Span> spans = new ArrayList<>(first.spans());
+        Span last = spans.get(spans.size() - 1);
+        Span next = second.spans().get(0);
+        if (last.toMapper() == next.fromMapper()) {
+            spans.set(spans.size() - 1, new Span(last.partition(), last.fromMapper(), next.toMapper()));
+        } else {
+            spans.add(next);
+        }
         Both<RowStats> stats =
                 Both.of(side -> first.expected().on(side).plus(second.expected().on(side)));
-        return fetch(from.partition(), from.fromMapper(), second.spans().get(0).toMapper(), stats);
+        return new Fetch(routes.round(), spans, first.blocks() + second.blocks(), stats);
     }
 
     private Fetch fetch(int bucket, int fromMapper, int toMapper, Both<RowStats> expected) {

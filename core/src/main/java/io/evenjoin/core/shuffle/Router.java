@@ -41,7 +41,7 @@ final class Router {
                 routes.hotRoutes().stream().mapToLong(Routes.HotRoute::hash).toArray());
         hotRowsSeen = new long[routes.hotRoutes().size()];
         hotKeyValues = new HotKeyValue[routes.hotRoutes().size()];
-        dominantKeys = new DominantKeys(routes.round() == 1 ? 0 : routes.buckets());
+        dominantKeys = new DominantKeys(routes.round() <= 1 ? 0 : routes.buckets());
     }
 
     int[] route(Batch batch) {
@@ -54,7 +54,7 @@ final class Router {
         bandValues = spec.band().bounds().stream()
                 .map(bound -> bound.values(side, batch))
                 .toArray(long[][]::new);
-        assignPartitions(batch, key.unmatchable(batch));
+        assignPartitions(batch, routes.round() == 0 ? null : key.unmatchable(batch));
         if (side == Side.RIGHT && spec.asksOnlyExistence()) {
             dropRepeatsOfHotKeys(batch);
         }

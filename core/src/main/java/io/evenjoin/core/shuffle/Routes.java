@@ -75,6 +75,14 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         return new Routes(1, 0, List.of(), BROADCAST_PARTITION + 1, new long[0]);
     }
 
+    /**
+     * Returns the routes of a round 0, which puts every row in one of a few buckets. They divide the same hash as those of round 1, so
+     * each is a range of those.
+     */
+    public static Routes ofRanges(int ranges) {
+        return new Routes(0, ranges, List.of(), firstHotPartition(ranges), new long[0]);
+    }
+
     /** Returns the first partition after the buckets and the null keys. */
     public static int firstHotPartition(int buckets) {
         return buckets + 2;
@@ -85,16 +93,16 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         if (round == 1 && buckets == 0) {
             return BROADCAST_PARTITION;
         }
-        boolean deferred = round == 1
+        boolean deferred = round <= 1
                 || (buckets > 0
                         && KeyOrder.of(round - 1).rank(hash)
                                 >= joinedBelow[bucketOf(hash, round - 1, joinedBelow.length)]);
         return deferred ? bucketOf(hash, round, buckets) : PartitionBuffer.DROP;
     }
 
-    /** Hashes a key to a bucket, differently in each round so that keys which shared a bucket are separated. */
+    /** Hashes a key to a bucket, differently in each later round so that keys which shared a bucket are separated. */
     static int bucketOf(long hash, int round, int buckets) {
-        return Key.reduce(round == 1 ? hash : Key.mix(hash + round), buckets);
+        return Key.reduce(round <= 1 ? hash : Key.mix(hash + round), buckets);
     }
 
     public boolean isRangePartitioned(long hash) {

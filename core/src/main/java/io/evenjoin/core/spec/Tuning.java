@@ -14,6 +14,7 @@ import java.io.Serializable;
  * @param maxBuckets the most buckets of a round; one that then exceeds a task's memory is partitioned again on disk
  * @param fixedOrder whether every run must put each row in the same task and position. The plan then ignores where mappers ran, and
  *     a task's order depends neither on the arrival of its blocks nor on the memory that happens to be free.
+ * @param workers how many disks the shuffle's blocks lie on. If that is unknown, each core counts as one.
  */
 public record Tuning(
         int cores,
@@ -23,7 +24,8 @@ public record Tuning(
         int maxFanOut,
         int sampleStride,
         int maxBuckets,
-        boolean fixedOrder)
+        boolean fixedOrder,
+        int workers)
         implements Serializable {
     public Tuning {
         if (cores < 1
@@ -32,6 +34,7 @@ public record Tuning(
                 || minTaskRows < 1
                 || maxFanOut < 2
                 || sampleStride < 1
+                || workers < 1
                 || maxBuckets < 1) {
             throw new IllegalArgumentException("sizes must be positive, and the fan-out at least 2");
         }
@@ -39,7 +42,7 @@ public record Tuning(
 
     /** Uses the default limit on buckets, and no fixed order. */
     public Tuning(int cores, long taskMemoryBytes, int batchRows, int minTaskRows, int maxFanOut, int sampleStride) {
-        this(cores, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, usualMaxBuckets(cores), false);
+        this(cores, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, usualMaxBuckets(cores), false, cores);
     }
 
     /**
@@ -61,12 +64,17 @@ public record Tuning(
     /** Returns the same sizes for another number of cores. */
     public Tuning withCores(int count) {
         return new Tuning(
-                count, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, maxBuckets, fixedOrder);
+                count, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, maxBuckets, fixedOrder, workers);
     }
 
     /** The size of the parts that a bucket is joined in: about half of a core's own cache. */
     public long cacheBytes() {
         return batchRows * 160L;
+    }
+
+    /** A core that has more shuffle blocks than this spends seconds on their number alone. */
+    public int manyBlocks() {
+        return batchRows;
     }
 
     /** The fewest pairs of a product that is output as a tile. A smaller one is cheaper to list. */

@@ -59,6 +59,21 @@ class ExactnessTest {
         Seeds.check(CASES_PER_TYPE / 2, random -> check(type, true, random));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void routingInTwoPassesGivesTheTrueResult(JoinType type) {
+        List<Boolean> twice = Seeds.check(CASES_PER_TYPE / 4, random -> {
+            double[] speeds = random.doubles(pick(random, 1, 2, 3), 0.1, 1).toArray();
+            Job drawn = job(type, 4 * speeds.length, false, random);
+            Tuning tuning = new Tuning(4 * speeds.length, drawn.tuning().taskMemoryBytes(), pick(random, 1, 2, 7), pick(random, 1, 4), 3, 2, 64, false, speeds.length);
+            return check(new Job(type, drawn.condition(), drawn.nullsEqual(), tuning, drawn.tables()), speeds, random).routedTwice();
+        });
+
+        if (Seeds.runsAllCases()) {
+            assertThat(twice).filteredOn(routed -> routed).hasSizeGreaterThan(twice.size() / 2);
+        }
+    }
+
     /** A key that shares its route with another must not be stored as one product with it. */
     @ParameterizedTest
     @EnumSource(names = {"INNER", "FULL", "SEMI"})
@@ -84,6 +99,10 @@ class ExactnessTest {
     private Set<CodePath> check(JoinType type, boolean lazy, Random random) {
         double[] speeds = random.doubles(pick(random, 1, 2, 3, 8, 40), 0.1, 1).toArray();
         Job job = job(type, speeds.length * pick(random, 1, 1, 4), lazy, random);
+        return check(job, speeds, random).paths();
+    }
+
+    private MemoryCluster check(Job job, double[] speeds, Random random) {
         LongStream.Builder rows = LongStream.builder();
         MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, output -> expand(output, rows));
 
@@ -94,7 +113,7 @@ class ExactnessTest {
                 .as("first wrong row of %s", job)
                 .isEqualTo(-1);
         assertThat(cluster.rowsCounted()).isEqualTo(result.length);
-        return cluster.paths();
+        return cluster;
     }
 
     private Set<Class<?>> checkPacked(JoinType type, Random random) {
@@ -136,7 +155,8 @@ class ExactnessTest {
                 pick(random, 2, 2, 3, 64),
                 pick(random, 1, 2, 16),
                 Tuning.usualMaxBuckets(cores),
-                lazy);
+                lazy,
+                cores);
         int collisions = pick(random, 1, 1, 2, 8);
         Both<Skew> skews = Skew.pair(random);
         Both<Table> tables = Both.of(side -> Table.of(

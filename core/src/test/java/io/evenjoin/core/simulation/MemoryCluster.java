@@ -61,7 +61,7 @@ final class MemoryCluster implements Stages, Scans {
     private final RowAccounting accounting;
     private final Scheduler scheduler;
     /** The frames of each shuffle, by round and then by partition. */
-    private final List<Map<Integer, List<Frame>>> shuffles = new ArrayList<>();
+    private final Map<Integer, Map<Integer, List<Frame>>> shuffles = new HashMap<>();
 
     private final Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
     private final int workers;
@@ -121,6 +121,10 @@ final class MemoryCluster implements Stages, Scans {
 
     double byteLoadRatio() {
         return scheduler.byteLoadRatio();
+    }
+
+    boolean routedTwice() {
+        return shuffles.containsKey(0);
     }
 
     int rounds() {
@@ -243,7 +247,7 @@ final class MemoryCluster implements Stages, Scans {
                     .add(frame));
             return (double) costs.get(task).rows();
         });
-        shuffles.add(shuffle);
+        shuffles.put(routes.round(), shuffle);
         return counts;
     }
 
@@ -254,7 +258,7 @@ final class MemoryCluster implements Stages, Scans {
     private Iterator<Frame> read(Fetch fetch) {
         List<Frame> frames = new ArrayList<>();
         for (Fetch.Span span : fetch.spans()) {
-            shuffles.get(fetch.round() - 1).getOrDefault(span.partition(), List.of()).stream()
+            shuffles.get(fetch.round()).getOrDefault(span.partition(), List.of()).stream()
                     .filter(frame -> frame.header().mapper() >= span.fromMapper())
                     .filter(frame -> frame.header().mapper() < span.toMapper())
                     .forEach(frames::add);

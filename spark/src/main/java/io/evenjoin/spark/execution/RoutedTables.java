@@ -1,5 +1,9 @@
 package io.evenjoin.spark.execution;
 
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.spark.shuffle.ShuffleHandle;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
@@ -42,6 +46,7 @@ final class RoutedTables implements AutoCloseable {
     private final List<TaskCost> scanCosts;
     private final RDD<Rows> unrouted;
     private final List<ShuffleDependency<Integer, Frame, Frame>> shuffles = new ArrayList<>();
+    private final NavigableMap<Integer, ShuffleHandle> handleByRound = new TreeMap<>();
     private final BucketCache bucketCache;
 
     /** @param unrouted the large side of a broadcast join, and otherwise null */
@@ -104,7 +109,7 @@ final class RoutedTables implements AutoCloseable {
     }
 
     int rounds() {
-        return shuffles.size();
+        return handleByRound.lastKey();
     }
 
     /** The bytes that later rounds fetched a second time. */
@@ -116,8 +121,7 @@ final class RoutedTables implements AutoCloseable {
         return new TaskWork(
                 spec,
                 operands,
-                new Shuffles(
-                        shuffles.stream().map(ShuffleDependency::shuffleHandle).toList()),
+                new Shuffles(Map.copyOf(handleByRound)),
                 bucketCache,
                 spark.longAccumulator(StageProgress.PAIRS_TRIED),
                 runner.clock(),
@@ -147,6 +151,7 @@ final class RoutedTables implements AutoCloseable {
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
         shuffles.add(runner.shuffle(
                 "route " + routes.round(), mappers, costs, placed -> Shuffles.of(placed, routes.partitions())));
+        handleByRound.put(routes.round(), shuffles.get(shuffles.size() - 1).shuffleHandle());
         return counts;
     }
 }

@@ -41,7 +41,14 @@ final class TuningSettings {
                 Setting.MAX_BUCKETS.number(conf) == 0
                         ? Tuning.usualMaxBuckets(plannedCores)
                         : (int) within(1, MAX_ALLOCATED_FOR, Setting.MAX_BUCKETS, conf),
-                fixedOrder);
+                fixedOrder,
+                workers == 0 || !keepsShuffleOnWorkers(spark) ? plannedCores : workers);
+    }
+
+    /** Any other shuffle manager may belong to a remote shuffle service. */
+    private static boolean keepsShuffleOnWorkers(SparkContext spark) {
+        return !spark.isLocal()
+                && spark.getConf().get("spark.shuffle.manager", "sort").matches(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
     }
 
     private static long within(long least, long most, Setting setting, SQLConf conf) {

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.shuffle;
 
+import java.util.Map;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.Frame;
@@ -36,7 +37,7 @@ import scala.Product2;
 public final class ShuffleBlockReader {
     private static final int MAX_OPEN_SPANS = 8;
 
-    private final List<ShuffleHandle> shuffleByRound;
+    private final Map<Integer, ShuffleHandle> shuffleByRound;
     private final TaskContext task;
     private final long maxBytesInFlight =
             SparkEnv.get().conf().getSizeAsMb("spark.reducer.maxSizeInFlight", "48m") << 20;
@@ -44,7 +45,7 @@ public final class ShuffleBlockReader {
     private final Queue<SpanReader> unopened = new ArrayDeque<>();
     private final Queue<SpanReader> open = new ArrayDeque<>();
 
-    ShuffleBlockReader(List<ShuffleHandle> shuffleByRound, List<Fetch> fetches, TaskContext task) {
+    ShuffleBlockReader(Map<Integer, ShuffleHandle> shuffleByRound, List<Fetch> fetches, TaskContext task) {
         this.shuffleByRound = shuffleByRound;
         this.task = task;
         unread = new ArrayDeque<>(fetches);
@@ -115,7 +116,7 @@ public final class ShuffleBlockReader {
         ShuffleRange<Frame> range() {
             if (range == null) {
                 range = new ShuffleRange<>(
-                        shuffleByRound.get(round - 1), span.partition(), span.fromMapper(), span.toMapper());
+                        shuffleByRound.get(round), span.partition(), span.fromMapper(), span.toMapper());
             }
             return range;
         }

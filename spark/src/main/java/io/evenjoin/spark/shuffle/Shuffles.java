@@ -1,5 +1,6 @@
 package io.evenjoin.spark.shuffle;
 
+import java.util.Map;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.spark.shim.MapStage;
@@ -14,7 +15,7 @@ import scala.Product2;
 import scala.Tuple2;
 
 /** The shuffles of a join's rounds so far, as its tasks read them. */
-public record Shuffles(List<ShuffleHandle> byRound) implements Serializable {
+public record Shuffles(Map<Integer, ShuffleHandle> byRound) implements Serializable {
 
     public static ShuffleDependency<Integer, Frame, Frame> of(RDD<Product2<Integer, Frame>> frames, int partitions) {
         return MapStage.shuffle(frames, partitions, new FrameSerializer());

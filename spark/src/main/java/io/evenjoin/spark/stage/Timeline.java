@@ -115,6 +115,9 @@ public final class Timeline implements AutoCloseable {
         if (!stage.contains(" ")) {
             return stage.equals("profile") ? 0.1 : 0.02;
         }
+        if (stage.equals("route 0")) {
+            return (ROUTED - doneBefore) / 2;
+        }
         if (stage.equals("route 1")) {
             return ROUTED - doneBefore;
         }
