@@ -13,6 +13,8 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.File;
+import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
@@ -149,6 +154,40 @@ class SharedClusterTest {
         assertThat(report.stages()).map(StageSpan::name).containsSubsequence("route 0", "route 1", "join 1");
     }
 
+    @Test
+    void theProfileGoesOnWithoutATaskThatNeverEnds() {
+        String path = "stalling://" + tables.resolve("ids");
+        spark.sparkContext().hadoopConfiguration().set("fs.stalling.impl", StallsOnce.class.getName());
+        spark.sparkContext()
+                .hadoopConfiguration()
+                .set(StallsOnce.MARKER, folder.resolve("stalled").toString());
+
+        join("out", path, any -> true);
+
+        assertThat(folder.resolve("stalled")).exists();
+    }
+
+    /** The first task that opens a file waits until it is cancelled. */
+    public static final class StallsOnce extends RawLocalFileSystem {
+        static final String MARKER = "stalling.marker";
+
+        @Override
+        public URI getUri() {
+            return URI.create("stalling:///");
+        }
+
+        @Override
+        public FSDataInputStream open(org.apache.hadoop.fs.Path file, int bufferSize) throws IOException {
+            TaskContext task = TaskContext.get();
+            if (task != null && task.numPartitions() >= 10 && new File(getConf().get(MARKER)).createNewFile()) {
+                while (!task.isInterrupted()) {
+                    LockSupport.parkNanos(50_000_000);
+                }
+            }
+            return super.open(file, bufferSize);
+        }
+    }
+
     private static UDF1<Long, Boolean> slowly() {
         return any -> {
             Thread.sleep(2);
@@ -179,7 +218,10 @@ class SharedClusterTest {
     }
 
     private JoinReport join(String name, UDF1<Long, Boolean> condition) {
-        String path = tables.resolve("ids").toString();
+        return join(name, tables.resolve("ids").toString(), condition);
+    }
+
+    private JoinReport join(String name, String path, UDF1<Long, Boolean> condition) {
         Dataset<Row> ids = spark.read().parquet(path);
         Dataset<Row> joined = ids.toDF("a")
                 .join(
@@ -192,7 +234,9 @@ class SharedClusterTest {
                 .manifest()
                 .report();
         assertThat(report.counts().result()).isEqualTo(ROWS);
-        assertThat(spark.read().parquet(out).where("a = b").collectAsList()).hasSize(ROWS).doesNotHaveDuplicates();
+        assertThat(spark.read().parquet(out).where("a = b").collectAsList())
+                .hasSize(ROWS)
+                .doesNotHaveDuplicates();
         return report;
     }
 }

@@ -1,6 +1,7 @@
 package io.evenjoin.core.profile;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +23,11 @@ public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> key
 
     public Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys) {
         this(rows, unseenRows, keys, Both.of(side -> BandRows.NONE));
+    }
+
+    /** Stands in for a sample that was given up. Once it is scaled, it has the right number of rows and no keys. */
+    public static Profile ofUnseen(Side side) {
+        return new Profile(new Both<>(side.of(1L, 0L), side.of(0L, 1L)), EMPTY.unseenRows, List.of());
     }
 
     /** Extrapolates the profile of a sample of one side to a table of this many rows. */

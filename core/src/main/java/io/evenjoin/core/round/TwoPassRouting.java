@@ -3,16 +3,12 @@ package io.evenjoin.core.round;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.round.Stages.Source;
-import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Routes;
-import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
@@ -44,8 +40,8 @@ public final class TwoPassRouting {
     /** With fewer, a worker has too few mappers for their merging to pay. */
     private static final int MIN_CORES_PER_WORKER = 4;
 
-    /** A block costs about as much as routing twice this many bytes again. */
-    private static final int SMALL_BLOCK_BYTES = 16 << 10;
+    /** A block costs about as much as routing 50 KB again, in the size that rows have in memory. */
+    private static final int SMALL_BLOCK_BYTES = 32 << 10;
 
     /** A mapper of the second pass reads at most this many times the average. A hot key makes its range larger. */
     private static final double MAX_MAPPER_SIZE = 1.5;
@@ -80,17 +76,20 @@ public final class TwoPassRouting {
 
     /** One source for each worker and range, or several if it is large. */
     private static List<Source> sources(ShuffleCounts ranges, Tuning tuning) {
-        Volume most = new Volume(
-                        (double) (ranges.rowsRead(Side.LEFT) + ranges.rowsRead(Side.RIGHT)), (double) ranges.bytesRouted())
+        Volume most = new Volume((double) (ranges.rowsRead(Side.LEFT) + ranges.rowsRead(Side.RIGHT)), (double)
+                        ranges.bytesRouted())
                 .times(MAX_MAPPER_SIZE / MAPPERS_PER_CORE / tuning.cores());
-        Map<String, List<Integer>> mappersByWorker = IntStream.range(0, ranges.mapperInputs().size())
+        Map<String, List<Integer>> mappersByWorker = IntStream.range(
+                        0, ranges.mapperInputs().size())
                 .boxed()
                 .collect(groupingBy(ranges::location, TreeMap::new, toList()));
         List<Source> sources = new ArrayList<>();
         for (int range = 0; range < ranges.routes().buckets(); range++) {
             for (Map.Entry<String, List<Integer>> worker : mappersByWorker.entrySet()) {
-                ranges.buckets().parts(range, worker.getValue(), most).forEach(fetch ->
-                        sources.add(new Source(fetch, new TaskCost(fetch, List.of(worker.getKey())))));
+                ranges.buckets()
+                        .parts(range, worker.getValue(), most)
+                        .forEach(fetch ->
+                                sources.add(new Source(fetch, new TaskCost(fetch, List.of(worker.getKey())))));
             }
         }
         return sources;

@@ -1,6 +1,5 @@
 package io.evenjoin.core.shuffle;
 
-import java.util.stream.IntStream;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The rows and bytes that the mappers put in each bucket. They are kept for ranges of mappers, so that a bucket that is
@@ -68,7 +68,12 @@ public final class BucketCounts {
 
     /** Divides a bucket into parts of at most this size, or of one range. Each begins with a range that has rows. */
     public List<Fetch> parts(int bucket, Volume most) {
-        return parts(bucket, IntStream.iterate(0, from -> from < mappers, from -> from + rangeMappers).boxed().toList(), most);
+        return parts(
+                bucket,
+                IntStream.iterate(0, from -> from < mappers, from -> from + rangeMappers)
+                        .boxed()
+                        .toList(),
+                most);
     }
 
     /** Like {@link #parts(int, Volume)}, for only the ranges that begin at these mappers. */

@@ -42,7 +42,16 @@ public record Tuning(
 
     /** Uses the default limit on buckets, and no fixed order. */
     public Tuning(int cores, long taskMemoryBytes, int batchRows, int minTaskRows, int maxFanOut, int sampleStride) {
-        this(cores, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, usualMaxBuckets(cores), false, cores);
+        this(
+                cores,
+                taskMemoryBytes,
+                batchRows,
+                minTaskRows,
+                maxFanOut,
+                sampleStride,
+                usualMaxBuckets(cores),
+                false,
+                cores);
     }
 
     /**
@@ -64,7 +73,15 @@ public record Tuning(
     /** Returns the same sizes for another number of cores. */
     public Tuning withCores(int count) {
         return new Tuning(
-                count, taskMemoryBytes, batchRows, minTaskRows, maxFanOut, sampleStride, maxBuckets, fixedOrder, workers);
+                count,
+                taskMemoryBytes,
+                batchRows,
+                minTaskRows,
+                maxFanOut,
+                sampleStride,
+                maxBuckets,
+                fixedOrder,
+                workers);
     }
 
     /** The size of the parts that a bucket is joined in: about half of a core's own cache. */

@@ -65,8 +65,18 @@ class ExactnessTest {
         List<Boolean> twice = Seeds.check(CASES_PER_TYPE / 4, random -> {
             double[] speeds = random.doubles(pick(random, 1, 2, 3), 0.1, 1).toArray();
             Job drawn = job(type, 4 * speeds.length, false, random);
-            Tuning tuning = new Tuning(4 * speeds.length, drawn.tuning().taskMemoryBytes(), pick(random, 1, 2, 7), pick(random, 1, 4), 3, 2, 64, false, speeds.length);
-            return check(new Job(type, drawn.condition(), drawn.nullsEqual(), tuning, drawn.tables()), speeds, random).routedTwice();
+            Tuning tuning = new Tuning(
+                    4 * speeds.length,
+                    drawn.tuning().taskMemoryBytes(),
+                    pick(random, 1, 2, 7),
+                    pick(random, 1, 4),
+                    3,
+                    2,
+                    64,
+                    false,
+                    speeds.length);
+            return check(new Job(type, drawn.condition(), drawn.nullsEqual(), tuning, drawn.tables()), speeds, random)
+                    .routedTwice();
         });
 
         if (Seeds.runsAllCases()) {

@@ -51,7 +51,11 @@ class ManyCoresTest implements Stages {
 
         System.out.printf(
                 "%d x %d cores: a core has %d blocks and %d local ones, where one pass has %d%n",
-                machines, coresEach, blocks / cores, localBlocks / cores, 2 * counts.routes().buckets());
+                machines,
+                coresEach,
+                blocks / cores,
+                localBlocks / cores,
+                2 * counts.routes().buckets());
         assertThat(blocks / cores).isLessThanOrEqualTo(3L * machines);
         assertThat(localBlocks / cores).isLessThanOrEqualTo(4L * coresEach);
         assertThat(counts.mapperInputs()).hasSizeLessThanOrEqualTo(3 * cores);
@@ -70,7 +74,9 @@ class ManyCoresTest implements Stages {
                 mapper.put(side, range, rows);
                 localBlocks++;
             }
-            ranges.add("worker" + index % machines, mapper.report(Both.of(each -> each == side ? rows * routes.buckets() : 0)));
+            ranges.add(
+                    "worker" + index % machines,
+                    mapper.report(Both.of(each -> each == side ? rows * routes.buckets() : 0)));
         }
         return ranges;
     }
@@ -78,15 +84,19 @@ class ManyCoresTest implements Stages {
     @Override
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
         Map<Integer, Set<Integer>> bucketsByRange = new HashMap<>();
-        new Random(1).longs(100L * routes.buckets()).forEach(hash -> bucketsByRange
-                .computeIfAbsent(ranges.routes().coldPartition(hash), any -> new TreeSet<>())
-                .add(routes.coldPartition(hash)));
+        new Random(1)
+                .longs(100L * routes.buckets())
+                .forEach(hash -> bucketsByRange
+                        .computeIfAbsent(ranges.routes().coldPartition(hash), any -> new TreeSet<>())
+                        .add(routes.coldPartition(hash)));
         ShuffleCounts counts = new ShuffleCounts(routes, sources.size());
         for (int index = 0; index < sources.size(); index++) {
             Source source = sources.get(index);
             String worker = source.cost().locations().get(0);
-            assertThat(source.fetch().spans()).allMatch(span -> ranges.location(span.fromMapper()).equals(worker));
-            Set<Integer> buckets = bucketsByRange.get(source.fetch().spans().get(0).partition());
+            assertThat(source.fetch().spans())
+                    .allMatch(span -> ranges.location(span.fromMapper()).equals(worker));
+            Set<Integer> buckets =
+                    bucketsByRange.get(source.fetch().spans().get(0).partition());
             Both<Long> rows = source.fetch().expected().map(RowStats::rows);
             CountingMapper mapper = new CountingMapper(index, false);
             buckets.forEach(bucket -> mapper.put(Side.LEFT, bucket, rows.left() / buckets.size()));

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.execution;
 
+import java.util.stream.IntStream;
 import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -147,15 +148,22 @@ public final class JoinRun implements AutoCloseable {
         Both<SideLayout> keys = operands.layouts().map(SideLayout::keysAndBand);
         InputScan scan = InputScan.of(spark, inputs, keys, spec, Coverage.SAMPLE);
         DaemonThreads.named("evenjoin-dictionaries").newThread(withDictionaries).start();
-        List<Profile> parts = new ArrayList<>(passOver("profile", scan, keys, (rows, layout) -> {
+        RDD<Profile> tasks = tasksOf(scan, keys, (rows, layout) -> {
             KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride)
                     .withBand(layout.key().required(), cores);
             rows.batches().forEachRemaining(sampler::add);
             return sampler.profile();
-        }));
-        for (int task = 0; task < parts.size(); task++) {
-            parts.set(
-                    task, scan.sampledRows(task).map(parts.get(task)::scaledTo).orElse(parts.get(task)));
+        });
+        // A slow machine does not hold up the plan, if the footers say how many rows its tasks have.
+        boolean known = IntStream.range(0, tasks.getNumPartitions()).allMatch(task -> scan.sampledRows(task).isPresent());
+        int dispensable = known && !spark.isLocal() ? tasks.getNumPartitions() / 10 : 0;
+        Map<Integer, Profile> sampled = runner.collectAtLeast(
+                tasks.getNumPartitions() - dispensable, "profile", tasks, scan.costs(rowsByScanTask));
+        List<Profile> parts = new ArrayList<>();
+        for (int task = 0; task < tasks.getNumPartitions(); task++) {
+            Profile part =
+                    sampled.getOrDefault(task, Profile.ofUnseen(task < scan.leftTasks() ? Side.LEFT : Side.RIGHT));
+            parts.add(scan.sampledRows(task).map(part::scaledTo).orElse(part));
         }
         rowsByScanTask = parts.stream()
                 .map(part -> part.rows().left() + part.rows().right())
@@ -268,15 +276,15 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private <T> List<T> passOver(String stage, Both<SideLayout> layouts, ScanPass<T> pass) {
-        return passOver(stage, InputScan.of(spark, inputs, layouts, spec, Coverage.ALL), layouts, pass);
+        InputScan scan = InputScan.of(spark, inputs, layouts, spec, Coverage.ALL);
+        return runner.collect(stage, tasksOf(scan, layouts, pass), scan.costs(rowsByScanTask));
     }
 
-    private <T> List<T> passOver(String stage, InputScan scan, Both<SideLayout> layouts, ScanPass<T> pass) {
-        MappedRdd<Rows, T> tasks = new MappedRdd<>(scan.partitions(), (partition, context) -> {
+    private static <T> RDD<T> tasksOf(InputScan scan, Both<SideLayout> layouts, ScanPass<T> pass) {
+        return new MappedRdd<>(scan.partitions(), (partition, context) -> {
             Rows rows = partition.next();
             return List.of(pass.over(rows, layouts.on(rows.side()))).iterator();
         });
-        return runner.collect(stage, tasks, scan.costs(rowsByScanTask));
     }
 
     /** Chooses the dictionaries now, unless that has begun beside the profile. */

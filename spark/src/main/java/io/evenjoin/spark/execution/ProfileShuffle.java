@@ -150,7 +150,9 @@ final class ProfileShuffle {
     private static Iterator<Frame> read(ShuffleHandle shuffle, Span span, TaskContext context) {
         Fetch unchecked =
                 new Fetch(1, List.of(span), span.toMapper() - span.fromMapper(), Both.of(side -> RowStats.NONE));
-        return new Shuffles(Map.of(unchecked.round(), shuffle)).read(List.of(unchecked), context).next();
+        return new Shuffles(Map.of(unchecked.round(), shuffle))
+                .read(List.of(unchecked), context)
+                .next();
     }
 
     /** The map task. */

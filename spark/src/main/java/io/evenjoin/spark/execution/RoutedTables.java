@@ -1,9 +1,5 @@
 package io.evenjoin.spark.execution;
 
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.apache.spark.shuffle.ShuffleHandle;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
@@ -24,9 +20,13 @@ import io.evenjoin.spark.stage.StageProgress;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
+import org.apache.spark.shuffle.ShuffleHandle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.Product2;

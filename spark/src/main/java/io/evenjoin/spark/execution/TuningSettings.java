@@ -48,7 +48,9 @@ final class TuningSettings {
     /** Any other shuffle manager may belong to a remote shuffle service. */
     private static boolean keepsShuffleOnWorkers(SparkContext spark) {
         return !spark.isLocal()
-                && spark.getConf().get("spark.shuffle.manager", "sort").matches(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
+                && spark.getConf()
+                        .get("spark.shuffle.manager", "sort")
+                        .matches(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
     }
 
     private static long within(long least, long most, Setting setting, SQLConf conf) {

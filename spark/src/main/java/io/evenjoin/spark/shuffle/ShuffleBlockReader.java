@@ -1,6 +1,5 @@
 package io.evenjoin.spark.shuffle;
 
-import java.util.Map;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.Frame;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;

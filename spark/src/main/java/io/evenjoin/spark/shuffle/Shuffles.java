@@ -1,12 +1,12 @@
 package io.evenjoin.spark.shuffle;
 
-import java.util.Map;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.TaskCounters;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;

@@ -14,6 +14,7 @@ import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.RunningAttempts;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -67,12 +68,20 @@ public final class StageRunner {
 
     /** Runs a result stage that is no part of the load, and returns the one value of each partition. */
     public <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs) {
-        return collect(name, tasks, costs, false);
+        return collect(name, tasks, costs, false, costs.size()).values();
+    }
+
+    /**
+     * Like {@link #collect}, for a stage that only samples. Once enough tasks have finished, it waits for the rest only as long again.
+     * Returns the values by partition.
+     */
+    public <T> Map<Integer, T> collectAtLeast(int enough, String name, RDD<T> tasks, List<TaskCost> costs) {
+        return collect(name, tasks, costs, false, enough).byPartition();
     }
 
     /** Like {@link #collect}, under the load cap. */
     public <T> List<T> collectEvenly(String name, RDD<T> tasks, List<TaskCost> costs) {
-        return collect(name, tasks, costs, true);
+        return collect(name, tasks, costs, true, costs.size()).values();
     }
 
     /** Runs the map stage of the shuffle that is made from these mappers, under the load cap. */
@@ -80,32 +89,38 @@ public final class StageRunner {
             String name, RDD<T> mappers, List<TaskCost> costs, Function<RDD<T>, S> dependency) {
         PlacedRdd<T> placed = new PlacedRdd<>(mappers, costs, LoadCap.of(costs, loads.volumes()), clock());
         S shuffle = dependency.apply(placed);
-        new Stage(placed, true, () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle)).run(name, costs);
+        new Stage(placed, true, costs.size(), () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle))
+                .run(name, costs);
         return shuffle;
     }
 
-    private <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs, boolean even) {
+    private <T> TaskResults<T> collect(String name, RDD<T> tasks, List<TaskCost> costs, boolean even, int enough) {
         PlacedRdd<T> placed = new PlacedRdd<>(tasks, costs, LoadCap.of(costs, loads.volumes()), clock());
         TaskResults<T> results = new TaskResults<>(placed);
-        new Stage(placed, even, results::submitUnfinished, results::finished).run(name, costs);
-        return results.values();
+        new Stage(placed, even, enough, results::submitUnfinished, results::finished).run(name, costs);
+        return results;
     }
 
     private final class Stage {
         private final PlacedRdd<?> placed;
         private final boolean even;
+        private final int enough;
         private final Supplier<SimpleFutureAction<?>> submitUnfinished;
         private final IntSupplier finished;
+        private final long startNanos = System.nanoTime();
+        private long nanosUntilEnough = POLL.toNanos();
         private int finishedBeforeStall;
         private Duration stalled = Duration.ZERO;
 
         Stage(
                 PlacedRdd<?> placed,
                 boolean even,
+                int enough,
                 Supplier<SimpleFutureAction<?>> submitUnfinished,
                 IntSupplier finished) {
             this.placed = placed;
             this.even = even;
+            this.enough = enough;
             this.submitUnfinished = submitUnfinished;
             this.finished = finished;
         }
@@ -164,6 +179,9 @@ public final class StageRunner {
                 while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
                     timeline.advance();
                     checkQuorum();
+                    if (hasWaitedForTheLastTasks()) {
+                        return true;
+                    }
                     declining = declining.plus(POLL);
                     if (watched.haveEnded()) {
                         if (hasAdvanced() || !watched.wereKilled()) {
@@ -182,6 +200,14 @@ public final class StageRunner {
                     job.cancel();
                 }
             }
+        }
+
+        private boolean hasWaitedForTheLastTasks() {
+            long elapsed = System.nanoTime() - startNanos;
+            if (enough == placed.getNumPartitions() || finished.getAsInt() < enough) {
+                nanosUntilEnough = elapsed + POLL.toNanos();
+            }
+            return elapsed > 2 * nanosUntilEnough;
         }
 
         private boolean hasAdvanced() {

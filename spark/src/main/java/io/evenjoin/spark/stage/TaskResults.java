@@ -3,6 +3,7 @@ package io.evenjoin.spark.stage;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.JavaSerialized;
 import java.io.Serializable;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -42,6 +43,12 @@ public final class TaskResults<T> {
 
     int finished() {
         return results.size();
+    }
+
+    Map<Integer, T> byPartition() {
+        Map<Integer, T> values = new HashMap<>();
+        results.forEach((task, value) -> values.put(task, value.deserialize()));
+        return values;
     }
 
     /** The values, in the order of the partitions. */
