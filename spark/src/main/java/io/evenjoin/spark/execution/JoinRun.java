@@ -1,6 +1,5 @@
 package io.evenjoin.spark.execution;
 
-import java.util.stream.IntStream;
 import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -62,6 +61,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
@@ -155,7 +155,8 @@ public final class JoinRun implements AutoCloseable {
             return sampler.profile();
         });
         // A slow machine does not hold up the plan, if the footers say how many rows its tasks have.
-        boolean known = IntStream.range(0, tasks.getNumPartitions()).allMatch(task -> scan.sampledRows(task).isPresent());
+        boolean known = IntStream.range(0, tasks.getNumPartitions())
+                .allMatch(task -> scan.sampledRows(task).isPresent());
         int dispensable = known && !spark.isLocal() ? tasks.getNumPartitions() / 10 : 0;
         Map<Integer, Profile> sampled = runner.collectAtLeast(
                 tasks.getNumPartitions() - dispensable, "profile", tasks, scan.costs(rowsByScanTask));

@@ -1,7 +1,6 @@
 package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.placement.LoadCap;
-import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.ExecutorState;
@@ -50,7 +49,7 @@ final class PlacedRdd<T> extends RDD<T> {
     private final LoadCap cap;
     private final TaskClock clock;
     private final transient List<TaskCost> costs;
-    private transient volatile List<String> preferredByAll = List.of();
+    private transient volatile List<List<String>> hosts;
 
     private record Placed(int index, Partition parent, TaskCost cost) implements Partition {}
 
@@ -66,9 +65,9 @@ final class PlacedRdd<T> extends RDD<T> {
         return "evenjoin.workers." + id();
     }
 
-    /** Makes every task prefer these hosts, in later submissions. Spark would offer a task to its own host again and again. */
-    void preferAll(List<String> hosts) {
-        preferredByAll = hosts;
+    /** Sets the hosts that each task prefers, in later submissions. */
+    void prefer(List<List<String>> hostsByTask) {
+        hosts = hostsByTask;
     }
 
     @Override
@@ -78,17 +77,9 @@ final class PlacedRdd<T> extends RDD<T> {
                 .toArray(Partition[]::new);
     }
 
-    /** Names hosts only. The executors of a host read each other's disks, and Spark would wait twice for a busy one. */
     @Override
     public Seq<String> getPreferredLocations(Partition partition) {
-        return Expressions.seq(
-                preferredByAll.isEmpty()
-                        ? ((Placed) partition)
-                                .cost().locations().stream()
-                                        .map(Worker::hostOf)
-                                        .filter(host -> !host.isEmpty())
-                                        .toList()
-                        : preferredByAll);
+        return Expressions.seq(hosts.get(partition.index()));
     }
 
     @Override

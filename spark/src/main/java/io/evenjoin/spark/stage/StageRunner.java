@@ -3,6 +3,7 @@ package io.evenjoin.spark.stage;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.placement.LoadCap;
+import io.evenjoin.core.placement.Locality;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.TaskCost;
@@ -13,6 +14,7 @@ import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.RunningAttempts;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -126,6 +128,7 @@ public final class StageRunner {
         }
 
         void run(String name, List<TaskCost> costs) {
+            placed.prefer(Locality.preferredHosts(costs, workers.now()));
             StageProgress progress = timeline.begin(name, costs);
             RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout);
             try (TaskEvents unused = new TaskEvents(placed, progress)) {
@@ -219,7 +222,10 @@ public final class StageRunner {
 
         private void pauseAfterStall() throws InterruptedException {
             Thread.sleep(POLL.toMillis());
-            placed.preferAll(workers.now().stream().map(Worker::host).distinct().toList());
+            // A task's own hosts may be among those that have no room.
+            List<String> all =
+                    workers.now().stream().map(Worker::host).distinct().toList();
+            placed.prefer(Collections.nCopies(placed.getNumPartitions(), all));
             capLifted = stalled.compareTo(placementWait) >= 0;
         }
     }
