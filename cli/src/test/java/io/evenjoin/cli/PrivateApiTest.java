@@ -44,7 +44,7 @@ class PrivateApiTest {
                         "healthTrackerOpt",
                         "isExecutorActive",
                         "isExecutorExcluded",
-                        "rootPool",
+                        "isZombie", "rootPool", "successful",
                         "runningTasksSet",
                         "taskInfos",
                         "taskSet");

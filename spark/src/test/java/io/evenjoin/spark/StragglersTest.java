@@ -6,6 +6,8 @@ import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.spark.write.CommittedJoin;
@@ -117,12 +119,14 @@ class StragglersTest {
         assertEachRowOnce(spark.read().parquet(path("out")));
     }
 
-    @Test
-    void aResultIsCommittedWhileTheLosingAttemptStillRuns() {
+    /** The first tasks are the largest, and the load cap must leave room for a second attempt of one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResultIsCommittedWhileTheLosingAttemptStillRuns(boolean first) {
         File stalled = folder.resolve("stalled").toFile();
         UDF1<Long, Long> stalling = sum -> {
             TaskContext task = TaskContext.get();
-            if (task.partitionId() == task.numPartitions() - 1 && stalled.createNewFile()) {
+            if (task.partitionId() == (first ? 0 : task.numPartitions() - 1) && stalled.createNewFile()) {
                 Thread.sleep(Long.MAX_VALUE);
             }
             return sum;

@@ -9,12 +9,12 @@ import java.util.Map;
 
 /**
  * The rule that keeps the load even. Each worker counts the tasks of a stage that it has taken, and declines one that would bring
- * it above 1.15 times the average load. Each time that a task is declined its cap rises by 0.1, up to 1.6. So it goes to one of the
+ * it above 1.15 times the average load. Each time that a task is declined its cap rises by 0.1, up to 1.7. So it goes to one of the
  * least loaded among the workers that are free, and a slow or busy worker holds nobody up. The cap holds in rows and in bytes, for the
  * stage and for the job so far.
  *
  * <pre>
- *              earlier stages   this stage      1.15    1.6
+ *              earlier stages   this stage      1.15    1.7
  *   worker A   [=============][1][4][6][7]       |       |      A declines task 8 at first, and takes it if it keeps coming back
  *   worker B   [=============][2][5]             |       |      B takes it at once
  *   worker C   [=============][3]                |       |
@@ -32,8 +32,8 @@ public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume
     private static final double FIRST_CAP = 1.15;
     private static final double STEP = 0.1;
 
-    /** The promised bound is 2. The rest is left for the errors of the estimates. */
-    private static final double LAST_CAP = 1.6;
+    /** Room for a speculative attempt of a large task on a worker of one core. The rest, up to 2, is for the errors of the estimates. */
+    private static final double LAST_CAP = 1.7;
 
     public static LoadCap of(List<TaskCost> tasks, Map<String, Volume> earlier) {
         TaskCost all = TaskCost.sum(tasks);

@@ -42,7 +42,7 @@ public final class TaskPacker {
     private static final double TASK_BLOCKS = 1024;
 
     /** The size of the last task of each core, beside its others. */
-    private static final double LAST_TASK_SIZE = 0.5;
+    private static final double LAST_TASK_SIZE = 0.6;
 
     private static final List<ToDoubleFunction<Task>> MEASURES = List.of(
             unit -> (double) unit.cost().rows(),

@@ -19,12 +19,12 @@ class LoadCapTest {
     void itTakesTasksUpToTheCap() {
         assertThat(taken(EQUAL, Map.of(), 4, 0)).isBetween(22, 23);
         assertThat(taken(EQUAL, Map.of(), 4, 2)).isBetween(26, 27);
-        assertThat(taken(EQUAL, Map.of(), 4, 99)).isEqualTo(32);
+        assertThat(taken(EQUAL, Map.of(), 4, 99)).isEqualTo(34);
     }
 
     @Test
     void theCapRisesWhenWorkersAreLost() {
-        assertThat(taken(EQUAL, Map.of(), 2, 99)).isEqualTo(64);
+        assertThat(taken(EQUAL, Map.of(), 2, 99)).isEqualTo(68);
     }
 
     @Test
@@ -34,7 +34,7 @@ class LoadCapTest {
 
     @Test
     void havingDoneNothingEarlierEarnsItNoMoreOfThisStage() {
-        assertThat(taken(EQUAL, Map.of("another", new Volume(8000, 0)), 4, 99)).isEqualTo(32);
+        assertThat(taken(EQUAL, Map.of("another", new Volume(8000, 0)), 4, 99)).isEqualTo(34);
     }
 
     @Test

@@ -17,15 +17,15 @@ class TaskPackerTest {
 
     @Test
     void eachCoreGetsALargeAndASmallTaskOfTheSameMixture() {
-        add(12 * CORES, 100_000, 100_000, List.of());
-        add(6 * CORES, 1000, 50_000_000, List.of());
+        add(16 * CORES, 100_000, 100_000, List.of());
+        add(8 * CORES, 1000, 50_000_000, List.of());
 
         List<Task> tasks = pack();
 
         assertThat(tasks).hasSize(2 * CORES);
-        assertThat(tasks.subList(0, CORES)).allMatch(task -> task.units().size() == 8 + 4);
+        assertThat(tasks.subList(0, CORES)).allMatch(task -> task.units().size() == 10 + 5);
         assertThat(tasks.subList(CORES, 2 * CORES))
-                .allMatch(task -> task.units().size() == 4 + 2);
+                .allMatch(task -> task.units().size() == 6 + 3);
         assertThat(tasks).allMatch(task -> task.cost().isProduct());
     }
 

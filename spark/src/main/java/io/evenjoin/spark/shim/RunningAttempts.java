@@ -17,14 +17,14 @@ public final class RunningAttempts {
     private final Object scheduler;
     private final List<TaskInfo> attempts;
 
-    /** Takes those of the jobs that have this local property. */
+    /** Takes those of the jobs that have this local property, unless they have been given up or have lost to another attempt. */
     public RunningAttempts(SparkContext spark, String property) {
         scheduler = spark.taskScheduler();
         synchronized (scheduler) {
             attempts = stagesIn(spark.taskScheduler().rootPool())
                     .filter(stage -> stage.taskSet().properties() != null
                             && stage.taskSet().properties().getProperty(property) != null)
-                    .flatMap(stage -> asJava(stage.runningTasksSet()).stream().map(stage.taskInfos()::apply))
+                    .flatMap(stage -> asJava(stage.runningTasksSet()).stream().map(stage.taskInfos()::apply).filter(attempt -> !stage.isZombie() && !stage.successful()[attempt.index()]))
                     .toList();
         }
     }

@@ -40,6 +40,9 @@ final class PlacedRdd<T> extends RDD<T> {
 
     private static final int MAX_DOUBLINGS = 6;
 
+    /** After this many, about 20 minutes, a task runs wherever it is offered. The driver cannot tell an attempt that hangs from a slow one. */
+    private static final int MAX_DECLINES = 1800;
+
     /** How many stages an executor remembers. It is never told that one has ended. */
     private static final int REMEMBERED_STAGES = 1024;
 
@@ -86,7 +89,7 @@ final class PlacedRdd<T> extends RDD<T> {
     public Iterator<T> compute(Partition partition, TaskContext context) {
         Placed task = (Placed) partition;
         String workers = context.getLocalProperty(workersProperty());
-        if (workers != null && !take(task, Integer.parseInt(workers), context)) {
+        if (workers != null && context.attemptNumber() < MAX_DECLINES && !take(task, Integer.parseInt(workers), context)) {
             LockSupport.parkNanos(FIRST_DELAY.toNanos() << Math.min(context.attemptNumber(), MAX_DOUBLINGS));
             throw new TaskKilledException("left for another executor, to keep the join's load even");
         }
