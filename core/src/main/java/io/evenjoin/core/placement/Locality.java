@@ -1,5 +1,10 @@
 package io.evenjoin.core.placement;
 
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Queue;
+import java.util.stream.IntStream;
 import io.evenjoin.core.task.TaskCost;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,37 +14,59 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The hosts that a stage's tasks prefer: those that have their input, as long as that leaves each host its even part of the tasks.
- * Spark offers a task to its own hosts first, so one that they must decline would come back to them again and again.
+ * The host that each task of a stage prefers: one that has its input, as long as that leaves the host its even part of the rows. Spark
+ * offers a task to its own hosts first, so one that a host must decline would come back to it again and again.
+ *
+ * <p>It names hosts, and not executors. Those of one host read each other's disks, and Spark would wait twice for a busy one.
  */
 public final class Locality {
-    private Locality() {}
+    private final List<TaskCost> tasks;
+    private final Map<String, Double> room = new HashMap<>();
+    private final List<List<String>> preferred;
 
-    /** Names hosts, and not executors. Those of one host read each other's disks, and Spark would wait twice for a busy one. */
-    public static List<List<String>> preferredHosts(List<TaskCost> tasks, List<Worker> workers) {
-        Map<String, Double> room = new HashMap<>();
-        workers.forEach(worker -> room.merge(worker.host(), (double) tasks.size() / workers.size(), Double::sum));
-        List<List<String>> preferred = new ArrayList<>();
-        List<Integer> surplus = new ArrayList<>();
-        for (TaskCost task : tasks) {
-            List<String> hosts = task.locations().stream()
-                    .map(Worker::hostOf)
-                    .filter(host -> !host.isEmpty())
-                    .toList();
-            Optional<String> best = hosts.stream().filter(room::containsKey).max(Comparator.comparing(room::get));
-            if (best.isPresent() && room.get(best.get()) <= 0) {
-                surplus.add(preferred.size());
-            } else {
-                best.ifPresent(host -> room.merge(host, -1.0, Double::sum));
+    private Locality(List<TaskCost> tasks, List<Worker> workers) {
+        this.tasks = tasks;
+        double evenPart = (double) TaskCost.sum(tasks).rows() / workers.size();
+        workers.forEach(worker -> room.merge(worker.host(), evenPart, Double::sum));
+        preferred = new ArrayList<>(hostsWithInput(tasks));
+    }
+
+    public static List<List<String>> hostsWithInput(List<TaskCost> tasks) {
+        return tasks.stream()
+                .map(task -> task.locations().stream().map(Worker::hostOf).filter(host -> !host.isEmpty()).toList())
+                .toList();
+    }
+
+    /** A task whose input is on no worker keeps its locations. */
+    public static List<List<String>> evenHosts(List<TaskCost> tasks, List<Worker> workers) {
+        return new Locality(tasks, workers).assignAll();
+    }
+
+    /** Largest first. A task whose own hosts are full waits until those of about its size have chosen, and then takes any. */
+    private List<List<String>> assignAll() {
+        Queue<Integer> surplus = new ArrayDeque<>();
+        for (int task : IntStream.range(0, tasks.size()).boxed().sorted(Comparator.comparingLong(each -> -rows(each))).toList()) {
+            while (!surplus.isEmpty() && rows(surplus.element()) > 2 * rows(task)) {
+                assign(surplus.remove(), room.keySet());
             }
-            preferred.add(hosts);
+            List<String> local = preferred.get(task).stream().filter(room::containsKey).toList();
+            if (local.stream().anyMatch(host -> 2 * room.get(host) >= (double) rows(task))) {
+                assign(task, local);
+            } else if (!local.isEmpty()) {
+                surplus.add(task);
+            }
         }
-        for (int task : surplus) {
-            String host =
-                    room.keySet().stream().max(Comparator.comparing(room::get)).orElseThrow();
-            room.merge(host, -1.0, Double::sum);
-            preferred.set(task, List.of(host));
-        }
+        surplus.forEach(task -> assign(task, room.keySet()));
         return preferred;
+    }
+
+    private void assign(int task, Collection<String> candidates) {
+        String host = Collections.max(candidates, Comparator.comparing(room::get));
+        room.merge(host, (double) -rows(task), Double::sum);
+        preferred.set(task, List.of(host));
+    }
+
+    private long rows(int task) {
+        return tasks.get(task).rows();
     }
 }

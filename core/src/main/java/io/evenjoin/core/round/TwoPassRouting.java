@@ -69,6 +69,7 @@ public final class TwoPassRouting {
         double blocks = (double) routes.buckets()
                 * (double) Math.min((long) MAPPERS_PER_CORE * tuning.cores(), rows / tuning.minTaskRows());
         return !tuning.fixedOrder()
+                && tuning.workers() > 1
                 && tuning.cores() >= MIN_CORES_PER_WORKER * tuning.workers()
                 && blocks / tuning.cores() > tuning.manyBlocks()
                 && bytes / blocks < SMALL_BLOCK_BYTES;

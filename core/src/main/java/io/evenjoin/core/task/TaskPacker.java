@@ -52,6 +52,10 @@ public final class TaskPacker {
 
     private final int cores;
     private final boolean feedsSpark;
+
+    /** A worker of one core gets equal tasks. A larger one would leave no room under the load cap for a speculative attempt. */
+    private final boolean tapers;
+
     private final double[] totals;
     private final List<Bin> bins = new ArrayList<>();
 
@@ -65,6 +69,7 @@ public final class TaskPacker {
     private TaskPacker(List<Task> units, Tuning tuning) {
         cores = tuning.cores();
         feedsSpark = tuning.fixedOrder();
+        tapers = !feedsSpark && cores >= 2 * tuning.workers();
         totals = MEASURES.stream()
                 .mapToDouble(measure ->
                         Math.max(1, units.stream().mapToDouble(measure).sum()))
@@ -133,7 +138,7 @@ public final class TaskPacker {
     private List<Bin> addBins(int more, int count) {
         int first = bins.size();
         for (int index = first; index < first + more; index++) {
-            boolean last = !feedsSpark && index >= Math.max(cores, count - cores);
+            boolean last = tapers && index >= Math.max(cores, count - cores);
             bins.add(new Bin(index, last ? LAST_TASK_SIZE : 1, new double[totals.length], new ArrayList<>()));
         }
         return List.copyOf(bins.subList(first, bins.size()));

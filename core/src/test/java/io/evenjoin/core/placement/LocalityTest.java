@@ -15,9 +15,9 @@ class LocalityTest {
     @Test
     void hostsThatHaveAllTheInputArePreferredByOnlyTheirPartOfTheTasks() {
         List<List<String>> hosts =
-                Locality.preferredHosts(Collections.nCopies(8, new TaskCost(1, 0, List.of("a", "b"))), WORKERS);
+                Locality.evenHosts(Collections.nCopies(8, new TaskCost(1, 0, List.of("a", "b"))), WORKERS);
 
-        assertThat(hosts.subList(0, 4)).containsOnly(List.of("a", "b"));
+        assertThat(hosts.subList(0, 4)).containsExactlyInAnyOrder(List.of("a"), List.of("a"), List.of("b"), List.of("b"));
         assertThat(hosts.subList(4, 8))
                 .containsExactlyInAnyOrder(List.of("c"), List.of("c"), List.of("d"), List.of("d"));
     }
@@ -27,6 +27,6 @@ class LocalityTest {
         List<TaskCost> tasks =
                 List.of(new TaskCost(1, 0, List.of(WORKERS.get(2).name())), new TaskCost(1, 0, List.of()));
 
-        assertThat(Locality.preferredHosts(tasks, WORKERS)).containsExactly(List.of("c"), List.of());
+        assertThat(Locality.evenHosts(tasks, WORKERS)).containsExactly(List.of("c"), List.of());
     }
 }

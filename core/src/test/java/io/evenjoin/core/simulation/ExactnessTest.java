@@ -63,7 +63,7 @@ class ExactnessTest {
     @EnumSource
     void routingInTwoPassesGivesTheTrueResult(JoinType type) {
         List<Boolean> twice = Seeds.check(CASES_PER_TYPE / 4, random -> {
-            double[] speeds = random.doubles(pick(random, 1, 2, 3), 0.1, 1).toArray();
+            double[] speeds = random.doubles(pick(random, 2, 3), 0.1, 1).toArray();
             Job drawn = job(type, 4 * speeds.length, false, random);
             Tuning tuning = new Tuning(
                     4 * speeds.length,

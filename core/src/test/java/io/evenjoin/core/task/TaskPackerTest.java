@@ -67,7 +67,7 @@ class TaskPackerTest {
 
     private List<Task> pack() {
         long rows = units.stream().mapToLong(unit -> unit.cost().rows()).sum();
-        Tuning tuning = new Tuning(CORES, 1 << 30, 4096, 4096, 64, 4);
+        Tuning tuning = new Tuning(CORES, 1 << 30, 4096, 4096, 64, 4, 4096, false, 2);
         return TaskPacker.pack(units, TaskLimits.of(tuning, 1, rows, 0), tuning);
     }
 }

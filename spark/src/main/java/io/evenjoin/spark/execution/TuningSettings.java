@@ -47,8 +47,7 @@ final class TuningSettings {
 
     /** Any other shuffle manager may belong to a remote shuffle service. */
     private static boolean keepsShuffleOnWorkers(SparkContext spark) {
-        return !spark.isLocal()
-                && spark.getConf()
+        return spark.getConf()
                         .get("spark.shuffle.manager", "sort")
                         .matches(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
     }

@@ -128,7 +128,7 @@ public final class StageRunner {
         }
 
         void run(String name, List<TaskCost> costs) {
-            placed.prefer(Locality.preferredHosts(costs, workers.now()));
+            placed.prefer(even ? Locality.evenHosts(costs, workers.now()) : Locality.hostsWithInput(costs));
             StageProgress progress = timeline.begin(name, costs);
             RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout);
             try (TaskEvents unused = new TaskEvents(placed, progress)) {
