@@ -44,7 +44,9 @@ class PrivateApiTest {
                         "healthTrackerOpt",
                         "isExecutorActive",
                         "isExecutorExcluded",
-                        "isZombie", "rootPool", "successful",
+                        "isZombie",
+                        "rootPool",
+                        "successful",
                         "runningTasksSet",
                         "taskInfos",
                         "taskSet");

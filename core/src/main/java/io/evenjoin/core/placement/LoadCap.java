@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * The rule that keeps the load even. Each worker counts the tasks of a stage that it has taken, and declines one that would bring
- * it above 1.15 times the average load. Each time that a task is declined its cap rises by 0.1, up to 1.7. So it goes to one of the
+ * it above 1.15 times the average load. Each time that a task is declined its cap rises, up to 1.7. So it goes to one of the
  * least loaded among the workers that are free, and a slow or busy worker holds nobody up. The cap holds in rows and in bytes, for the
  * stage and for the job so far.
  *
@@ -30,7 +30,10 @@ import java.util.Map;
  */
 public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume> earlier) implements Serializable {
     private static final double FIRST_CAP = 1.15;
-    private static final double STEP = 0.1;
+    private static final double LEAST_STEP = 0.1;
+
+    /** Spark offers a speculative attempt to each host only once, so on a small cluster the cap rises in fewer steps. */
+    private static final int WORKERS_PER_STEP = 32;
 
     /** Room for a speculative attempt of a large task on a worker of one core. The rest, up to 2, is for the errors of the estimates. */
     private static final double LAST_CAP = 1.7;
@@ -65,7 +68,8 @@ public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume
      * than the average without that task. Some worker always has.
      */
     private static boolean fits(Volume load, Volume task, Volume total, int workers, int declines) {
-        double cap = Math.min(FIRST_CAP + STEP * declines, LAST_CAP);
+        double step = Math.max(LEAST_STEP, (LAST_CAP - FIRST_CAP) * WORKERS_PER_STEP / workers);
+        double cap = Math.min(FIRST_CAP + step * declines, LAST_CAP);
         Volume underCap = total.times(cap / workers).minus(task);
         Volume average = total.minus(task).times(1.0 / workers);
         return !load.exceeds(underCap.atLeast(cap == LAST_CAP ? average : Volume.NONE));

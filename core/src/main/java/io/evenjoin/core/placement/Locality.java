@@ -1,17 +1,16 @@
 package io.evenjoin.core.placement;
 
+import io.evenjoin.core.task.TaskCost;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Queue;
-import java.util.stream.IntStream;
-import io.evenjoin.core.task.TaskCost;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Queue;
+import java.util.stream.IntStream;
 
 /**
  * The host that each task of a stage prefers: one that has its input, as long as that leaves the host its even part of the rows. Spark
@@ -33,7 +32,10 @@ public final class Locality {
 
     public static List<List<String>> hostsWithInput(List<TaskCost> tasks) {
         return tasks.stream()
-                .map(task -> task.locations().stream().map(Worker::hostOf).filter(host -> !host.isEmpty()).toList())
+                .map(task -> task.locations().stream()
+                        .map(Worker::hostOf)
+                        .filter(host -> !host.isEmpty())
+                        .toList())
                 .toList();
     }
 
@@ -45,11 +47,15 @@ public final class Locality {
     /** Largest first. A task whose own hosts are full waits until those of about its size have chosen, and then takes any. */
     private List<List<String>> assignAll() {
         Queue<Integer> surplus = new ArrayDeque<>();
-        for (int task : IntStream.range(0, tasks.size()).boxed().sorted(Comparator.comparingLong(each -> -rows(each))).toList()) {
+        for (int task : IntStream.range(0, tasks.size())
+                .boxed()
+                .sorted(Comparator.comparingLong(each -> -rows(each)))
+                .toList()) {
             while (!surplus.isEmpty() && rows(surplus.element()) > 2 * rows(task)) {
                 assign(surplus.remove(), room.keySet());
             }
-            List<String> local = preferred.get(task).stream().filter(room::containsKey).toList();
+            List<String> local =
+                    preferred.get(task).stream().filter(room::containsKey).toList();
             if (local.stream().anyMatch(host -> 2 * room.get(host) >= (double) rows(task))) {
                 assign(task, local);
             } else if (!local.isEmpty()) {

@@ -18,8 +18,14 @@ class LoadCapTest {
     @Test
     void itTakesTasksUpToTheCap() {
         assertThat(taken(EQUAL, Map.of(), 4, 0)).isBetween(22, 23);
-        assertThat(taken(EQUAL, Map.of(), 4, 2)).isBetween(26, 27);
+        assertThat(taken(EQUAL, Map.of(), 4, 1)).isEqualTo(34);
         assertThat(taken(EQUAL, Map.of(), 4, 99)).isEqualTo(34);
+    }
+
+    @Test
+    void onALargeClusterTheCapRisesInSteps() {
+        assertThat(taken(Collections.nCopies(8000, EQUAL.get(0)), Map.of(), 400, 2))
+                .isBetween(26, 27);
     }
 
     @Test

@@ -17,7 +17,8 @@ class LocalityTest {
         List<List<String>> hosts =
                 Locality.evenHosts(Collections.nCopies(8, new TaskCost(1, 0, List.of("a", "b"))), WORKERS);
 
-        assertThat(hosts.subList(0, 4)).containsExactlyInAnyOrder(List.of("a"), List.of("a"), List.of("b"), List.of("b"));
+        assertThat(hosts.subList(0, 4))
+                .containsExactlyInAnyOrder(List.of("a"), List.of("a"), List.of("b"), List.of("b"));
         assertThat(hosts.subList(4, 8))
                 .containsExactlyInAnyOrder(List.of("c"), List.of("c"), List.of("d"), List.of("d"));
     }

@@ -48,8 +48,8 @@ final class TuningSettings {
     /** Any other shuffle manager may belong to a remote shuffle service. */
     private static boolean keepsShuffleOnWorkers(SparkContext spark) {
         return spark.getConf()
-                        .get("spark.shuffle.manager", "sort")
-                        .matches(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
+                .get("spark.shuffle.manager", "sort")
+                .matches(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
     }
 
     private static long within(long least, long most, Setting setting, SQLConf conf) {

@@ -24,7 +24,9 @@ public final class RunningAttempts {
             attempts = stagesIn(spark.taskScheduler().rootPool())
                     .filter(stage -> stage.taskSet().properties() != null
                             && stage.taskSet().properties().getProperty(property) != null)
-                    .flatMap(stage -> asJava(stage.runningTasksSet()).stream().map(stage.taskInfos()::apply).filter(attempt -> !stage.isZombie() && !stage.successful()[attempt.index()]))
+                    .flatMap(stage -> asJava(stage.runningTasksSet()).stream()
+                            .map(stage.taskInfos()::apply)
+                            .filter(attempt -> !stage.isZombie() && !stage.successful()[attempt.index()]))
                     .toList();
         }
     }

@@ -89,7 +89,9 @@ final class PlacedRdd<T> extends RDD<T> {
     public Iterator<T> compute(Partition partition, TaskContext context) {
         Placed task = (Placed) partition;
         String workers = context.getLocalProperty(workersProperty());
-        if (workers != null && context.attemptNumber() < MAX_DECLINES && !take(task, Integer.parseInt(workers), context)) {
+        if (workers != null
+                && context.attemptNumber() < MAX_DECLINES
+                && !take(task, Integer.parseInt(workers), context)) {
             LockSupport.parkNanos(FIRST_DELAY.toNanos() << Math.min(context.attemptNumber(), MAX_DOUBLINGS));
             throw new TaskKilledException("left for another executor, to keep the join's load even");
         }
