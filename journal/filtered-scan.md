@@ -13,7 +13,7 @@ Spark also cuts a table by bytes before it prunes, so a filter on a sorted colum
 - **Who judges statistics.** Comparing least and greatest values looks easy, but NaN, signed strings, old writers and calendars all have rules, and a mistake
   loses rows silently. So Spark translates the filters and parquet-java judges them, as in Spark's reader. We use neither dictionaries nor page indexes to prune.
 - **Errors.** Spark does use those, and so never evaluates `1 / x` on a page that `day = 5` rules out. We evaluate the conjuncts that cannot fail first, so
-  the others see no row that they would not see in Spark.
+  the others see no row that they would not see in Spark. The price is that Spark may fail on a row that we drop first; the result does not depend on that row.
 - **UDFs and random functions stay with Spark.** Our reader scans the keys twice, and a side that Spark computes is computed once.
 - **The profile reads all rows of a filtered side,** and not a sample of its row groups. A sample is scaled to the footers' rows, which the filter does not keep;
   and a filter often follows the files' order, so a sample of row groups would misjudge it. In return each task's cost is exact.

@@ -29,6 +29,7 @@ lookups are one algorithm, `RowMapper`, over a function from a row to any number
 Spark's rows decide Spark's errors, so `Pipeline` follows its generated code and not the algebra: conjuncts run in order and stop at a null,
 tests of a column for null go first, and a value with one use is evaluated at that use, where a `CASE` may guard it. A one-sided step sees only
 rows that have a partner left. `ProjectionFuzzTest` holds that a write fails if and only if a stock Spark's query does.
+We first claimed that of filters [under the join](filtered-scan.md) too, and one of 879 random queries refuted it: there we may finish where Spark fails.
 
 A value that is not deterministic is computed once for each pair, before any filter or lookup above it. The join has several stages, whose tasks
 each begin at partition 0. With Spark's partition index, `rand(7)` and `monotonically_increasing_id()` would repeat in each stage. So the tasks
@@ -50,7 +51,7 @@ served only to find the way. The writer was replaced between the first row and t
 
 We guessed that expanding the other eleven columns was nearly all of the cost. The profile then showed the rows: reading two columns into a row,
 `UnsafeProjection`, and reading the result out of it. `PairLoop` puts Spark's generated code into a loop over our arrays. It also serves a join's own
-condition and a filter under the join. The next profile showed a third of the time in slices under half a million pairs, which the writer listed as
+condition and a filter under the join. The next profile showed a quarter of the time in slices under half a million pairs, which the writer listed as
 it does for plain tiles; an extended slice now gets a row group from 32,000 pairs on, and listed pairs use the loop too.
 
 Only columns of fixed width are left to the writer, because it must know a row group's size before it encodes the sides. `cost - bid` is nearly

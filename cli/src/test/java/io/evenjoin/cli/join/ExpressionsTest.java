@@ -2,6 +2,7 @@ package io.evenjoin.cli.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +59,20 @@ class ExpressionsTest {
 
         work.verify().succeeded();
         assertThat(work.verify(otherMeaning).exitCode()).isOne();
+    }
+
+    @Test
+    void explainsAJoinOfWhichNoColumnIsStoredAsItIs() {
+        Run run = Run.of(
+                "explain",
+                work.path("left"),
+                work.path("right"),
+                "--on=k",
+                "--select=id - partner AS gap",
+                "--right-filter=k = 0",
+                "--master=local[3]");
+
+        assertThat(run.succeeded().get("least_rows").asLong()).isEqualTo(300 * 200);
     }
 
     @Test

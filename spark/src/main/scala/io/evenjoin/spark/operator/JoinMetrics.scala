@@ -28,7 +28,7 @@ object JoinMetrics {
   /** Under Spark's operators, these are known only once all the output has been read. */
   private val ofOutput = Seq(
     // A partial aggregate may represent more rows than a long holds.
-    Metric("numOutputRows", "number of output rows", report => BigInt(report.counts.result).min(Long.MaxValue).toLong),
+    Metric("numOutputRows", "number of output rows", report => BigInt(report.counts.withProjected(0).result).min(Long.MaxValue).toLong),
     Metric("rowsHotInBoth", "rows of keys hot in both", _.counts.hotInBoth),
     Metric("rowsHotInOne", "rows of keys hot in one", _.counts.hotInOne),
     Metric("rowsCold", "rows of cold keys", _.counts.cold),

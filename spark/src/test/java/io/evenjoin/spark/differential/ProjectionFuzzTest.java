@@ -9,11 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Our write of random columns, filters and lookups over a join has a stock Spark's rows, and fails if and only if that does. */
+/**
+ * Our write of random columns, filters and lookups over a join has a stock Spark's rows, and fails only if that does. It must then fail too,
+ * unless the error is in a filter that Spark has moved under the join, whose conjuncts we evaluate in another order.
+ */
 class ProjectionFuzzTest {
     private static final int CASES = 8;
     private static final int QUERIES_PER_CASE = 8;
@@ -51,7 +55,13 @@ class ProjectionFuzzTest {
             String description =
                     "%s%n%s%nstock: %s%nours: %s".formatted(query, settings, stock.failure(), ours.failure());
             counts.merge("all", 1, Integer::sum);
-            if (stock.failed()) {
+            if (failedUnderTheJoin(stock) && !ours.failed()) {
+                counts.merge("failed on Spark alone", 1, Integer::sum);
+                sessions.set("spark.sql.ansi.enabled", "false");
+                assertThat(ours.lines().equals(sessions.ofStock(query).lines()))
+                        .as(description)
+                        .isTrue();
+            } else if (stock.failed()) {
                 counts.merge("failed", 1, Integer::sum);
                 assertThat(stock.failedOnData() && ours.failedOnData())
                         .as(description)
@@ -62,5 +72,12 @@ class ProjectionFuzzTest {
                 assertThat(ours.lines().equals(stock.lines())).as(description).isTrue();
             }
         }
+    }
+
+    /** Spark shuffles the join's sides, and nothing after it. */
+    private static boolean failedUnderTheJoin(Outcome stock) {
+        return stock.failedOnData()
+                && Stream.of(stock.failure().getStackTrace())
+                        .anyMatch(frame -> frame.getClassName().endsWith(".ShuffleMapTask"));
     }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
@@ -14,6 +16,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.ui.SQLAppStatusStore;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,6 +130,20 @@ class FilteredSideTest {
         JoinReport report = Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(folder + "/out"))
                 .report();
         assertThat(report.shuffledBytes()).isLessThan(10_000);
+        assertThat(written()).isEqualTo(sessions.sparksRows(query));
+    }
+
+    /** Whole batches of the large side fail its filter. */
+    @Test
+    void aFilteredSideIsScannedBesideABroadcastOne() throws IOException {
+        spark.conf().set(Setting.BATCH_ROWS.key(), 5);
+        spark.conf().set(Setting.CORES.key(), 2);
+        String query =
+                "SELECT /*+ EVENJOIN */ id, b, id - b AS gap FROM (SELECT * FROM parquet.`%s` WHERE id %% 100 < 80) FULL JOIN (SELECT * FROM r WHERE b BETWEEN 1 AND 9) USING (k)"
+                        .formatted(table);
+        spark.sql(query).write().parquet(folder.resolve("out").toString());
+
+        assertThat(Files.readString(folder.resolve("out/_manifest.json"))).contains("probe");
         assertThat(written()).isEqualTo(sessions.sparksRows(query));
     }
 
