@@ -6,6 +6,9 @@ import static org.apache.spark.sql.types.DataTypes.DoubleType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.hadoop.conf.Configuration;
+import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
@@ -120,6 +123,27 @@ class LostExecutorsTest {
         assertThat(ours).isEqualTo(digestBySpark(query.formatted("")));
         assertThat(plan(joined)).contains("EvenJoin FULL", "MapOutputs");
         assertThat(folder.resolve("died")).exists();
+    }
+
+    /** The executor dies while the units run. The small side is in files, or Spark computes it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ALL", "DISTINCT"})
+    void aBroadcastJoinSurvivesALoss(String quantifier) {
+        spark.range(0, 100_000, 1, 6).selectExpr("id", "nullif(id % 40, 7) k").write().parquet(path("large"));
+        spark.range(0, 30, 1, 3).selectExpr("id", "id + 20 k").write().parquet(path("small"));
+        String query = "SELECT l.id a, r.id b %%s FROM parquet.`%s` l FULL JOIN (SELECT %s * FROM parquet.`%s`) r ON l.k = r.k"
+                .formatted(path("large"), quantifier, path("small"));
+        spark.conf().set(Setting.BATCH_ROWS.key(), 64);
+        try {
+            spark.sql(query.formatted(", dies_once(l.id + r.id) alive")).write().parquet(path("out"));
+        } finally {
+            spark.conf().unset(Setting.BATCH_ROWS.key());
+        }
+
+        JoinReport report = Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(path("out"))).report();
+        assertThat(folder.resolve("died")).exists();
+        assertThat(report.shuffledBytes()).as("the large side was not shuffled").isLessThan(100_000);
+        assertThat(digest(spark.read().parquet(path("out")))).isEqualTo(digestBySpark(query.formatted("")));
     }
 
     /** Each sum has a term from each file, and they arrive in another order after the loss. */

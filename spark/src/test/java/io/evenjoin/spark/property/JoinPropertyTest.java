@@ -136,7 +136,9 @@ class JoinPropertyTest {
             for (JoinType type : JoinType.values()) {
                 Trial trial = Trial.of(spark, tables, Query.of(type, tables, dice), SIZES_TO_BROADCAST);
                 spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(3) ? "yes" : null);
-                broadcasts.addAndGet(wasBroadcast(trial.committed(JoinProgress.NONE)) ? 1 : 0);
+                trial.spark().conf().set(Setting.MIN_PACKED_PAIRS.key(), 0L);
+                JoinReport report = dice.oneIn(4) ? trial.packed() : trial.committed(JoinProgress.NONE);
+                broadcasts.addAndGet(wasBroadcast(report) ? 1 : 0);
                 spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
             }
         });

@@ -56,14 +56,14 @@ record Tables(Path folder, List<KeyType> key, Both<Recipe> recipes) {
                 Both.of(side -> new Recipe(200, 2, PLACEHOLDER, "id", List.of(Payload.TEXT), side.ordinal())));
     }
 
-    /** A skewed table beside a tiny one, whose keys are mostly unique. */
+    /** A skewed table, large enough for dictionaries in batches of 16, beside a tiny one whose keys are mostly unique. */
     static Tables withSmallSide(Path folder, Side small, Dice dice) {
         List<KeyType> key = List.of(dice.pick(KeyType.values()));
         return new Tables(
                 folder,
                 key,
                 Both.of(side -> new Recipe(
-                        side == small ? dice.pick(1, 6, 10) : 4000,
+                        side == small ? dice.pick(1, 6, 10) : 4200,
                         dice.pick(1, 2, 5),
                         side == small ? "id" : dice.pick(COLD, ZIPF, PLACEHOLDER),
                         dice.pick("id", "k", "time"),
