@@ -37,20 +37,26 @@ condition is broadcast only if few keys match.
 
 **What the counts do not tell** is how wide the matching rows are. We plan with the mean width, and refuse if a unit's bytes could be more than twice
 its plan. A worker's load in bytes could still pass the bound if it were much faster than the others, and if, in its splits alone, a few matching
-rows held nearly all the bytes. `BroadcastTest` draws such tables: of 600 joins, 234 were broadcast, and the worst load ratio was 1.60.
+rows held nearly all the bytes. `BroadcastTest` draws such tables: of 600 joins, 212 were broadcast, and the worst load ratio was 1.60.
 
 ## Fewer bytes, counting the result's
 
 Our first rule compared only the bytes fetched with the bytes shuffled. But a shuffle also brings equal keys together, so that the result stores each row of
-the small side once, as a run. Without it, that row is stored again for each slice in which it matches. So a slice is up to 16 times the small side, and the
-planner refuses if the small side's stored copies could exceed a sixteenth of the large side's bytes. A selective join passes that test with a larger
+the small side once, as a run. Without it, that row is stored again for each slice in which it matches. So a slice is up to 64 times the small side, and the
+planner refuses if the small side's stored copies could exceed a thirty-second of the large side's bytes. A selective join passes that test with a larger
 small side, since few of its rows are emitted.
 
-`lopsided` (50:1 in narrow rows) and `mid-products` are still shuffled on 32 cores: 64 units would fetch more than the shuffle moves.
+Our first limit was a sixteenth, with slices of 16 times. On 10 million narrow rows beside 3,000 (`lopsided --scale 0.4 --right-rows 3000`), the result was then
+1.13 times as large as after a shuffle, because the copies compress worse than the large side does. Now it is 1.04 times, and the shuffle has 0.7 MB instead of 111.
+
+`lopsided` itself (50:1 in narrow rows) and `mid-products` are still shuffled on 32 cores: 64 units would fetch more than the shuffle moves.
 
 ## Not done
 
 - A join that feeds Spark's operators or an aggregate is never broadcast by us. Spark broadcasts those with a side under its own threshold.
 - The large side must be one that our reader scans, with or without a filter.
 - Each unit fetches and groups the small side for itself. One copy for each executor would let a side be broadcast that is as many times larger as it has cores.
+- `explain` and the size forecast describe the shuffle, also for a join that will be broadcast.
+- A left join with unique keys emits each row of the large side once, so its column chunks could be copied without being decompressed. Nothing else would
+  beat the peers by much on long text, where zstd is now most of everybody's time. It would be a second way to write, and we did not build it.
 - One key with many partners sends the whole join through the shuffle.

@@ -6,12 +6,11 @@ import static org.apache.spark.sql.types.DataTypes.DoubleType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.hadoop.conf.Configuration;
-import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.storage.commit.Manifest;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -129,10 +129,14 @@ class LostExecutorsTest {
     @ParameterizedTest
     @ValueSource(strings = {"ALL", "DISTINCT"})
     void aBroadcastJoinSurvivesALoss(String quantifier) {
-        spark.range(0, 100_000, 1, 6).selectExpr("id", "nullif(id % 40, 7) k").write().parquet(path("large"));
+        spark.range(0, 100_000, 1, 6)
+                .selectExpr("id", "nullif(id % 40, 7) k")
+                .write()
+                .parquet(path("large"));
         spark.range(0, 30, 1, 3).selectExpr("id", "id + 20 k").write().parquet(path("small"));
-        String query = "SELECT l.id a, r.id b %%s FROM parquet.`%s` l FULL JOIN (SELECT %s * FROM parquet.`%s`) r ON l.k = r.k"
-                .formatted(path("large"), quantifier, path("small"));
+        String query =
+                "SELECT l.id a, r.id b %%s FROM parquet.`%s` l FULL JOIN (SELECT %s * FROM parquet.`%s`) r ON l.k = r.k"
+                        .formatted(path("large"), quantifier, path("small"));
         spark.conf().set(Setting.BATCH_ROWS.key(), 64);
         try {
             spark.sql(query.formatted(", dies_once(l.id + r.id) alive")).write().parquet(path("out"));
@@ -140,7 +144,8 @@ class LostExecutorsTest {
             spark.conf().unset(Setting.BATCH_ROWS.key());
         }
 
-        JoinReport report = Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(path("out"))).report();
+        JoinReport report = Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(path("out")))
+                .report();
         assertThat(folder.resolve("died")).exists();
         assertThat(report.shuffledBytes()).as("the large side was not shuffled").isLessThan(100_000);
         assertThat(digest(spark.read().parquet(path("out")))).isEqualTo(digestBySpark(query.formatted("")));

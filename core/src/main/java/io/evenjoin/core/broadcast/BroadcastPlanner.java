@@ -47,10 +47,10 @@ public final class BroadcastPlanner {
     private static final int PARTS_OF_MEMORY = 8;
 
     /** The sizes of a slice to try. The small side is grouped and written again for each slice, but a smaller one takes less memory. */
-    private static final List<Integer> SLICES_IN_SMALL_SIDES = List.of(4, 16);
+    private static final List<Integer> SLICES_IN_SMALL_SIDES = List.of(4, 16, 64);
 
-    /** The most that the result's copies of the small side may take, beside the large side. */
-    private static final double MAX_COPIES_SHARE = 1.0 / 16;
+    /** The most that the result's copies of the small side may take, beside the large side. They compress worse than it does. */
+    private static final double MAX_COPIES_SHARE = 1.0 / 32;
 
     private static final long MAX_SLICE_BYTES = 64 << 20;
 
