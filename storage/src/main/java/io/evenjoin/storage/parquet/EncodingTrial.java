@@ -86,7 +86,8 @@ final class EncodingTrial {
         if (values.is(PrimitiveTypeName.BOOLEAN)) {
             return only(version2 ? new Choice(ValueEncoding.BOOLEAN_RUNS, Effort.HUFFMAN, 0) : Choice.PLAIN);
         }
-        if (chunk.isNew() && chunk.needsDictionary()) {
+        if (chunk.isNew()
+                && (chunk.needsDictionary() || (leaf.definedCount() >= MIN_SAMPLE_ROWS && values.areAllEqual()))) {
             return only(FORCED_DICTIONARY);
         }
         values.decode();

@@ -88,6 +88,11 @@ final class HashDictionary implements ChunkDictionary {
             translate(values, indexes, count, ids);
             return;
         }
+        if (count > 1 && values.areAllEqual()) {
+            lookUp(values, indexes, 1, ids);
+            Arrays.fill(ids, 0, values.count(), ids[indexes[0]]);
+            return;
+        }
         for (int from = 0; from < count; from += STRIDE) {
             int size = Math.min(STRIDE, count - from);
             computeKeys(values, indexes, from, size);

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.RowPairs;
@@ -72,7 +73,8 @@ final class PairWriter {
             if (sides.on(side).rows() == 0) {
                 encoder.side(side).addPadding(rows);
             } else if (kind != MATCHED) {
-                encoder.side(side).addInner(sides.on(side), 1);
+                encoder.side(side)
+                        .addInner(sides.on(side), rows / sides.on(side).rows());
             } else {
                 encoder.side(side)
                         .addListed(sides.on(side), distinct.on(side).order.array(), rows);
@@ -81,16 +83,25 @@ final class PairWriter {
         encoder.added(rows);
     }
 
-    /** Returns no rows for padding. A padded row is listed only once. */
+    /** Returns no rows for plain padding, and one for padding with computed columns. A padded row is listed only once. */
     private static Chunk unpaired(RowPairs pairs, Side side, int from, int to) {
         int[] positions = pairs.positions(side);
-        return new Chunk(pairs.batch(side), positions, from, positions[from] == RowPairs.PADDING ? from : to);
+        int rows = positions[from] == RowPairs.PADDING ? 0 : isPadding(pairs, side, from) ? 1 : to - from;
+        return new Chunk(pairs.batch(side), positions, from, from + rows);
     }
 
     /** Has a bit for each side that is padding. */
     private static int kindOf(RowPairs pairs, int row) {
-        return (pairs.leftRows()[row] == RowPairs.PADDING ? 1 : 0)
-                | (pairs.rightRows()[row] == RowPairs.PADDING ? 2 : 0);
+        return (isPadding(pairs, Side.LEFT, row) ? 1 : 0) | (isPadding(pairs, Side.RIGHT, row) ? 2 : 0);
+    }
+
+    /** Padding with computed columns is a batch of one row of nulls. To mistake another single row for it does no harm. */
+    private static boolean isPadding(RowPairs pairs, Side side, int row) {
+        Batch batch = pairs.batch(side);
+        return pairs.positions(side)[row] == RowPairs.PADDING
+                || (batch.rows() == 1
+                        && !batch.columns().isEmpty()
+                        && batch.column(0).isNull(0));
     }
 
     /** The end of the positions that are all padding, or all not. The join's own lists are of one kind throughout. */

@@ -91,6 +91,17 @@ final class Values {
         return jobDictionary == null ? fixedLength : BytesColumn.VARIABLE;
     }
 
+    /** Whether all values that are not null are known to be equal, as those of a constant are. */
+    boolean areAllEqual() {
+        if (areNumbers) {
+            return min == max;
+        }
+        int length = fixedLength();
+        return length > 0
+                && count > 0
+                && Arrays.equals(bytes(), length, count * length, bytes(), 0, (count - 1) * length);
+    }
+
     /** Value {@code i} is {@code bytes[offsets[i] .. offsets[i + 1])}, and the array has slack after the last. */
     byte[] bytes() {
         return bytes.array();

@@ -5,13 +5,16 @@ import static io.evenjoin.core.batch.Side.RIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.RowPairs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -97,6 +100,28 @@ class ResultWriterTest {
         assertThat(result.rowGroups())
                 .extracting(BlockMetaData::getRowCount)
                 .containsExactlyInAnyOrder(300L, 600L, 900L);
+        result.assertExact();
+    }
+
+    @Test
+    void paddingWithAComputedColumnIsStillPadding() throws Exception {
+        SampleResult sample = new SampleResult(List.of(
+                SampleResult.distinct(ColumnKind.LONG, LEFT, 100),
+                new SampleResult.Field(
+                        ColumnKind.LONG,
+                        RIGHT,
+                        IntStream.range(0, 100)
+                                .mapToObj(row -> row == 0 ? null : "" + row)
+                                .toList()),
+                new SampleResult.Field(ColumnKind.STRING, RIGHT, Collections.nCopies(100, "2027-01-01"))));
+        sample.addPairs(IntStream.range(0, 60).toArray(), IntStream.range(1, 61).toArray());
+        sample.addPairs(IntStream.range(60, 100).toArray(), new int[40]);
+        RowPairs padded = (RowPairs) sample.outputs.get(1);
+        sample.outputs.set(1, padded.with(RIGHT, new Batch(1, padded.right().columns()), padded.rightRows()));
+
+        ReadBack result = write(sample);
+
+        assertThat(result.rowGroups()).extracting(BlockMetaData::getRowCount).containsExactlyInAnyOrder(60L, 40L);
         result.assertExact();
     }
 
