@@ -62,6 +62,29 @@ empty folder however new it is, so the folder holds a marker file from the start
 
 The format's commit runs after our job has ended, on the statement's thread. Inside the job it would be retried with the job, and could commit twice.
 
+## What it costs
+
+`harness/run pipelines --scale 5 --repeats 2 --format delta`, and `iceberg`, on 32 cores, just before 6850820e. Seconds of both runs, and the ratio of their mean to the bare
+write's in the same session. Iceberg ran on Spark 4.1. Each first result was checked against DuckDB.
+
+| write of `nightly` 5 | Delta (seed 159428) | ratio | MB | Iceberg (seed 37494) | ratio | MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| bare, to a folder | 5.5, 4.0 | 1 | 2,846 | 4.4, 4.4 | 1 | 2,848 |
+| `CREATE TABLE AS` | 5.6, 3.9 | 1.00 | 2,849 | 4.9, 4.7 | 1.09 | 3,077 |
+| `INSERT INTO` | 5.5, 4.2 | 1.02 | 2,841 | 4.8, 4.7 | 1.07 | 3,076 |
+| overwrite of one given partition | 7.7, 5.6 | **1.40** | 2,768 | 5.7, 5.3 | 1.24 | 2,889 |
+| overwrite, partitioned by the click's hour | 15.5, 12.5 | **2.94** | 4,803 | 14.3, 13.6 | **3.17** | 5,035 |
+
+The goal is 1.3, and three figures miss it. Both formats store the partition column in the files, so one given partition is a computed column more; we have not profiled why that
+costs so much. By the hour, each tile is cut into 24, which compress worse, and the rows wait in buffers. That was measured before the partitioned writer was made faster, and not again.
+Iceberg's files are larger because they use only the encodings that its older readers know.
+
+## Under faults
+
+`harness/run faults sql --seed 11 --episodes 3 --sinks DELTA_TABLE --scenarios LOST_EXECUTORS,SHRINKING,ALL_EXECUTORS` kills executors under a write to HDFS. Its third episode
+hung at first: a stage's last task was declined without end, which had nothing to do with the table. With e0f8383a the same seed keeps every promise. The harness's Spark is
+too new for Iceberg, whose faults are only those of `CommitContract` and `WriteContract`: a failed task, a failed job, a concurrent commit and a killed driver.
+
 ## A lost commit that was not ours
 
 The first race on S3 lost the other client's commit. It did so with evenjoin switched off too: Delta 4.5 relies on `If-None-Match` if Hadoop says that it can, and the

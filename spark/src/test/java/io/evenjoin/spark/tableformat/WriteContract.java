@@ -152,6 +152,21 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
+    void constantPartitionsKeepTheirValues() {
+        Lake.Table table = lake.table("constant")
+                .prepare(
+                        "CREATE TABLE $t (a BIGINT, born DATE, instant TIMESTAMP, word STRING) $using PARTITIONED BY (born, instant, word)");
+        table.write("INSERT INTO $t SELECT a, DATE'1969-12-31', timestamp_micros(-1), NULL " + JOIN);
+        table.write(
+                "INSERT OVERWRITE $t PARTITION (born = '2027-01-05', instant = '2027-01-05 01:02:03', word = 'a/b') SELECT b "
+                        + JOIN);
+        table.keepForOtherReaders();
+
+        table.assertSameAsTwin(
+                "SELECT count(*) FROM $t WHERE born < DATE'1970-01-01' AND instant = timestamp_micros(-1) AND word IS NULL");
+    }
+
+    @Test
     void notNullHoldsForTheWrittenRowsAlone() {
         Lake.Table table =
                 lake.table("required").prepare("CREATE TABLE $t (k BIGINT NOT NULL, b BIGINT NOT NULL) $using");
