@@ -37,7 +37,7 @@ condition is broadcast only if few keys match.
 
 **What the counts do not tell** is how wide the matching rows are. We plan with the mean width, and refuse if a unit's bytes could be more than twice
 its plan. A worker's load in bytes could still pass the bound if it were much faster than the others, and if, in its splits alone, a few matching
-rows held nearly all the bytes. `BroadcastTest` draws such tables: of 600 joins, 212 were broadcast, and the worst load ratio was 1.60.
+rows held nearly all the bytes. `BroadcastTest` draws such tables: of 600 joins, 212 were broadcast, and the worst load ratio was 1.60. On 500 new seeds it was 1.75.
 
 ## Fewer bytes, counting the result's
 
