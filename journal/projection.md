@@ -23,6 +23,7 @@ with one-sided columns 42.4 s, with a column of both sides 32.8 s, and with a lo
 A filter copies nothing: it drops positions. A lookup may give a row several results, which makes the chunk longer. So columns, filters and
 lookups are one algorithm, `RowMapper`, over a function from a row to any number of rows. Padding goes through it as one row of nulls.
 `coalesce(left.key, right.key)` reads both sides, but on a matched row it is the left key, so `USING` costs nothing.
+We first treated a literal as any other column, and a stored partition value then cost a Delta write 25 to 30% more CPU. Now one filled column serves every batch.
 
 ## Errors and random values
 

@@ -12,6 +12,9 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 final class MappedRows {
     static final long MAX_BYTES = 2 << 20;
 
+    /** Measuring each row would cost more than copying it. The first few are measured sooner, in case all are huge. */
+    private static final int MAX_UNMEASURED_ROWS = 64;
+
     private final boolean copies;
     private final int[] sourceRows;
     private final int[] positions;
@@ -19,6 +22,8 @@ final class MappedRows {
     private final RowBatcher newColumns;
     private Batch source;
     private long oldBytes;
+    private int measured;
+    private boolean large;
     private int count;
 
     MappedRows(List<Attribute> added, int maxRows) {
@@ -32,6 +37,8 @@ final class MappedRows {
         source = batch;
         newColumns.begin();
         oldBytes = 0;
+        measured = 0;
+        large = false;
         count = 0;
     }
 
@@ -39,10 +46,14 @@ final class MappedRows {
     int add(int sourceRow, InternalRow newValues) {
         if (copies) {
             newColumns.append(newValues);
-            oldBytes += source.sizeBytes(sourceRow, sourceRow + 1);
         }
-        sourceRows[count] = sourceRow;
-        return count++;
+        sourceRows[count++] = sourceRow;
+        if (copies && count - measured >= Math.min(MAX_UNMEASURED_ROWS, measured)) {
+            oldBytes += source.sizeBytes(sourceRows, measured, count);
+            measured = count;
+            large = oldBytes + newColumns.sizeBytes() >= MAX_BYTES;
+        }
+        return count - 1;
     }
 
     int count() {
@@ -50,7 +61,7 @@ final class MappedRows {
     }
 
     boolean isFull() {
-        return count == sourceRows.length || (copies && oldBytes + newColumns.sizeBytes() >= MAX_BYTES);
+        return count == sourceRows.length || large;
     }
 
     /** Where each row is in the batch that {@link #build} returns. */

@@ -22,8 +22,9 @@ import org.apache.spark.sql.types.{StringType, StructField, StructType}
  *
  *   step                     reads   evaluated once for each
  *   keep site ...            right   right row that is in the result
- *   add cost * 1.1, 'eu'     left    left row that has a partner left
+ *   add cost * 1.1           left    left row that has a partner left
  *   add upper(site)          right   right row that was kept
+ *   add 'eu'                 none    task
  *   add l.ts - r.ts          both    pair
  * }}}
  *
@@ -85,7 +86,7 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
       case arrow: ArrowEvalPythonExec => arrow.copy(udfs = udfs, resultAttrs = results)
     }
     val inputs = Expressions.list(arguments.map(_.toAttribute))
-    val side = add(new RowFunction.Columns(Expressions.list(arguments.map(_.child)), inputs), sidesOf(udfs))
+    val side = add(new RowFunction.Columns(Expressions.list(arguments.map(_.child)), inputs), sidesOf(udfs), identity)
     steps += new PythonCall.Spec(new PythonFunctions(ofTheseUdfs, places.toArray, schema), side, inputs, Expressions.list(results))
     columns.on(side) ++= results
   }
@@ -93,29 +94,34 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
   private def add(function: RowFunction): Unit = {
     val expressions = Expressions.seq(function.expressions)
     computeInputs(expressions)
-    add(function, sidesOf(expressions))
+    add(function, sidesOf(expressions), step => function match {
+      case _: RowFunction.Filter if step.ofPairs => new PairCondition(step)
+      case _: RowFunction.Columns if expressions.forall(_.isInstanceOf[Literal]) => new Constants.Spec(step)
+      case _ => step
+    })
   }
 
   /** Adds a step that reads these sides, and returns the side that gets its columns. */
-  private def add(function: RowFunction, sides: Set[Side]): Side = {
+  private def add(function: RowFunction, sides: Set[Side], faster: RowMapper.Spec => ProjectionPlan.Step): Side = {
     val side = if (sides.size == 1) sides.head else narrowerSide
     val step = new RowMapper.Spec(function, attributes, side, sides.size > 1)
-    steps += (if (step.ofPairs && function.isInstanceOf[RowFunction.Filter]) new PairCondition(step) else step)
+    steps += faster(step)
     columns.on(side) ++= Expressions.seq(function.output)
     side
   }
 
   private def inOrder[T](bySides: Map[Set[Side], T]) = bySides.toSeq.sortBy { case (sides, _) => (sides.size, sides.headOption) }
 
-  /** Adds at most three steps, those of one side first. Constants go with a side that has a step anyway. */
+  /** Adds a step for each side, one for the literals, and last one for the pairs. */
   private def compute(all: Seq[Alias]): Unit = {
     computeInputs(all)
     val values = all.map(value => Alias(withOneSidedParts(value.child), value.name)(value.exprId))
     computeInputs(values)
-    val oneSided = values.map(value => sidesOf(Seq(value))).find(_.size == 1).getOrElse(Set.empty[Side])
-    val bySides = values.groupBy(value => Some(sidesOf(Seq(value))).filter(_.nonEmpty).getOrElse(oneSided))
-    for ((_, group) <- inOrder(bySides))
-      add(new RowFunction.Columns(Expressions.list(group.map(_.child)), Expressions.list(group.map(_.toAttribute))))
+    def addColumns(group: Seq[Alias]) =
+      if (group.nonEmpty) add(new RowFunction.Columns(Expressions.list(group.map(_.child)), Expressions.list(group.map(_.toAttribute))))
+    val (literals, others) = values.partition(_.child.isInstanceOf[Literal])
+    val (ofPairs, ofRows) = inOrder(others.groupBy(value => sidesOf(Seq(value)))).partition(_._1.size > 1)
+    (ofRows.map(_._2) ++ Seq(literals) ++ ofPairs.map(_._2)).foreach(addColumns)
   }
 
   /**
