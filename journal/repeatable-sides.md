@@ -87,4 +87,6 @@ pandas-on-Spark lines two evaluations of a query up by row number, and `sample` 
 With PySpark 4.3 and a million keys a side, both examples now come out right on our operator. If the two evaluations read different columns, as with
 `m[["x"]]` in pandas-on-Spark, they are different queries, and were misaligned on stock Spark too (999,996 rows of a million).
 
-What is left: the number of buckets and tiles follows the cluster's cores, so a cluster that changes its size between two evaluations changes the order.
+The number of buckets and tiles, and the threshold for a skewed key, follow the cluster's cores. Under dynamic allocation those change in a calm application, which
+we first meant to leave as a limit. But it would misalign rows with no error. So `ClusterSize` remembers the size at a join's first evaluation. One size for the whole application
+would plan every later join for the two cores that it began with. The price is that the very same join, repeated on a grown cluster, may have fewer tasks than would be best.

@@ -33,6 +33,6 @@ Spark this works by luck. Our operator asks Spark for no shuffle, so all of it r
 
 ## Left as it is
 
-- `randomSplit` could keep our operator while the cluster keeps its size, since [a query then repeats its partitions](repeatable-sides.md#a-query-that-is-evaluated-twice).
+- `randomSplit` could keep our operator, since [a query then repeats its partitions](repeatable-sides.md#a-query-that-is-evaluated-twice).
   After a loss it would put rows in two splits, so it stays Spark's.
 - Of several appends that race to create a folder, all but one fail with `OUTPUT_EXISTS`, and add nothing.

@@ -291,6 +291,26 @@ class LostExecutorsTest {
                 .hasSize(1);
     }
 
+    /** As under dynamic allocation, where no fault is needed for it. */
+    @Test
+    void aQueryThatIsEvaluatedAgainOnFewerExecutorsHasTheSamePartitionsAndOrder() throws InterruptedException {
+        String query =
+                "SELECT sum(hash(*)) FROM (SELECT *, monotonically_increasing_id() FROM l FULL JOIN r ON l.k = r.k)";
+        Row first = spark.sql(query).head();
+
+        spark.sparkContext().requestTotalExecutors(WORKERS - 1, 0, Map$.MODULE$.empty());
+        try {
+            spark.sparkContext()
+                    .killAndReplaceExecutor(
+                            spark.sparkContext().getExecutorIds().head());
+            cluster.awaitExecutors(WORKERS - 1);
+
+            assertThat(spark.sql(query).head()).isEqualTo(first);
+        } finally {
+            spark.sparkContext().requestTotalExecutors(WORKERS, 0, Map$.MODULE$.empty());
+        }
+    }
+
     /** Last, since these executors are not replaced. */
     @Test
     @Order(Integer.MAX_VALUE)

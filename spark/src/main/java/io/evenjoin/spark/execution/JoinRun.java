@@ -109,6 +109,7 @@ public final class JoinRun implements AutoCloseable {
     public JoinRun(
             SparkContext spark,
             SQLConf conf,
+            ClusterSize cluster,
             Operands operands,
             Both<JoinInput> inputs,
             Packing packing,
@@ -122,7 +123,7 @@ public final class JoinRun implements AutoCloseable {
         workers = new LiveWorkers(spark);
         long seed = Setting.SEED.number(conf);
         KeyHash drawn = feedsSpark ? APPLICATION_HASH : KeyHash.random();
-        Tuning tuning = TuningSettings.of(spark, conf, workers.now().size(), feedsSpark && !packing.aggregated());
+        Tuning tuning = TuningSettings.of(spark, conf, cluster, feedsSpark && !packing.aggregated());
         spec = operands.spec(tuning, packing, seed == 0 ? drawn : KeyHash.of(seed));
         accounting = new RowAccounting(spec);
         timeline = new Timeline(spark, spec, progress);

@@ -5,7 +5,6 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
-import io.evenjoin.spark.stage.LiveWorkers;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -21,12 +20,13 @@ final class TuningSettings {
 
     private TuningSettings() {}
 
-    static Tuning of(SparkContext spark, SQLConf conf, int workers, boolean fixedOrder) {
-        int cores = ExecutorState.cores(spark);
+    static Tuning of(SparkContext spark, SQLConf conf, ClusterSize cluster, boolean fixedOrder) {
+        int cores = cluster.cores();
+        int workers = cluster.workers();
         long heapBytes = ExecutorState.heapBytes(spark);
         double poolBytes = (heapBytes - RESERVED_BYTES)
                 * spark.getConf().getDouble("spark.memory.fraction", DEFAULT_MEMORY_FRACTION);
-        long coreShareBytes = (long) (poolBytes / LiveWorkers.coresPerWorker(spark, workers));
+        long coreShareBytes = (long) (poolBytes / Math.max(1, cores / Math.max(1, workers)));
         int plannedCores =
                 Setting.CORES.number(conf) == 0 ? cores : (int) within(1, MAX_ALLOCATED_FOR, Setting.CORES, conf);
         return new Tuning(

@@ -12,7 +12,6 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
-import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.storage.scan.DictionaryRows;
 import io.evenjoin.storage.scan.DictionarySampler;
 import io.evenjoin.storage.scan.Footer;
@@ -31,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -90,7 +90,9 @@ public final class ParquetScan {
     private final List<FileRows> readableFiles;
     private final Map<InputFile, PrunedFile> pruned = new HashMap<>();
     /** The rows of the same files that are not pruned, with the sizes of their largest row groups refined by page. */
-    private final List<FileRows> measuredFiles;
+    private final Map<Integer, List<FileRows>> measuredByCores = new ConcurrentHashMap<>();
+
+    private final List<String> fields;
 
     private ParquetScan(FileSourceScanExec scan, ScanEligibility eligibility, Function<Footer, BitSet> filter) {
         this.scan = scan;
@@ -107,19 +109,8 @@ public final class ParquetScan {
                 .flatMap(Optional::stream)
                 .toList();
         readableFiles = checked.stream().map(Checked::rows).toList();
-        long bytes = readableFiles.stream()
-                .flatMapToLong(file -> Arrays.stream(file.rowGroupBytes()))
-                .sum();
-        long large = Math.max(MIN_MEASURED_BYTES, bytes / ExecutorState.cores(context.sc()));
-        DictionaryRows dictionaries = new DictionaryRows(
-                Math.min(MAX_MEASURED_BYTES, Runtime.getRuntime().maxMemory() / 3), settings);
+        fields = eligibility.fields();
         checked.forEach(file -> pruned.put(file.rows().file(), PrunedFile.of(file.rows(), file.pruned()::get)));
-        measuredFiles = inParallel(
-                readableFiles.stream()
-                        .filter(file -> !pruned.get(file.file()).kept().isEmpty())
-                        .toList(),
-                file -> pruned.get(file.file())
-                        .remaining(PageSizes.refine(file, eligibility.fields(), large, dictionaries, settings)));
         eligibility.columns().forEach(column -> flatByName.put(column.name(), column));
         checked.forEach(file -> file.unsupported().forEach(flatByName::remove));
     }
@@ -155,7 +146,7 @@ public final class ParquetScan {
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
         List<Tuple2<JavaSerialized<List<ScanListing.FileRange>>, Seq<String>>> tasks =
-                Splits.even(measuredFiles, tasks(tuning)).stream()
+                Splits.even(measuredFiles(tuning), tasks(tuning)).stream()
                         .map(split -> split.stream()
                                 .flatMap(range -> pruned.get(range.file()).inFile(range).stream())
                                 .toList())
@@ -211,8 +202,8 @@ public final class ParquetScan {
     /** What each task reads. The rows are exact, and the bytes are estimated from the footers. */
     public List<Volume> sizesByTask(Tuning tuning) {
         Map<InputFile, FileRows> byFile = new HashMap<>();
-        measuredFiles.forEach(file -> byFile.put(file.file(), file));
-        return Splits.even(measuredFiles, tasks(tuning)).stream()
+        measuredFiles(tuning).forEach(file -> byFile.put(file.file(), file));
+        return Splits.even(measuredFiles(tuning), tasks(tuning)).stream()
                 .map(split -> split.stream()
                         .map(rowRange -> new Volume(
                                 (double) rowRange.rows(),
@@ -223,11 +214,36 @@ public final class ParquetScan {
 
     /** How many rows it reads. */
     public long rows() {
-        return measuredFiles.stream().mapToLong(FileRows::rows).sum();
+        return keptFiles().stream()
+                .mapToLong(file -> pruned.get(file.file()).remaining(file).rows())
+                .sum();
     }
 
     boolean readsItself(String column) {
         return flatByName.containsKey(column);
+    }
+
+    private List<FileRows> keptFiles() {
+        return readableFiles.stream()
+                .filter(file -> !pruned.get(file.file()).kept().isEmpty())
+                .toList();
+    }
+
+    /** Measures the pages of the row groups that have more than a core's part of the table. */
+    private List<FileRows> measuredFiles(Tuning tuning) {
+        return measuredByCores.computeIfAbsent(tuning.cores(), cores -> {
+            long bytes = readableFiles.stream()
+                    .flatMapToLong(file -> Arrays.stream(file.rowGroupBytes()))
+                    .sum();
+            long large = Math.max(MIN_MEASURED_BYTES, bytes / cores);
+            Configuration settings = hadoop.value().value();
+            DictionaryRows dictionaries = new DictionaryRows(
+                    Math.min(MAX_MEASURED_BYTES, Runtime.getRuntime().maxMemory() / 3), settings);
+            return inParallel(
+                    keptFiles(),
+                    file -> pruned.get(file.file())
+                            .remaining(PageSizes.refine(file, fields, large, dictionaries, settings)));
+        });
     }
 
     /** The stored column behind one of the scan's, if we read it ourselves. */

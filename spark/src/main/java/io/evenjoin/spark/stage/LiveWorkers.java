@@ -18,10 +18,6 @@ public final class LiveWorkers {
         history = new WorkerHistory(find());
     }
 
-    public static int coresPerWorker(SparkContext spark, int workers) {
-        return Math.max(1, ExecutorState.cores(spark) / Math.max(1, workers));
-    }
-
     public List<Worker> now() {
         List<Worker> workers = find();
         history.note(workers);

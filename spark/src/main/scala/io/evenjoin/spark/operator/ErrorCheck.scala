@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{JoinType, Packing}
-import io.evenjoin.spark.execution.{JoinInput, JoinRun}
+import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
 import io.evenjoin.spark.rows.Operands
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -58,7 +58,7 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
 
   private def rows(of: Operands, sides: Both[SparkPlan], output: Seq[Attribute]): RDD[InternalRow] = {
     val inputs = sides.map[JoinInput](new PlanInput(_, droppedIfNull = Nil))
-    val run = new JoinRun(join.session.sparkContext, join.conf, of, inputs, Packing.NONE, /* feedsSpark = */ true, JoinProgress.NONE, () => ())
+    val run = new JoinRun(join.session.sparkContext, join.conf, ClusterSize.now(join.session.sparkContext), of, inputs, Packing.NONE, /* feedsSpark = */ true, JoinProgress.NONE, () => ())
     EvenJoinExec.rows(run.lazily(/* triesCondition = */ false, _ => (), _ => ()), of, output)
   }
 }

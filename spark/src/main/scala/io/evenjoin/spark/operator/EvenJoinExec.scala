@@ -8,14 +8,16 @@ import io.evenjoin.core.report.{JoinProgress, JoinReport}
 import io.evenjoin.core.result.{OutputBatches, ResultColumn}
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.evidence.ShuffleSizes
-import io.evenjoin.spark.execution.{JoinInput, JoinRun}
+import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
 import io.evenjoin.spark.rows.{Expressions, Operands, OutputRows, OutputVectors}
+import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, Literal}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{BinaryExecNode, PlanLater, SparkPlan}
+import org.apache.spark.sql.execution.datasources.LogicalRelation
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
@@ -55,7 +57,9 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   private def newRun(packing: Packing, progress: JoinProgress, feedsSpark: Boolean): JoinRun = {
     inputs = Both.of(side => input(sides.on(side), side))
-    new JoinRun(sparkContext, conf, operands, inputs.map[JoinInput](input => input), packing, feedsSpark, progress, errorCheck)
+    val cluster = getTagValue(EvenJoinExec.Fingerprint).filter(_ => feedsSpark && !packing.aggregated)
+      .fold(ClusterSize.now(sparkContext))(join => ClusterSize.firstSeen(sparkContext, ("run", join)))
+    new JoinRun(sparkContext, conf, cluster, operands, inputs.map[JoinInput](input => input), packing, feedsSpark, progress, errorCheck)
   }
 
   /** Where one of its columns is in the sides' batches. */
@@ -127,6 +131,16 @@ object EvenJoinExec {
   /** A tag, since two operators that differ only in their reason have the same result. */
   private val Reason = TreeNodeTag[String]("evenjoin.reason")
 
+  private val Fingerprint = TreeNodeTag[Int]("evenjoin.fingerprint")
+
+  /** A hash that is the same in every evaluation of a join, whatever its columns' ids and whichever stages have run. */
+  private[operator] def fingerprint(join: Join): Int = {
+    val plan = ScannedFiles.withoutStages(join)
+    val sizes = plan.collect { case table: LogicalRelation => table.relation.sizeInBytes }
+    val literals = plan.flatMap(_.expressions.flatMap(_.collect { case literal: Literal => literal.hashCode }))
+    (join.joinType.sql, join.output.map(_.name), sizes, literals).hashCode
+  }
+
   /**
    * Plans a join that [[JoinPolicy]] has taken.
    *
@@ -138,6 +152,7 @@ object EvenJoinExec {
     val operator = EvenJoinExec(JoinTypes.of(join.joinType).get, join.condition.get, planned(join.left), planned(join.right))
     operator.setLogicalLink(join)
     operator.setTagValue(Reason, reason)
+    operator.setTagValue(Fingerprint, fingerprint(join))
     operator
   }
 

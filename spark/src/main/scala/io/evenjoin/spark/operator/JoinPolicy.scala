@@ -2,6 +2,7 @@ package io.evenjoin.spark.operator
 
 import io.evenjoin.core.batch.Both
 import io.evenjoin.spark.evidence.{Evidence, ShuffleSizes, TableSamples}
+import io.evenjoin.spark.execution.ClusterSize
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
@@ -133,7 +134,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   }
 
   private def heavyKey(join: Join, evidence: Evidence): Option[String] = {
-    def skewed = evidence.skewedKey(minPairs, cores, triesAllPairs(join))
+    def skewed = evidence.skewedKey(minPairs, cores(join), triesAllPairs(join))
     evidence.keyWithLargeProduct(minPairs, productFactor(join)).filter(_ => triesAllPairs(join))
       .orElse(if (broadcast(join).isEmpty) skewed else None)
   }
@@ -141,7 +142,10 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private def largeProduct(join: Join, evidence: Evidence): Option[String] =
     evidence.largeProduct(minPairs, productFactor(join)).filter(_ => emitsPairs(join))
 
-  private def cores: Long = Some(Setting.CORES.number(conf)).filter(_ > 0).getOrElse(ExecutorState.cores(SparkSession.active.sparkContext).toLong)
+  /** A join must not change hands between two evaluations because executors have come or gone. */
+  private def cores(join: Join): Long = Some(Setting.CORES.number(conf)).filter(_ > 0).getOrElse {
+    ClusterSize.firstSeen(SparkSession.active.sparkContext, ("policy", EvenJoinExec.fingerprint(join))).cores.toLong
+  }
 
   private def minPairs: Long = Setting.MIN_PAIRS.number(conf)
 
