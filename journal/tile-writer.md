@@ -33,6 +33,9 @@ reader. But we may choose which id a value gets, and ids cut from a de Bruijn cy
 them, the whole job wrote 0.97 GB for the product, in 550 files. With a 4 GiB heap on 32 cores, pages are half the size, and it
 wrote 1.15 GB.
 
+**The repeats are not compressed either.** Zstd still had to read every page of 8 MiB, to find a repeat that we knew of. Now it compresses the first lap only, and `ZstdFrames`
+ends its frame with blocks that each say "copy what came a lap before". In single profiles of `nightly` 1.5 on a busy machine, large slices went from 1.07 to 0.35 CPU seconds, at the same size.
+
 ## What did not work
 
 - *De Bruijn ids for strings.* They need duplicates in the dictionary. The format allows that, but pyarrow with `read_dictionary`

@@ -16,7 +16,8 @@ import java.util.Arrays;
  *
  * <pre>
  *   a large product, no condition    one unexpanded Tile
- *   a small product, or a filter     RowPairs: each outer row in turn beside all the key's inner rows
+ *   small products, no condition     RowPairs: one pair of each of several keys at a time
+ *   a filter                         RowPairs: each outer row in turn beside all the key's inner rows
  *   a band                           RowPairs: each outer row in turn beside its window of them (BandWindows)
  * </pre>
  */
