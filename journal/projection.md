@@ -42,13 +42,14 @@ and removes from its function's answers, not from what it hands on, so the compa
 ## A column of both sides
 
 CPU seconds of the whole write on a busy machine, as a multiple of the bare write's, with `nightly` 0.2 or 0.3 on six cores. They are single runs and
-served only to find the way. The writer was replaced between the first row and the second.
+served only to find the way. The writer was replaced between the first row and the second, and other work made it faster between all of them.
 
 | | `cost - bid` | `clicked_at > shown_at` | a filter of both |
 | --- | --- | --- | --- |
 | expand the tile, and copy one side for each pair | 5.9 | 4.6 | 3.5 |
 | expand only that column; take `cast(cost AS double)` out of the pair | 4.8 | 3.5 | 3.7 |
 | evaluate in a generated loop, without rows (`PairLoop`) | 5.6 | 2.3 | 2.9 |
+| give smaller slices row groups of their own; use the loop for lists too | 1.6 | 1.1 | 1.9 |
 
 We guessed that expanding the other eleven columns was nearly all of the cost. The profile then showed the rows: reading two columns into a row,
 `UnsafeProjection`, and reading the result out of it. `PairLoop` puts Spark's generated code into a loop over our arrays. It also serves a join's own
@@ -67,4 +68,6 @@ A UDF that takes an iterator would load its model again for each call, so such a
 
 ## The figures
 
-`harness/run pipelines --scale 5` times each form against the bare write, and checks it against DuckDB.
+`harness/run pipelines --scale 5` times each form against the bare write, and checks it against DuckDB. In the last of the rough runs above, the CPU
+ratios were 0.9 for literals, 1.0 for one-sided filters over or under the join, 1.3 for two one-sided columns, and 1.4 for a lookup. The last two pay for copying their side's rows, and for
+evaluating row by row.
