@@ -34,6 +34,9 @@ when it is planned: it would take the missing partition for empty, and then over
 leaving out the replaced partitions, and nobody has changed these, it takes the dead job's directory over by one rename and makes the remaining moves.
 Rolling back instead would need a second plan, and a second join. A statement without a [digest](appends-and-readers.md#an-append-whose-driver-dies) cannot be recognised, and joins again with a warning.
 
+An overwrite of the whole table that dies between its two renames leaves no folder at all. At first an append then made a new one, and the old rows stayed aside for good, without
+a word; a test that killed drivers at random found that. Now every write into the folder first puts it back.
+
 ## When the catalog is told
 
 Before the moves, a scheduler that waits for the partition would start on an empty folder. After the commit, a crash in between leaves an append whose files are all

@@ -44,6 +44,8 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
 
   /** Looked up only if the write lies over one of our joins, since it lists the folder. */
   private lazy val effect: Effect = {
+    // An append must not take the folder for new, if it is missing only because a dead job has set it aside.
+    if (!isOnObjectStore && (write.mode == SaveMode.Append || command.overwritesDynamically)) FolderOutput.of(hadoop, root.toString).recover()
     val entries =
       try Some(root.getFileSystem(hadoop).listStatus(root))
       catch { case _: FileNotFoundException => None }

@@ -5,11 +5,14 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.store.Location;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.security.AccessControlException;
 
 /** An output folder. It decides whether a job may write there, and starts its {@link FolderCommit}. */
 public final class FolderOutput implements Output {
@@ -89,9 +92,14 @@ public final class FolderOutput implements Output {
     @Override
     public boolean recover() {
         try {
-            boolean missing = !store.exists(name());
-            new DeadJobCleaner(store).recover(name());
-            return missing && store.exists(name());
+            boolean missing = isMissingOrEmpty();
+            if (missing) {
+                new DeadJobCleaner(store).recover(name());
+            }
+            return missing && !isMissingOrEmpty();
+        } catch (AccessDeniedException | AccessControlException denied) {
+            // No job of this user's has set anything aside where it may not look.
+            return false;
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }
@@ -128,6 +136,10 @@ public final class FolderOutput implements Output {
     @Override
     public String toString() {
         return location.toString();
+    }
+
+    private boolean isMissingOrEmpty() throws IOException {
+        return store.list(name()).orElse(List.of()).isEmpty();
     }
 
     Configuration hadoop() {

@@ -64,6 +64,8 @@ public final class InPlaceOutput implements Output {
 
     @Override
     public BeginResult begin(JobDescription job, IfExists ifExists) {
+        // A dead overwrite of the whole folder could never put it back once this job has written there.
+        folder.recover();
         try {
             new DeadJobCleaner(stagingOutput.store()).cleanUp();
             return new InPlaceCommit(this, statement, StagedResult.begin(stagingOutput, job));

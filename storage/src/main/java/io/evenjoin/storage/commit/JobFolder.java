@@ -221,6 +221,10 @@ record JobFolder(Store store, String out, String jobId) {
     }
 
     private boolean restorePrevious() throws IOException {
+        // A catalog makes a table's missing folder again.
+        if (store.list(out).filter(List::isEmpty).isPresent()) {
+            store.deleteIfEmpty(out);
+        }
         return store.rename(fenced() + PREVIOUS, out) || store.exists(out + "/" + Manifest.FILE_NAME);
     }
 

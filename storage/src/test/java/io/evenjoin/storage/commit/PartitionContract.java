@@ -272,6 +272,32 @@ abstract class PartitionContract extends CommitFaultContract {
         assertThat(hidden(fixture)).isEmpty();
     }
 
+    /** Creating a table in a catalog may have made the missing folder again. */
+    @Test
+    void anAppendFirstPutsBackAFolderThatADeadOverwriteHasSetAside() throws IOException {
+        FaultInjector calm = FaultInjector.none();
+        commit(fixtureWithOld().output().asInSpark().withStore(calm::around), OVERWRITE, UPDATED);
+        int secondRename = IntStream.range(0, calm.calls().size())
+                .filter(call -> calm.calls().get(call).matches("rename.*/result, out]"))
+                .findFirst()
+                .orElseThrow();
+        for (boolean madeAgain : List.of(false, true)) {
+            CommitFixture fixture = fixtureWithOld();
+            FaultInjector crash = FaultInjector.failing(secondRename, Fault.CRASH);
+            Throwable unused = catchThrowable(
+                    () -> commit(fixture.output().asInSpark().withStore(crash::around), OVERWRITE, UPDATED));
+            crash.dropLeases();
+            assertThat(fixture.files().exists(fixture.out())).isFalse();
+            if (madeAgain) {
+                fixture.files().mkdirs(fixture.out());
+            }
+
+            appendCalmly(fixture, NEW);
+
+            assertThat(visible(fixture, "out")).isEqualTo(ALL);
+        }
+    }
+
     @Test
     void anOverwriteAlsoRemovesADeadAppend() throws IOException {
         CommitFixture fixture = fixtureWithOld();
