@@ -51,6 +51,7 @@ The shuffle is off by up to 3.5 times either way, since a hot key's rows compres
 it alone sees a side that is a join, a union, a UDF's result or another format. So the sample decides where it can, and the shuffle is asked afterwards.
 
 **Wrong guess.** We first asked that a key outweigh two cores' share. Both sources err low, so `time-sorted` was missed, with 15% of its clicks on one key. One share is now enough.
+At scale 1 the sample then takes `time-sorted`, `zipf-both` and `nested`. `zipf` still stays Spark's on 16 cores, unless it feeds our write.
 
 **The thresholds are reasoned, not tuned:** 16 pairs for an input row, a product of 4 times the input, or 64 times where Spark would broadcast, and 20 million pairs at least. They
 affect speed only.
@@ -59,6 +60,21 @@ affect speed only.
 
 All 103 queries of TPC-DS at scale 5 get Spark's own initial plan. In a profile of eight of them on tiny tables, our rules were 9% of the query thread's time at first and 6% when warm. Much of
 the latter was the same two samples compared again after each stage, and for each description of the plan. Both results are now kept.
+
+`harness/run queries SUITE --scale 5 --cores 8 --repeats 1`, on a build shortly before `3e1dd900`. Three or four parts of the suites ran at once on 32 cores, each pinned to its own. Seconds of one warm round; all rows
+were equal, and no join was ours.
+
+| | stock Spark | with the jar | ratio | the first, cold round | the goal |
+| --- | --- | --- | --- | --- | --- |
+| TPC-DS, **43 of its 103 queries**; the other two parts ran out of time | 172.0 | 173.8 | 1.01 | 1.01 | 1.03 |
+| TPC-H | 101.6 | 105.4 | **1.04**: 1.06 in one half, 1.00 in the other | 1.03 | 1.03 |
+| TPC-H with a quarter of three foreign keys on five values, 16 executors | 68.7 | 64.4 | 0.94 | 1.02 | 1 |
+
+The ten worst queries ran five more times. Five came out at 1.00 or less, and one at 1.11. **Four stayed above our limit of 1.15:** TPC-H q7 at 1.29, and TPC-DS q24b, q63 and q84 at 1.19. We do not know why. Single
+ratios ranged from 0.54 to 1.71, and the skewed suite's 0.94 cannot be a gain, so the noise is large. But we did not time Spark against itself, and cannot rule out a real cost. One suspect is the
+[warm-up](start-up.md) that the extension runs in local mode, which changes what the JVM compiles; the executors of the third row run none.
+
+We had hoped to be twice as fast on the skewed suite. But each of its keys has 5% of a table, which is less than one of 16 cores' share, so Spark has no straggler to lose.
 
 ## What is left
 

@@ -54,3 +54,6 @@ found that bug unaided, in one `LATERAL` join under a count. One case in four no
 
 Its first long run differed twice, and both were Spark's own: it loses the `ORDER BY` of a limit that lies between a scalar subquery and an aggregate, and then gives
 other rows from run to run. The fuzzer leaves that shape out.
+
+Then 10,000 new queries ran on `d5d94be7` **without a difference** (`-Dcases=250`, and `-DfirstSeed` from 1000 to 5000). Our operator ran in 6,705 of them: 1,755 under our write, 856 with an aggregate
+inside it, and 133 after Spark's shuffle. Spark refused 28.
