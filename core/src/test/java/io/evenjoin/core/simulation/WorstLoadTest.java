@@ -78,8 +78,28 @@ class WorstLoadTest {
                         wide(new Rows(200, 0, 0), new Rows(1, 1, 100_000))));
     }
 
+    /** Where the climbs from these seeds once ended above the bound. A climb follows the ratios, so it may now go elsewhere. */
+    static Stream<Named<AdversarialJoin>> foundAttacks() {
+        List<KeySet> near = List.of(
+                KeySet.plain(100, 80, 80),
+                new KeySet(655, new Both<>(new Rows(6, 1, 348), new Rows(3, 0.02, 9667)), true, 0, 0.3),
+                new KeySet(233, new Both<>(new Rows(1, 1e-9, 33), new Rows(5, 1, 3)), false, 0, 0),
+                new KeySet(185, new Both<>(new Rows(1, 1, 327), new Rows(1, 1, 904)), false, 1, 0),
+                new KeySet(17, new Both<>(new Rows(96, 0, 3649), new Rows(1, 1e-9, 3)), false, 0.05, 0));
+        List<KeySet> window = List.of(
+                KeySet.plain(8000, 1, 1),
+                new KeySet(295, new Both<>(new Rows(12, 0, 3110), new Rows(1, 1, 3264)), false, 0.05, 0.05),
+                new KeySet(16, new Both<>(new Rows(1, 0, 9314), new Rows(2, 0.02, 5613)), true, 0.3, 0),
+                new KeySet(2, new Both<>(new Rows(2671, 0.02, 6786), new Rows(1, 0, 9)), false, 1, 0));
+        return Stream.of(
+                Named.of("seed 1000468", new AdversarialJoin(3, 1, 0.001, JoinType.INNER, NEAR, true, false, near)),
+                Named.of(
+                        "seed 1000725",
+                        new AdversarialJoin(32, 1, 1, JoinType.INNER, LEFT_IN_WINDOW, true, false, window)));
+    }
+
     @ParameterizedTest
-    @MethodSource("knownAttacks")
+    @MethodSource({"knownAttacks", "foundAttacks"})
     void theBoundHoldsAgainst(AdversarialJoin join) {
         Outcome outcome = join.run(spills);
 

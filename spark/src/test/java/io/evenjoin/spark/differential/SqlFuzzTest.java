@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
  * {@code target/fuzz}, for {@link CaseFilesTest}.
  */
 class SqlFuzzTest {
-    private static final int CASES = 16;
+    private static final int CASES = 22;
     private static final int QUERIES_PER_CASE = 8;
 
     private final Map<String, Integer> counts = new ConcurrentHashMap<>();

@@ -4,10 +4,12 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -117,7 +119,10 @@ class WriteTest {
         assertThat(sorted(written())).isEqualTo(once);
     }
 
-    /** Spark empties the folder before the write's last stage, and by then has shuffled the sides of its own joins. */
+    /**
+     * Spark empties the folder before the write's last stage, and by then has shuffled the sides of its own joins. A
+     * codec leaves the write to Spark.
+     */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -126,12 +131,20 @@ class WriteTest {
                 "SELECT a + b AS c FROM l JOIN r USING (k) WHERE a < (SELECT avg(a) FROM %s)"
             })
     void aJoinMayOverwriteItsOwnInputAsInSpark(String query) {
-        spark.table("l").write().parquet(out.toString());
-        written().createOrReplaceTempView("own");
+        for (boolean sparkWrites : List.of(false, true)) {
+            spark.table("l").write().mode("overwrite").parquet(out.toString());
+            written().createOrReplaceTempView("own");
+            spark.conf().set(Setting.MODE.key(), sparkWrites ? "always" : "auto");
 
-        spark.sql(query.formatted("own")).write().mode("overwrite").parquet(out.toString());
+            spark.sql(query.formatted("own"))
+                    .write()
+                    .options(sparkWrites ? Map.of("compression", "gzip") : Map.of())
+                    .mode("overwrite")
+                    .parquet(out.toString());
 
-        assertThat(sorted(written())).isEqualTo(sessions.sparksRows(query.formatted("l")));
+            assertThat(sparkWrites && isOurs()).isFalse();
+            assertThat(sorted(written())).isEqualTo(sessions.sparksRows(query.formatted("l")));
+        }
     }
 
     @Test

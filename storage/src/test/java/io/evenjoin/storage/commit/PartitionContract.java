@@ -145,7 +145,7 @@ abstract class PartitionContract extends CommitFaultContract {
 
     @Test
     void aRerunThatCrashesLeavesTheRestToTheNextRerun() throws IOException {
-        for (int call = 0; ; call += callsBetweenCrashesOfARerun()) {
+        for (int call = 0; ; call++) {
             CommitFixture fixture = fixtureWithOld();
             dieHalfwayThroughAnAppend(fixture).dropLeases();
             FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
