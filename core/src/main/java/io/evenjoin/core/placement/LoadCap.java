@@ -38,6 +38,8 @@ public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume
     /** Room for a speculative attempt of a large task on a worker of one core. The rest, up to 2, is for the errors of the estimates. */
     private static final double LAST_CAP = 1.7;
 
+    private static final double ROUNDING = 1e-9;
+
     public static LoadCap of(List<TaskCost> tasks, Map<String, Volume> earlier) {
         TaskCost all = TaskCost.sum(tasks);
         return new LoadCap(
@@ -59,13 +61,31 @@ public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume
                 && fits(inJob, task.certain(), job, workers, declines);
     }
 
+    /**
+     * The last resort for a task that every worker declines, because each has room in some measures and not in others. It admits
+     * a worker whose load is at most the average when all measures are added up, and some worker's always is.
+     */
+    public boolean admitsOnBalance(String worker, Collection<TaskCost> taken, TaskCost task, int workers) {
+        TaskCost own = TaskCost.sum(taken);
+        Volume inJob = earlier.getOrDefault(worker, Volume.NONE).plus(own.certain());
+        Volume excess = excess(inputOf(own), inputOf(task), input, workers)
+                .plus(excess(own.volume(), task.volume(), stage, workers))
+                .plus(excess(inJob, task.certain(), job, workers));
+        return excess.rows() + excess.bytes() <= ROUNDING;
+    }
+
+    /** Returns how far a load is above the average without the task, as a fraction of the total. */
+    private static Volume excess(Volume load, Volume task, Volume total, int workers) {
+        return load.minus(total.minus(task).times(1.0 / workers)).inUnitsOf(total);
+    }
+
     private static Volume inputOf(TaskCost cost) {
         return new Volume((double) cost.rows(), 0);
     }
 
     /**
      * A large task may fit under the cap nowhere. So a worker also takes it if it has no load, or under the last cap, no more
-     * than the average without that task. Some worker always has.
+     * than the average without that task. In any one measure, some worker has.
      */
     private static boolean fits(Volume load, Volume task, Volume total, int workers, int declines) {
         double step = Math.max(LEAST_STEP, (LAST_CAP - FIRST_CAP) * WORKERS_PER_STEP / workers);

@@ -1,6 +1,7 @@
 package io.evenjoin.core.simulation;
 
 import static java.util.stream.Collectors.toCollection;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.placement.LoadCap;
@@ -23,7 +24,8 @@ import java.util.stream.Stream;
 
 /**
  * Simulates Spark's scheduler: a free core is offered the waiting tasks that prefer its worker, then the others, and takes the first
- * that the load cap admits. If every worker declines the rest, the cap is raised, and then lifted.
+ * that the load cap admits. If every worker declines the rest, the cap is raised, up to its last resort. No worker is
+ * ever away, so a stage that would need it lifted is a failure.
  */
 final class Scheduler {
     private static final int MANY_DECLINES = 10;
@@ -57,19 +59,21 @@ final class Scheduler {
         Set<Integer> waiting = IntStream.range(0, costs.size()).boxed().collect(toCollection(LinkedHashSet::new));
         Map<String, List<TaskCost>> taken = new HashMap<>();
         workers.forEach(worker -> taken.put(worker.name(), new ArrayList<>()));
-        for (int stalls = 0; !waiting.isEmpty(); stalls++) {
+        for (int stalls = 0; !waiting.isEmpty() && stalls <= MANY_DECLINES + 1; stalls++) {
             int declines = urgent ? MANY_DECLINES : stalls;
-            boolean lifted = stalls > MANY_DECLINES;
+            boolean onBalance = stalls > MANY_DECLINES;
             run(
                     costs,
                     waiting,
-                    (task, worker) ->
-                            lifted || cap.admits(worker, taken.get(worker), costs.get(task), workers.size(), declines),
+                    (task, worker) -> cap.admits(worker, taken.get(worker), costs.get(task), workers.size(), declines)
+                            || (onBalance
+                                    && cap.admitsOnBalance(worker, taken.get(worker), costs.get(task), workers.size())),
                     (task, worker) -> {
                         taken.get(worker).add(costs.get(task));
                         return body.run(task, worker);
                     });
         }
+        assertThat(waiting).as("tasks that no worker ran").isEmpty();
     }
 
     private void run(List<TaskCost> costs, Set<Integer> waiting, BiPredicate<Integer, String> admits, Body body) {

@@ -68,6 +68,11 @@ final class PlacedRdd<T> extends RDD<T> {
         return "evenjoin.workers." + id();
     }
 
+    /** The job's property that is set once the stage has stalled for long; see {@link LoadCap#admitsOnBalance}. */
+    String onBalanceProperty() {
+        return "evenjoin.onBalance." + id();
+    }
+
     /** Sets the hosts that each task prefers, in later submissions. */
     void prefer(List<List<String>> hostsByTask) {
         hosts = hostsByTask;
@@ -107,7 +112,9 @@ final class PlacedRdd<T> extends RDD<T> {
             }
             taken.remove(task.index());
             String worker = ExecutorState.self().name();
-            if (!cap.admits(worker, taken.values(), task.cost(), workers, context.attemptNumber())) {
+            boolean onBalance = context.getLocalProperty(onBalanceProperty()) != null;
+            if (!cap.admits(worker, taken.values(), task.cost(), workers, context.attemptNumber())
+                    && !(onBalance && cap.admitsOnBalance(worker, taken.values(), task.cost(), workers))) {
                 return false;
             }
             taken.put(task.index(), task.cost());

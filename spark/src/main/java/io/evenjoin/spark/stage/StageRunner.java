@@ -39,6 +39,7 @@ import scala.runtime.BoxedUnit;
  * with other jobs. It is then cancelled, which loses no work, and after a pause submitted again for the workers that are live. The pause
  * lets jobs exchange their workers, since Spark's fair scheduler gives a free core back to the job that had it. If a stage has stalled
  * for {@link Setting#PLACEMENT_WAIT_SECONDS} with no task finishing, the cap is lifted for the rest of the join.
+ * From half of that time on, {@link LoadCap#admitsOnBalance} applies too, so a stage whose workers are all free never comes to that.
  */
 public final class StageRunner {
     private static final Duration POLL = Duration.ofMillis(200);
@@ -159,11 +160,14 @@ public final class StageRunner {
             String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
             spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
             spark.setLocalProperty(placed.workersProperty(), even && !capLifted && live > 1 ? "" + live : null);
+            boolean onBalance = stalled.compareTo(placementWait.dividedBy(2)) >= 0;
+            spark.setLocalProperty(placed.onBalanceProperty(), onBalance ? "true" : null);
             try {
                 return submitUnfinished.get();
             } finally {
                 spark.setLocalProperty(INTERRUPT_ON_CANCEL, before);
                 spark.setLocalProperty(placed.workersProperty(), null);
+                spark.setLocalProperty(placed.onBalanceProperty(), null);
             }
         }
 
