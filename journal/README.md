@@ -20,6 +20,9 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 ## An even load
 
+- [Each executor counts its own load](counted-load.md): the whole rule of placement, which waits for no listener.
+- [Two tasks a core](packed-tasks.md): where a cluster's time goes, few files, and what a lost machine costs.
+- [Routing in two passes](two-pass-routing.md): on thousands of cores, a bucket gets one block from each machine.
 - [The load cap](load-cap.md): Spark schedules as usual, and a task declines to run on an executor that it would overload.
 - [The load bound for any input](load-bound.md): a task hands back what is over its budget, and every size is in bytes too.
 - [Task placement in 0.1](placement.md): tasks were pinned to workers. The load cap has replaced most of this.

@@ -99,7 +99,7 @@ samples; here tiles emit from 0.4 to 1.9 times the estimate, and stay within the
 so the fast worker filled its cap of 1.6 with tiles that were underestimated. The output of a task that is taken over now counts twice, and that
 climb ends at 1.59.
 
-**Two climbs still break the bound, in bytes.** They are the only ones above 1.9 among 1,000 more, on 3 to 32 workers (16,000 joins, median 1.30):
+**Two climbs broke the bound, in bytes,** and [are mended since](counted-load.md#the-two-seeds-that-broke-the-bound). They were the only ones above 1.9 among 1,000 more, on 3 to 32 workers (16,000 joins, median 1.30):
 
     mvn test -pl core -Dtest='WorstLoadTest#hill*' -DfirstSeed=1000000 -Dcases=1000 -Dsteps=15
 
@@ -109,7 +109,7 @@ climb ends at 1.59.
 | 1000725 | 1.20, **2.56** | a window, on 32 equal workers; two keys have 2,671 left rows, of which 2% are 6.8 KB wide, and one right row | 2.57 |
 
 So the first is a matter of the cap, which we have not lowered because its cost under slow workers is not measured. The second is not. The profile
-misses every key in both. We have not found the second one's cause, and neither has run on real workers.
+misses every key in both. We had not found the second one's cause, and neither has run on real workers.
 
 ### On real workers
 
@@ -136,7 +136,6 @@ Every worker had over 190,000 rows of load. Keys that were aimed at one bucket w
 
 ## What is left
 
-- Two joins with a condition and wide rows end above 2 in bytes, in [the search](#the-search).
 - A task cannot be smaller than a row, and the scan cannot see inside a plain page, which DuckDB makes up to 100 MB.
 - A side that Spark scans for us keeps Spark's partitions. Later stages give a worker that scanned much less to do, but cannot undo it.
 - The tasks of a partial aggregate have no budget, because a lost one runs again on its own. Its heavy buckets are hashed anew like any other.
