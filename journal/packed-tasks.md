@@ -28,13 +28,13 @@ could gain little, and bytes and warm-up much.
 | HDFS packets of 1 MB | 36.8 | 21.3 | | not kept |
 | two copies instead of three | 33.4 | 18.6 | | the user's choice |
 | the executors' heaps at full size, in huge pages | 34.9 | 19.2 | | **kept** |
-| and two tasks a core that fetch ahead, of sizes 2 and 1 | 35.5 | 20.3 | 258 | **kept** |
+| and two tasks a core that fetch ahead, of sizes 2 and 1 | 35.5 | 20.3 | 258 | **kept**, now as 5 and 3 |
 | and a warm-up join while the driver plans | 31.2 | 18.6 | 258 | **kept** |
 | that, with equal tasks | 32.1 | 20.0 | 258 | kept for workers of one core |
 | that, with four tasks a core | 30.1 | 17.1 | 514 | |
 | that, with eight | 28.9 | 15.9 | 1,026 | |
 
-`c83c787` has the last three behind system properties. **Few files cost about 2 s of 30**: the stage's end is more ragged, and the collector copied the writer's larger buffers. We pay that, since every reader
+In `c83c787`, system properties choose the last three. **Few files cost about 2 s of 30**: the stage's end is more ragged, and the collector copied the writer's larger buffers. We pay that, since every reader
 and the name node pay for small files. Tasks whose rows go to Spark's operators write no file, so they stay at eight a core, and equal.
 
 Fetching ahead needs no thread of ours. Spark's client receives in the background once a reader is opened, so a task opens the next unit's readers early, within
