@@ -89,7 +89,8 @@ large, mostly because [a broadcast join](broadcast-join.md) lists the small side
   (`DELTA_LENGTH_BYTE_ARRAY`), and the latter gains from the new order. It stays for values with long common prefixes: URLs took 3.07 B against 3.51.
 - *Estimating a dictionary's size from how often values recur.* In the new order a key's rows recur at a distance, so keys looked like a column of few values, and got a dictionary.
   Only a value that is in several distant windows counts now.
-- *Differences for rows that repeat ten times.* They were as small as plain values and quicker to write, but Polars took twice as long to read those columns. From eight repeats on, numbers stay plain.
+- *Differences for rows that repeat ten times.* They were as small as plain values and quicker to write, but Polars took twice as long to read those columns. From eight repeats on, numbers stay plain or get a dictionary.
+  That went wrong in a chunk that had begun without one, as a band's first short windows make it: plain numbers hid their repeats from zstd, and a result was up to six times as large, by the job's seed. Such a chunk now keeps to differences.
 - *Leaving a dictionary and beginning another later in the chunk* is allowed by the format. But Spark's reader sets a dictionary for a whole batch of rows, and we expect it to
   misread the plain values before. So we never do it.
 - *A sample shows how rows repeat.* A band lists a window of a thousand rows again and again, the sample saw one lap, and the column was stored uncompressed at up to eight times its size.

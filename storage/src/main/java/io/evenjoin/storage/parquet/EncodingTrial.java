@@ -96,7 +96,9 @@ final class EncodingTrial {
             return only(chunk.isNew() && rows.expandedSize() > leaf.rows() ? FORCED_DICTIONARY : Choice.PLAIN);
         }
         boolean recurring = mayRecur();
-        boolean deltas = version2 && rows.expandedSize() < (long) MAX_DELTA_REPEATS * leaf.rows();
+        // Rows that repeat often are for a dictionary, unless it is too late to begin one: plain numbers would hide
+        // their repeats from zstd.
+        boolean deltas = version2 && (rows.expandedSize() < (long) MAX_DELTA_REPEATS * leaf.rows() || !chunk.isNew());
         if (deltas && (values.is(PrimitiveTypeName.INT32) || values.is(PrimitiveTypeName.INT64))) {
             attempt(ValueEncoding.PLAIN, Effort.HUFFMAN);
             attempt(ValueEncoding.DELTA, Effort.NONE);
