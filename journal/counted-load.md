@@ -30,6 +30,9 @@ fair scheduler gives a freed core back to the job that had it.
 
 ## What failed
 
+- **"Some worker always has room."** That holds in each measure, but not in all at once: each may have room only on another worker. Our simulation had hidden this by lifting
+  the cap, where it used to fail. With its assertion back, one adversarial join in 320 had such a task, and a real job would have gone on with no cap. The last resort is now
+  `LoadCap.admitsOnBalance`, which adds the measures up. It bounds their sum and not each, and it has run only in the simulation.
 - **A hang.** Spark's list of a pool's stages leaves out those with no task left to start, so a stall of a stage's last task went unseen. A calm job of a
   fault run declined one task over 400 times. The driver now walks the pool itself, and a task that was declined 1,800 times runs anywhere.
 - **Preferred hosts.** Spark offers a task to its own hosts first, so one that they decline comes back to them. On 200 workers two scan tasks went round like that

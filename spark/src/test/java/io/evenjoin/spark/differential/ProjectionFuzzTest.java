@@ -74,7 +74,7 @@ class ProjectionFuzzTest {
         }
     }
 
-    /** Spark shuffles the join's sides, and nothing after it. */
+    /** Any error in computing a side, and not only in its filter: Spark shuffles the join's sides, and nothing after it. */
     private static boolean failedUnderTheJoin(Outcome stock) {
         return stock.failedOnData()
                 && Stream.of(stock.failure().getStackTrace())
