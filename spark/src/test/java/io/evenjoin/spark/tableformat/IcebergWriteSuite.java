@@ -6,9 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.spark.CommitMetadata;
 import org.apache.spark.sql.SparkSession;
@@ -81,6 +88,35 @@ class IcebergWriteSuite extends WriteContract {
 
         table.assertRead(false, "SELECT text FROM $t t JOIN r ON t.a = r.b");
         table.assertSameAsTwin("SELECT count(DISTINCT _row_id) FROM $t");
+    }
+
+    @Test
+    void aFilterFindsTheNaNsThatAFootersBoundsLeaveOut() throws IOException {
+        Lake.Table table = lake.table("nans")
+                .prepare("CREATE TABLE $t $using AS SELECT a, IF(a % 10 = 1, double('NaN'), 5d) AS score FROM l");
+        for (String file : table.files()) {
+            leaveNaNOutOfBounds(new Path(file), 5);
+        }
+
+        table.assertRead(true, "SELECT a FROM $t t JOIN r ON t.a = r.b WHERE score = double('NaN')");
+    }
+
+    /** Gives a file the bounds that Parquet's format asks for, and that Arrow's writer stores. */
+    private void leaveNaNOutOfBounds(Path file, double greatestNumber) throws IOException {
+        FileSystem files = file.getFileSystem(lake.stock.sparkContext().hadoopConfiguration());
+        ByteBuffer bytes;
+        try (InputStream in = files.open(file)) {
+            bytes = ByteBuffer.wrap(in.readAllBytes()).order(ByteOrder.LITTLE_ENDIAN);
+        }
+        int footerEnd = bytes.limit() - 2 * Integer.BYTES;
+        for (int at = footerEnd - bytes.getInt(footerEnd); at < footerEnd; at++) {
+            if (bytes.getLong(at) == Double.doubleToLongBits(Double.NaN)) {
+                bytes.putDouble(at, greatestNumber);
+            }
+        }
+        try (OutputStream out = files.create(file)) {
+            out.write(bytes.array());
+        }
     }
 
     @Test
