@@ -3,7 +3,77 @@
 This is the full record behind [the promises](../../docs/promises.md) for the code after 0.1. [The harness](../../harness/README.md)
 explains the checks, and [the audits of 0.1](audits-0.1.md) have the earlier runs.
 
-## The final audit
+## The audit of the new shuffle, writer and placement
+
+An auditor who wrote none of the code ran it on one machine of 32 cores, up to eleven runs at once, at a load average of up to 66. The limits are unchanged.
+The last pass was at `6abe6c6`. After it, `dbcfa05` changed the choice of an encoding and `178a6a5` the skipping of a table format's row groups. Neither was audited.
+
+| commit | joins (faulted) | statements (faulted) | writes with a killed driver | violations |
+| --- | --- | --- | --- | --- |
+| `6abe6c6` | 121 (85) | 90 (79) | 22 | [`NOT_REPEATABLE` for deduplicated sides](#a-join-that-is-taken-after-sparks-shuffle), which is not mended |
+| `30cafe9` | | | 36 | none |
+| `9a7e89b` | 37 (26) | 10 (10) | 38 | [a table's old rows were not put back](#a-killed-driver), which `30cafe9` mends |
+
+All 16 of the harness's checks were applied to each history. No finished result had a wrong row. At `6abe6c6` the highest load ratio was 1.60 in rows and 1.62 in bytes,
+and the slowest join that had to survive took 61 s, against about 20 s when calm. About two in three of the faults found a join still starting or waiting for its turn.
+
+The harness's tables have no text but the key, and no small side, so they reach neither dictionary ids nor the broadcast join. Runs with a *variant* used a copy of
+the harness that is not kept. It had the same checks and schedules, `spark.evenjoin.batchRows=256`, and at `6abe6c6` no control, so that none could excuse a failure.
+
+- *Text* adds three columns of text, with nulls, empty strings and rare values. A trial join's shuffle fell from 29 MB to 10 at that setting, so ids were in use.
+- *Small* has those columns and 300 impressions. Of seed 73002's 37 joins, 13 were broadcast. For statements this was not recorded.
+- *Computed* adds columns of one side, of both, and with `random()`; in seed 73004 also a lookup in a broadcast table and a filter on both sides. Seed 71003 had no random column.
+- *Slow* adds a listener that sleeps 300 ms after each task. The slowest such statement took 99 s; its write started over.
+
+Each row is `harness/run faults COMMAND --seed N` with three workers unless it says otherwise. Runs on new seeds went on for a fixed time. Seeds 2401 and 2402 had [their earlier options](../statements-under-faults.md#the-runs).
+
+| commit | command | seed | variant | options | jobs (faulted) | flagged |
+| --- | --- | --- | --- | --- | --- | --- |
+| `6abe6c6` | `run` | 73001 | | `--workers 5` | 40 (28) | |
+| | `run` | 73002 | small | `--scenarios MINORITY,MINORITY,STAGGERED,DRIVER,SLOW_WORKERS,BLACKOUT` | 37 (23) | |
+| | `run` | 73003 | text | `--scenarios MINORITY,SECOND_ROUND,STRAGGLER,DRIVER,FULL_DISK,HUNG_DISK` | 44 (34) | |
+| | `sql` | 2401 | | all 8 episodes | 8 (8) | |
+| | `sql` | 2402 | | all 6 episodes | 7 (6) | |
+| | `sql` | 73004 | text, computed, slow | `--scenarios LOST_EXECUTORS,SHRINKING,ALL_EXECUTORS --sides TABLES,LAG --sinks WRITE,NEW_PARTITION,DELTA_TABLE` | 15 (15) | |
+| | `sql` | 73005 | small, computed | `--scenarios LOST_EXECUTORS,SHRINKING,ALL_EXECUTORS,DECOMMISSIONING --sides TABLES --sinks WRITE,NEW_PARTITION,DELTA_TABLE` | 21 (21) | |
+| | `sql` | 73006 | text, `mode=auto`, `minPairs=100000` | `--scenarios LOST_EXECUTORS,SHRINKING --sides ROW_NUMBER,DROP_DUPLICATES,MAX_BY,LAG,DISTINCT --sinks SLOW_EXPRESSION,WRITE,INSERT_OVERWRITE` | 22 (22) | `NO_WORSE`, `TAKEN_OVER`, `ALL_OR_NOTHING` |
+| | `sql` | 73007 | | `--scenarios INSERT_OVERWRITES,CHANGING_INPUT,SQL_COMMAND,PARTITIONED_OVERWRITES,EXCLUSION,DYNAMIC_ALLOCATION` | 17 (7) | |
+| `9a7e89b` | `run` | 71001 | small | `--workers 5 --scenarios MINORITY,STAGGERED,DRIVER,MINORITY` | 18 (12) | `EXACT`, `ALL_OR_NOTHING` |
+| | `run` | 71002 | text | `--scenarios MINORITY,SECOND_ROUND,STAGGERED` | 19 (14) | `EXACT`, `ALL_OR_NOTHING` |
+| | `sql` | 2401 | | the first 6 episodes | 6 (6) | |
+| | `sql` | 71003 | text, computed, slow | `--scenarios LOST_EXECUTORS,SHRINKING --sides TABLES --sinks WRITE,NEW_PARTITION,DELTA_TABLE` | 4 (4) | |
+
+The flags of seeds 71001 and 71002 were the variant's mistake: it expected a partition column before a new column, and a reader gets it last. With the columns in that order, DuckDB's hashes equal the recorded ones.
+
+### A join that is taken after Spark's shuffle
+
+The harness sets `mode=always`. Under `auto`, the default, a side with a union cannot be sampled, so its join is taken only once Spark has shuffled it. By then the side can no longer be
+[made to repeat](../repeatable-sides.md#making-a-difference-rarer), and the write is Spark's, which cannot start over. Seed 73006 had 14 such statements, all with ties between rows that differ.
+**Seven failed with `NOT_REPEATABLE`** after a kill: four over `dropDuplicates`, and one each over `max_by`, `row_number` and `lag`. The docs had said that the first three nearly always come out the same.
+
+A stock Spark fails there too, though not always. We ran three of those seven twice without the jar, under the same fault: three runs failed ("indeterminate output"), and three finished.
+So few runs do not tell which fails more often.
+
+The seed's other flags are of what the docs allow under `auto`. Four joins stayed Spark's, and one of them failed with Spark's error. A reader saw part of one write of Spark's, whose plan said "not atomic".
+
+### A killed driver
+
+A script killed the driver of a write from Spark SQL, on a local disk, while it wrote files or at its commit; from `30cafe9` on, just before or after a chosen rename. It read the table,
+ran the statement again, and compared the rows with DuckDB's. The seeds were 72001 to 72005. The writes were appends to flat and partitioned tables; overwrites of a table, of one partition, of many, and of
+the statement's own input; and appends and overwrites in Delta. Some interrupted appends were instead repaired by an anti join, and followed by another append.
+
+At `9a7e89b`, a kill between the two renames of a whole table's overwrite left no folder. An append, or an overwrite of one partition, then made a new one, and **the 99,943 old rows stayed hidden** beside it, without a warning.
+`30cafe9` puts them back first, as the same crashed folder and five new crashes showed. A write of Spark's own still makes a new folder, and the old rows then stay hidden.
+
+### The changes to the checks
+
+No limit has changed since `ca96c7b`, nor has a seed or a schedule of `.ci/faults`. `EVEN_LOAD` and `TAKEN_OVER` are stricter. `NO_WORSE` is as strict or stricter for every side that the old harness had.
+For the new side `LAG` it is weaker: outside our write, it accepts `NOT_REPEATABLE` after a rerun even if the control finished. The docs allow that failure, and it was met once, in seed 73006.
+With `mode=always` in place of `minJoinBytes=0`, the harness no longer tests the default choice of joins.
+
+**Not tried:** separate machines, more than five workers, three coordinators, a lasting loss of a majority, racing overwrites, Iceberg from Spark SQL, object stores, a killed driver of an append or of `INSERT OVERWRITE` on HDFS, and Hive's catalog.
+
+## The audit before it
 
 An auditor who wrote none of the engine or the harness ran it on 16 virtual machines of 8 cores, each run within one machine. The harness's
 limits are those of 0.1. The auditor read each job's load in bytes from the histories as well, since `EVEN_LOAD` checks only rows.
