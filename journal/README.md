@@ -112,6 +112,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 These are records and not decisions: every figure behind the docs, with its commit and seed.
 
 - [The benchmarks of 0.1](runs/benchmarks-0.1.md): against the peers, and on up to 400 machines.
+- [The new data path on one machine](runs/benchmarks-0.2.md): against 0.1 and the tuned peers, with the goals that it missed.
 - [On separate machines](runs/cluster-0.2.md): against 0.1, the peers and the floor, on 32 and 200 machines, and with one lost.
 - [The fault audits of 0.1](runs/audits-0.1.md): each run, and the 22 bugs that they found.
 - [The fault audits of 0.2](runs/audits-0.2.md): SQL statements beside a stock Spark, and the final audit.

@@ -54,6 +54,7 @@ a key's pairs passes, by the key's own rows if the sample has 32 on each side, a
   windows of 1,024 rows, saw no repeats unless the tile happened to have a round size, and stored eight times the bytes. It now always compresses the ids of rows that repeat.
 - **It is not free.** The profile decodes one more column, and computes the window's ends. At scale 1, where it reads every row group, that took about 1.1 of
   50 CPU seconds in a profile, which is about what the second round took. Of larger tables it reads fewer, down to one in eight from scale 13 on.
+- **Its gain in time was not measured apart** from the other changes to the data path. With them, `day-window` 2 takes 7.5 s where 0.1 takes 8.4.
 
 ### Tiles
 

@@ -10,6 +10,9 @@ With text of several KB beside a small right side, we ran at 0.45 of DuckDB's sp
 checksummed twice, read, deserialised and partitioned, only to meet a table of a megabyte. That was a quarter of the profile, and the garbage
 that it made was most of another third.
 
+**The gain.** `long-text` 4 now takes 14.2 s where 0.1 takes 32.1, with 156 MB of shuffle instead of 19 GB. That includes the other changes to the data path.
+It is [still only 0.6 of the fastest peers' speed](runs/benchmarks-0.2.md).
+
 ## What a unit is
 
 A unit is a tile in which one side's chunk is a split of the input, and not shuffle blocks. So nearly everything is shared with tiles:
