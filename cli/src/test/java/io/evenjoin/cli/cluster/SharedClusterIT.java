@@ -54,13 +54,13 @@ class SharedClusterIT {
     @Test
     void smallJobsOfABatchOvertakeALargeOne(@TempDir Path scratch) throws Exception {
         Path jobs = Files.writeString(scratch.resolve("jobs"), """
-                /left /left --on country --where "xxhash64(left.click_id, right.click_id) = 0" --out /giant
+                /left /left --on country --where "crc32(concat(left.click_id, right.click_id)) < 0" --out /giant
                 /right /right --on impression_id --out /small/1
                 /right /right --on impression_id --out /small/2
                 /right /right --on impression_id --out /small/3
                 /right /right --on impression_id --out /small/4
                 """);
-        Started batch = cluster.startOnCluster("batch", jobs, "--jobs=2", "--conf=spark.evenjoin.cores=300");
+        Started batch = cluster.startOnCluster("batch", jobs, "--jobs=2", "--conf=spark.evenjoin.cores=3000");
         eventually(
                 "the small jobs, or the giant",
                 () -> batch.errSoFar().lines().anyMatch(line -> line.matches("line [15]: .*")));
