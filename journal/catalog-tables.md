@@ -48,6 +48,21 @@ in place but unlisted: the user sees no rows, runs it again, and gets them twice
 - **Timestamps in a Hive table.** Spark writes INT96 by default because Hive before version 4 reads nothing else, and we write only microseconds.
 - **`PARTITION (day = '01')` where Spark keeps the spelling.** The folder that it clears and the one that it fills would differ, and we do not imitate that.
 
+## The figures
+
+`harness/run pipelines --scale 5 --repeats 2 --check-one-in 0 static-partition insert-into dynamic-day dynamic-hours` at `0316bf72`, on 32 idle cores, with seed 840217. The goal was at most 1.3 times the
+bare write. These runs were not checked; the same forms had been, against DuckDB, at scale 0.2 on a build of an hour before.
+
+| form | seconds | against the bare write | CPU seconds | GB |
+| --- | --- | --- | --- | --- |
+| `bare` | 3.8, 4.2 | 1.00 | 108 | 2.7 |
+| `static-partition` | 3.8, 3.9 | 0.96 | 105 | 2.7 |
+| `insert-into` | 3.9, 3.9 | 0.97 | 106 | 2.7 |
+| `dynamic-day`, 2 partitions | 4.7, 4.8 | 1.17 | 128 | 2.7 |
+| `dynamic-hours`, 25 partitions | 11.5, 11.6 | **2.87** | 322 | 4.8 |
+
+The last misses the goal: its partitions [cut every tile](partitioned-writes.md#few-open-writers). One warm `INSERT OVERWRITE` of `uniform` 5 took 4.0 s; tuned Spark was not timed beside it.
+
 ## How it is tested
 
 `TableWriteTest` runs each statement on two equal tables, with us and with Spark alone, and compares rows and partitions through Spark and DuckDB.

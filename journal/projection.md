@@ -71,3 +71,15 @@ A UDF that takes an iterator would load its model again for each call, so such a
 `harness/run pipelines --scale 5` times each form against the bare write, and checks it against DuckDB. In the last of the rough runs above, the CPU
 ratios were 0.9 for literals, 1.0 for one-sided filters over or under the join, 1.3 for two one-sided columns, and 1.4 for a lookup. The last two pay for copying their side's rows, and for
 evaluating row by row.
+
+At `0316bf72`, on 32 idle cores, two warm runs each of `nightly` 5 (seed 840217; the bare write took 3.8 and 4.2 s, 108 CPU seconds and 2.7 GB):
+
+| form | seconds | against the bare write | CPU seconds | GB |
+| --- | --- | --- | --- | --- |
+| `filter-under` | 4.6, 4.9 | 1.18 | 130 | 2.7 |
+| `lookup` | 5.1, 5.7 | 1.34 | 143 | 2.8 |
+| `one-sided` | 5.3, 5.8 | 1.38 | 152 | 3.1 |
+| `both-sides` | 19.3, 42.9 | 7.7 | 210 | 29.3 |
+
+The goals were 1.3, and 3 for a column of both sides, so three of the four miss them. That column has a value for each pair, and makes the result 11 times as large. These runs were not checked, to save
+time; all forms had been, against DuckDB, at scale 0.2 on a build of an hour before.
