@@ -6,7 +6,8 @@ explains the checks, and [the audits of 0.1](audits-0.1.md) have the earlier run
 ## The audit of the new shuffle, writer and placement
 
 An auditor who wrote none of the code ran it on one machine of 32 cores, up to eleven runs at once, at a load average of up to 66. The limits are unchanged.
-The last pass was at `6abe6c6`. After it, `dbcfa05` changed the choice of an encoding and `178a6a5` the skipping of a table format's row groups. Neither was audited.
+The last pass was at `6abe6c6`. After it, `dbcfa05` changed the choice of an encoding and `178a6a5` the skipping of a table format's row groups. A second auditor then made one short run at `178a6a5`,
+`faults run --seed 61877 --workers 3 --episodes 3 --scenarios MINORITY,DRIVER`: 9 joins, 4 of them faulted, and no violation. It was not aimed at those two changes.
 
 | commit | joins (faulted) | statements (faulted) | writes with a killed driver | violations |
 | --- | --- | --- | --- | --- |
