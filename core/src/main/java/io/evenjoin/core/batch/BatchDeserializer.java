@@ -9,7 +9,8 @@ import java.util.function.IntPredicate;
 
 /**
  * Turns {@link SerializedRows} into a batch, which is valid until the next call. Its arrays are used again, and so stay
- * in the cache. Values of bytes are not copied: their column points into the serialised rows.
+ * in the cache. Values of bytes are not copied: their column points into the serialised rows, unless they were packed
+ * by a {@link HexPacker}.
  */
 public final class BatchDeserializer {
     private static final Column SKIPPED = new LongColumn(new long[0], null);
@@ -23,6 +24,7 @@ public final class BatchDeserializer {
         int[] offsets = new int[0];
         int[] ids = new int[0];
         boolean[] nulls = new boolean[0];
+        byte[] text = new byte[0];
     }
 
     /** @param dictionaries by column */
@@ -37,15 +39,21 @@ public final class BatchDeserializer {
     /** Deserialises the wanted columns. Of the others, it leaves out all but what {@link BatchSerializer#count} reads. */
     public Batch deserialize(SerializedRows rows, IntPredicate isWanted) {
         Header header = rows.header();
-        Column[] columns = new Column[header.format().columns().size()];
+        Column[] columns = new Column[header.format().ownColumns()];
         if (integers.length < header.rows()) {
             integers = new long[roomFor(header.rows())];
         }
-        for (int index = 0; index < columns.length; index++) {
-            if (index == arrays.size()) {
-                arrays.add(new ColumnArrays());
-            }
+        while (arrays.size() < header.format().columns().size()) {
+            arrays.add(new ColumnArrays());
+        }
+        for (int index = 0, nextNumber = columns.length; index < columns.length; index++) {
             columns[index] = column(rows.bytes(), header, index, isWanted.test(index));
+            HexPattern pattern = header.format().patterns().get(index);
+            if (pattern != null) {
+                columns[index] = withHex(
+                        rows.bytes(), header, pattern, nextNumber, (BytesColumn) columns[index], isWanted.test(index));
+                nextNumber += pattern.numbers();
+            }
         }
         return new Batch(header.rows(), List.of(columns));
     }
@@ -64,6 +72,45 @@ public final class BatchDeserializer {
                 ? new DictionaryColumn(
                         dictionaries.get(index), ids(unpack(bytes, header, fields.ids()), rows, own), values)
                 : values;
+    }
+
+    /** Merges the values that were packed into numbers with the others. If they are not wanted, only their lengths are right. */
+    private BytesColumn withHex(
+            byte[] bytes, Header header, HexPattern pattern, int firstNumber, BytesColumn others, boolean isWanted) {
+        List<Fields> fields = header.format().columns();
+        ColumnArrays own = arrays.get(firstNumber);
+        int rows = header.rows();
+        BitField flags = fields.get(firstNumber).nulls();
+        boolean[] differs = flags == null ? null : nulls(unpack(bytes, header, flags), rows, own);
+        if (own.offsets.length <= rows) {
+            own.offsets = new int[integers.length + 1];
+        }
+        own.offsets[0] = 0;
+        int fixedLength = pattern.length();
+        if (differs == null) {
+            BytesColumn.countUp(own.offsets, 0, rows, fixedLength);
+        } else {
+            for (int row = 0; row < rows; row++) {
+                integers[row] = differs[row] ? others.length(row) : pattern.length();
+            }
+            fixedLength = sumUp(integers, rows, own.offsets);
+        }
+        if (isWanted) {
+            if (own.text.length < own.offsets[rows] + BytesColumn.SLACK_BYTES) {
+                own.text = new byte[roomFor(own.offsets[rows] + BytesColumn.SLACK_BYTES)];
+            }
+            for (int number = pattern.numbers() - 1; number >= 0; number--) {
+                long[] numbers =
+                        unpack(bytes, header, fields.get(firstNumber + number).values());
+                pattern.unpack(number, numbers, rows, differs, own.offsets, own.text);
+            }
+            for (int row = 0; differs != null && row < rows; row++) {
+                if (differs[row]) {
+                    Words.copy(bytes, others.offsets()[row], own.text, own.offsets[row], others.length(row));
+                }
+            }
+        }
+        return new BytesColumn(own.offsets, own.text, others.nulls(), fixedLength);
     }
 
     private LongColumn numbers(byte[] bytes, Header header, BitField field, boolean[] nulls, ColumnArrays own) {

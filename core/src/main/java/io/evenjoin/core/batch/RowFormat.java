@@ -3,7 +3,10 @@ package io.evenjoin.core.batch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The layout of some {@link SerializedRows}. Each row is a record of one fixed size, with all its integers bit-packed
@@ -16,16 +19,19 @@ import java.util.List;
  *                                       | id:18 | time:27 | device's length:0 | site's id:15 length:5 null:1 |
  * </pre>
  *
- * The widths follow from the rows themselves, so no value can be too wide, and equal rows give equal bytes.
+ * The widths follow from the rows themselves, so no value can be too wide, and equal rows give equal bytes. The last columns
+ * may be the numbers that a {@link HexPacker} has made.
  */
 public final class RowFormat {
     private static final int BYTES = 1;
     private static final int IDS = 2;
     private static final int NULLS = 4;
+    private static final int HEX = 8;
     private static final int STEP = 0x80;
     private static final int MAX_FIELD_BYTES = 1 + 2 * Long.BYTES;
 
     private final List<Fields> columns;
+    private final SortedMap<Integer, HexPattern> patterns;
     private final int recordBytes;
 
     /**
@@ -46,7 +52,8 @@ public final class RowFormat {
         }
     }
 
-    private RowFormat(List<Fields> columns) {
+    private RowFormat(List<Fields> columns, SortedMap<Integer, HexPattern> patterns) {
+        this.patterns = patterns;
         this.columns = columns;
         recordBytes = (endBit(columns) + Byte.SIZE - 1) / Byte.SIZE;
     }
@@ -55,21 +62,42 @@ public final class RowFormat {
         return columns;
     }
 
+    /** By column. Their numbers are in this order. */
+    SortedMap<Integer, HexPattern> patterns() {
+        return patterns;
+    }
+
+    /** How many columns the rows had before their hexadecimal ids were packed. */
+    int ownColumns() {
+        int count = columns.size();
+        for (HexPattern pattern : patterns.values()) {
+            count -= pattern.numbers();
+        }
+        return count;
+    }
+
     int recordBytes() {
         return recordBytes;
     }
 
     /** Returns the format as it is serialised. */
     byte[] toBytes() {
-        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + columns.size() * (1 + 2 * MAX_FIELD_BYTES));
+        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES
+                + columns.size() * (1 + 2 * MAX_FIELD_BYTES)
+                + patterns.size() * HexPattern.MAX_WRITTEN_BYTES);
         bytes.putInt(columns.size());
-        for (Fields column : columns) {
+        for (int index = 0; index < columns.size(); index++) {
+            Fields column = columns.get(index);
             bytes.put((byte) ((column.hasHeap ? BYTES : 0)
+                    | (patterns.containsKey(index) ? HEX : 0)
                     | (column.ids == null ? 0 : IDS)
                     | (column.nulls == null ? 0 : NULLS)));
             write(column.values, bytes);
             if (column.ids != null) {
                 write(column.ids, bytes);
+            }
+            if (patterns.containsKey(index)) {
+                patterns.get(index).write(bytes);
             }
         }
         return Arrays.copyOf(bytes.array(), bytes.position());
@@ -78,13 +106,17 @@ public final class RowFormat {
     static RowFormat read(ByteBuffer bytes) {
         int count = bytes.getInt();
         List<Fields> columns = new ArrayList<>(count);
+        SortedMap<Integer, HexPattern> patterns = new TreeMap<>();
         while (columns.size() < count) {
             int flags = bytes.get();
             BitField values = read(bytes, endBit(columns));
             BitField ids = (flags & IDS) == 0 ? null : read(bytes, values.endBit());
+            if ((flags & HEX) != 0) {
+                patterns.put(columns.size(), HexPattern.read(bytes));
+            }
             columns.add(Fields.of((flags & BYTES) != 0, values, ids, (flags & NULLS) != 0));
         }
-        return new RowFormat(columns);
+        return new RowFormat(columns, patterns);
     }
 
     private static void write(BitField field, ByteBuffer bytes) {
@@ -107,6 +139,7 @@ public final class RowFormat {
     /** Finds the narrowest format for all the rows that it is shown. Their columns must be of the same classes. */
     public static final class Builder {
         private final List<Ranges> columns = new ArrayList<>();
+        private final SortedMap<Integer, HexPattern> patterns;
 
         private static final class Ranges {
             final BitField.Range values = new BitField.Range();
@@ -118,6 +151,14 @@ public final class RowFormat {
                 ids = ids == null ? new BitField.Range() : ids;
                 return ids;
             }
+        }
+
+        public Builder() {
+            this(Collections.emptySortedMap());
+        }
+
+        Builder(SortedMap<Integer, HexPattern> patterns) {
+            this.patterns = patterns;
         }
 
         public Builder add(Batch batch) {
@@ -138,15 +179,23 @@ public final class RowFormat {
             return this;
         }
 
-        /** Adds serialised rows, by their format alone. */
+        /** Adds serialised rows as they will be deserialised, by their format alone. */
         public Builder add(SerializedRows rows) {
-            List<Fields> added = rows.header().format().columns;
-            for (int index = 0; index < added.size(); index++) {
-                Fields column = added.get(index);
+            RowFormat added = rows.header().format();
+            int ownColumns = added.ownColumns();
+            for (int index = 0, nextNumber = ownColumns; index < ownColumns; index++) {
+                Fields column = added.columns.get(index);
                 Ranges ranges = ranges(index);
                 ranges.hasHeap = column.hasHeap;
                 ranges.hasNulls |= column.nulls != null;
-                ranges.values.add(column.values);
+                HexPattern pattern = added.patterns.get(index);
+                if (pattern == null || added.columns.get(nextNumber).nulls != null) {
+                    ranges.values.add(column.values);
+                }
+                if (pattern != null) {
+                    ranges.values.add(pattern.length(), pattern.length());
+                    nextNumber += pattern.numbers();
+                }
                 if (column.ids != null) {
                     ranges.ids().add(column.ids);
                 }
@@ -167,7 +216,7 @@ public final class RowFormat {
                 BitField ids = column.ids == null ? null : column.ids.at(values.endBit());
                 fields.add(Fields.of(column.hasHeap, values, ids, column.hasNulls));
             }
-            return new RowFormat(fields);
+            return new RowFormat(fields, patterns);
         }
 
         private Ranges ranges(int index) {

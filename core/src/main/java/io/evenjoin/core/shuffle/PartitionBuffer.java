@@ -3,12 +3,15 @@ package io.evenjoin.core.shuffle;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BatchSerializer;
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.HexPacker;
 import io.evenjoin.core.batch.RowFormat;
 import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.Arrays;
+import java.util.Map;
 
 /**
  * Collects rows for many partitions, and serialises them into frames. A row is given its frame as it is added, and its
@@ -27,8 +30,7 @@ public final class PartitionBuffer {
     private static final int MIN_BATCHES = 4;
     private static final int MAX_RESERVED_ROWS = 1 << 22;
 
-    private final int[] dictionaryColumns;
-    private final BatchBuilder rows;
+    private final Map<Integer, Dictionary> dictionaries;
     private final BatchBuilder encoded;
     private final long capacityBytes;
     private final int maxFrameRows;
@@ -36,7 +38,9 @@ public final class PartitionBuffer {
     /** By partition, counted from {@link #DROP}: the frame that takes its next row. */
     private final int[] openFrames;
 
-    private RowFormat.Builder format = new RowFormat.Builder();
+    private HexPacker hex;
+    private BatchBuilder rows;
+    private RowFormat.Builder format;
     private byte[] serialized = new byte[0];
     private int[] frameOfRow = new int[0];
     private long[] rowBytes = new long[0];
@@ -52,9 +56,7 @@ public final class PartitionBuffer {
     }
 
     public PartitionBuffer(JoinSpec spec, Side side, int partitions, long capacityBytes) {
-        dictionaryColumns = spec.dictionaries().on(side).keySet().stream()
-                .mapToInt(Integer::intValue)
-                .toArray();
+        dictionaries = spec.dictionaries().on(side);
         rows = spec.newBatch(side, 0);
         encoded = spec.newBatch(side, 0);
         this.capacityBytes = capacityBytes;
@@ -66,14 +68,18 @@ public final class PartitionBuffer {
     public void add(Batch batch, int[] partitionOfRow) {
         Batch added = withIds(batch);
         int start = rows.rows();
+        if (start == 0) {
+            beginWith(added);
+        }
         reserve(added.rows());
         if (rowBytes.length < added.rows()) {
             rowBytes = new long[2 * added.rows()];
         }
         added.sizeOfEachRow(rowBytes);
         assignFrames(partitionOfRow, added.rows(), start);
-        format.add(added);
-        rows.append(added);
+        Batch packed = hex.pack(added);
+        format.add(packed);
+        rows.append(packed);
     }
 
     public boolean isFull() {
@@ -94,9 +100,18 @@ public final class PartitionBuffer {
             output.accept(framePartitions[frame], frameRows[frame], frameBytes[frame], serializer.output(frame));
         }
         rows.clear();
-        format = new RowFormat.Builder();
         Arrays.fill(openFrames, FULL);
         frames = FULL + 1;
+    }
+
+    /** The first batch in the buffer decides which columns are packed as hexadecimal ids. */
+    private void beginWith(Batch first) {
+        HexPacker found = new HexPacker(first);
+        if (hex == null || !hex.packsLike(found)) {
+            hex = found;
+            rows = new BatchBuilder(hex.pack(first).columnTypes(), dictionaries, 0);
+        }
+        format = hex.newFormat();
     }
 
     private byte[] arrayOfSize(int bytes) {
@@ -120,7 +135,7 @@ public final class PartitionBuffer {
 
     /** Looks values up in their column's dictionary, unless the scan has done so. */
     private Batch withIds(Batch batch) {
-        for (int column : dictionaryColumns) {
+        for (int column : dictionaries.keySet()) {
             if (!(batch.column(column) instanceof DictionaryColumn)) {
                 encoded.clear();
                 encoded.append(batch);

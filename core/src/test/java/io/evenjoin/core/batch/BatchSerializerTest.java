@@ -1,14 +1,18 @@
 package io.evenjoin.core.batch;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -51,6 +55,52 @@ class BatchSerializerTest {
         }
     }
 
+    /** The ids of each mapper have another shape, and some differ from it in their length or in any one byte. */
+    @Test
+    void hexadecimalIdsSurviveTwoPartitionings() {
+        int packedBatches = 0;
+        for (int seed = 0; seed < 3000; seed++) {
+            Random random = new Random(seed);
+            BatchDeserializer deserializer = new BatchDeserializer(Map.of());
+            List<SerializedRows> frames = new ArrayList<>();
+            List<List<String>> expected = new ArrayList<>();
+            for (int mapper = random.nextInt(3); mapper >= 0; mapper--) {
+                int rows = 1 + random.nextInt(random.nextBoolean() ? 4 : 600);
+                Batch batch = new Batch(rows, List.of(ids(rows, random), numbers(rows, 0, random), ids(rows, random)));
+                HexPacker hex = new HexPacker(batch);
+                Batch packed = hex.pack(batch);
+                packedBatches += packed.columns().size() > 3 ? 1 : 0;
+                int[] outputs = random.ints(rows, 0, 2).toArray();
+                frames.add(inTwo(packed, hex.newFormat(), outputs).output(0).alone());
+                expected.addAll(rowsOf(idsOf(batch), outputs, 0));
+            }
+            int[] parts = random.ints(expected.size(), 0, 3).toArray();
+            BatchSerializer second = partition(frames, deserializer, parts);
+            for (int part = 0; part < 3; part++) {
+                assertThat(idsOf(deserializer.deserialize(second.output(part))))
+                        .as("seed %d", seed)
+                        .isEqualTo(rowsOf(expected, parts, part));
+            }
+        }
+        assertThat(packedBatches).isGreaterThan(4000);
+    }
+
+    @Test
+    void aUuidTakesEighteenBytesInEitherCase() {
+        for (UnaryOperator<String> inCase :
+                List.<UnaryOperator<String>>of(id -> id, id -> id.toUpperCase(Locale.ROOT))) {
+            List<String> ids = Stream.generate(
+                            () -> inCase.apply(UUID.randomUUID().toString()))
+                    .limit(1000)
+                    .toList();
+            Batch batch = new Batch(1000, List.of(Texts.column(ids)));
+            HexPacker hex = new HexPacker(batch);
+
+            assertThat(hex.newFormat().add(hex.pack(batch)).build().recordBytes())
+                    .isEqualTo(18);
+        }
+    }
+
     @Test
     void numbersTakeOnlyTheBitsInWhichTheyDiffer() {
         long midnight = 1_798_761_600_000_000L;
@@ -71,8 +121,11 @@ class BatchSerializerTest {
     }
 
     private static BatchSerializer inTwo(Batch batch, int[] outputs) {
-        BatchSerializer serializer =
-                new BatchSerializer(new RowFormat.Builder().add(batch).build(), 2);
+        return inTwo(batch, new RowFormat.Builder(), outputs);
+    }
+
+    private static BatchSerializer inTwo(Batch batch, RowFormat.Builder format, int[] outputs) {
+        BatchSerializer serializer = new BatchSerializer(format.add(batch).build(), 2);
         serializer.count(batch, outputs);
         serializer.allocate(BatchSerializerTest::usedArray);
         serializer.write(batch, outputs);
@@ -130,6 +183,41 @@ class BatchSerializerTest {
         return new Batch(rows, columns);
     }
 
+    private static Column ids(int rows, Random random) {
+        String digits = random.nextBoolean() ? "0123456789abcdef" : "0123456789ABCDEF";
+        int[] fixed = IntStream.generate(() -> random.nextInt(6) == 0 ? random.nextInt(256) : -1)
+                .limit(6 + random.nextInt(62))
+                .toArray();
+        double oddShare = random.nextInt(3) / 20.0;
+        BytesColumnBuilder builder = new BytesColumnBuilder(rows);
+        for (int row = 0; row < rows; row++) {
+            if (random.nextDouble() < oddShare / 2) {
+                builder.appendNull();
+                continue;
+            }
+            int length = random.nextDouble() < oddShare ? random.nextInt(100) : fixed.length;
+            int at = builder.appendValue(length);
+            for (int i = 0; i < length; i++) {
+                int character = fixed[i % fixed.length];
+                builder.bytes()[at + i] = (byte) (character < 0 ? digits.charAt(random.nextInt(16)) : character);
+            }
+            if (length > 0 && random.nextDouble() < oddShare) {
+                builder.bytes()[at + random.nextInt(length)] = (byte) random.nextInt();
+            }
+        }
+        return builder.build();
+    }
+
+    /** Lists the bytes of the first and last columns, which need not be UTF-8. */
+    private static List<List<String>> idsOf(Batch batch) {
+        return IntStream.range(0, batch.rows())
+                .mapToObj(row -> Stream.of((BytesColumn) batch.column(0), (BytesColumn) batch.column(2))
+                        .map(ids -> ids.isNull(row)
+                                + new String(ids.bytes(), ids.offsets()[row], ids.length(row), ISO_8859_1))
+                        .toList())
+                .toList();
+    }
+
     private static Column numbers(int rows, double nullShare, Random random) {
         int shift = random.nextInt(Long.SIZE);
         long step = random.nextBoolean() ? 1 : 1 + (random.nextLong() >>> 1 >>> random.nextInt(Long.SIZE));
@@ -163,7 +251,7 @@ class BatchSerializerTest {
                 .toList();
     }
 
-    private static List<List<Object>> rowsOf(List<List<Object>> rows, int[] outputs, int output) {
+    private static <T> List<T> rowsOf(List<T> rows, int[] outputs, int output) {
         return IntStream.range(0, outputs.length)
                 .filter(row -> outputs[row] == output)
                 .mapToObj(rows::get)
