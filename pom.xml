@@ -26,8 +26,18 @@
     <maven.compiler.source>17</maven.compiler.source>
     <maven.compiler.target>17</maven.compiler.target>
 
+    <!-- The newest line of Spark. The profiles at the end have the others, such as -Dspark.line=3.5. -->
+    <spark.line>4.3</spark.line>
     <spark.version>4.3.0</spark.version>
+    <!-- The folders beside src/main/java that have the shims for this line. -->
+    <shims.since40>spark-4.x</shims.since40>
+    <shims.since41>spark-4.1+</shims.since41>
+    <shims.since43>spark-4.3+</shims.since43>
+    <build.folder>target</build.folder>
+    <!-- Tests that make their files with options which this line's Parquet lacks. -->
+    <testsOfNewerParquet>none</testsOfNewerParquet>
     <!-- Libraries that Spark ships: we compile against its versions and bundle none of them. -->
+    <scala.binary.version>2.13</scala.binary.version>
     <scala.version>2.13.18</scala.version>
     <hadoop.version>3.5.0</hadoop.version>
     <parquet.version>1.17.0</parquet.version>
@@ -38,6 +48,10 @@
 
     <iceberg.version>1.12.0</iceberg.version>
     <delta.version>4.5.0</delta.version>
+    <delta.artifact>delta-spark_${spark.line}_2.13</delta.artifact>
+    <!-- Iceberg has no runtime for Spark 4.2 or 4.3. Their jars are compiled against that for 4.1, and tested without it. -->
+    <iceberg.runtime>iceberg-spark-runtime-4.1_2.13</iceberg.runtime>
+    <notOnThisSpark>org.apache.iceberg:${iceberg.runtime}</notOnThisSpark>
     <aws.version>2.59.7</aws.version>
     <duckdb.version>2.0.0.1</duckdb.version>
 
@@ -80,7 +94,7 @@
       </dependency>
       <dependency>
         <groupId>org.apache.spark</groupId>
-        <artifactId>spark-sql_2.13</artifactId>
+        <artifactId>spark-sql_${scala.binary.version}</artifactId>
         <version>${spark.version}</version>
       </dependency>
       <dependency>
@@ -107,8 +121,29 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>build-helper-maven-plugin</artifactId>
+          <version>3.6.0</version>
+          <executions>
+            <execution>
+              <id>shims</id>
+              <goals>
+                <goal>add-source</goal>
+              </goals>
+              <configuration>
+                <sources>
+                  <source>src/main/${shims.since40}</source>
+                  <source>src/main/${shims.since41}</source>
+                  <source>src/main/${shims.since43}</source>
+                </sources>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.14.0</version>
@@ -136,6 +171,8 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <oneCaseIn>${oneCaseIn}</oneCaseIn>
+              <build.folder>${build.folder}</build.folder>
+              <scala.binary.version>${scala.binary.version}</scala.binary.version>
               <spark.ui.enabled>false</spark.ui.enabled>
               <!-- Each fork takes the next port that it can bind. -->
               <spark.driver.host>127.0.0.1</spark.driver.host>
@@ -163,6 +200,9 @@
           <version>3.11.0</version>
           <configuration>
             <java>
+              <includes>
+                <include>src/**/*.java</include>
+              </includes>
               <palantirJavaFormat>
                 <version>2.103.0</version>
               </palantirJavaFormat>
@@ -311,6 +351,100 @@
         <excludedGroups />
         <skipITs>false</skipITs>
         <oneCaseIn>1</oneCaseIn>
+      </properties>
+    </profile>
+
+    <!-- The older lines of Spark, for the modules `spark` and `resilience`. Each is built in a folder of its own. -->
+    <profile>
+      <id>spark-4.2</id>
+      <activation>
+        <property>
+          <name>spark.line</name>
+          <value>4.2</value>
+        </property>
+      </activation>
+      <properties>
+        <build.folder>target/spark-4.2</build.folder>
+        <spark.version>4.2.1</spark.version>
+        <shims.since43>spark-before-4.3</shims.since43>
+        <delta.version>4.4.1</delta.version>
+      </properties>
+    </profile>
+    <profile>
+      <id>spark-4.1</id>
+      <activation>
+        <property>
+          <name>spark.line</name>
+          <value>4.1</value>
+        </property>
+      </activation>
+      <properties>
+        <build.folder>target/spark-4.1</build.folder>
+        <spark.version>4.1.4</spark.version>
+        <shims.since43>spark-before-4.3</shims.since43>
+        <scala.version>2.13.17</scala.version>
+        <hadoop.version>3.4.2</hadoop.version>
+        <parquet.version>1.16.0</parquet.version>
+        <commons-lang3.version>3.19.0</commons-lang3.version>
+        <commons-text.version>1.14.0</commons-text.version>
+        <roaringbitmap.version>1.3.0</roaringbitmap.version>
+        <delta.version>4.4.1</delta.version>
+        <notOnThisSpark>none:none</notOnThisSpark>
+      </properties>
+    </profile>
+    <profile>
+      <id>spark-4.0</id>
+      <activation>
+        <property>
+          <name>spark.line</name>
+          <value>4.0</value>
+        </property>
+      </activation>
+      <properties>
+        <build.folder>target/spark-4.0</build.folder>
+        <spark.version>4.0.5</spark.version>
+        <shims.since41>spark-4.0</shims.since41>
+        <shims.since43>spark-before-4.3</shims.since43>
+        <scala.version>2.13.16</scala.version>
+        <hadoop.version>3.4.1</hadoop.version>
+        <parquet.version>1.15.2</parquet.version>
+        <testsOfNewerParquet>CorruptFilesTest</testsOfNewerParquet>
+        <jackson.version>2.18.6</jackson.version>
+        <commons-lang3.version>3.17.0</commons-lang3.version>
+        <commons-text.version>1.13.0</commons-text.version>
+        <roaringbitmap.version>1.3.0</roaringbitmap.version>
+        <delta.version>4.4.1</delta.version>
+        <iceberg.runtime>iceberg-spark-runtime-4.0_2.13</iceberg.runtime>
+        <notOnThisSpark>none:none</notOnThisSpark>
+      </properties>
+    </profile>
+    <profile>
+      <id>spark-3.5</id>
+      <activation>
+        <property>
+          <name>spark.line</name>
+          <value>3.5</value>
+        </property>
+      </activation>
+      <properties>
+        <build.folder>target/spark-3.5</build.folder>
+        <spark.version>3.5.10</spark.version>
+        <shims.since40>spark-3.5</shims.since40>
+        <shims.since41>spark-3.5</shims.since41>
+        <shims.since43>spark-before-4.3</shims.since43>
+        <scala.binary.version>2.12</scala.binary.version>
+        <scala.version>2.12.18</scala.version>
+        <hadoop.version>3.3.4</hadoop.version>
+        <parquet.version>1.13.1</parquet.version>
+        <testsOfNewerParquet>CorruptFilesTest|SplitReaderTest</testsOfNewerParquet>
+        <jackson.version>2.15.2</jackson.version>
+        <commons-lang3.version>3.12.0</commons-lang3.version>
+        <commons-text.version>1.10.0</commons-text.version>
+        <roaringbitmap.version>0.9.45</roaringbitmap.version>
+        <delta.version>3.3.3</delta.version>
+        <delta.artifact>delta-spark_2.12</delta.artifact>
+        <iceberg.runtime>iceberg-spark-runtime-3.5_2.12</iceberg.runtime>
+        <notOnThisSpark>none:none</notOnThisSpark>
       </properties>
     </profile>
   </profiles>

@@ -35,7 +35,7 @@
     </dependency>
     <dependency>
       <groupId>org.apache.spark</groupId>
-      <artifactId>spark-sql_2.13</artifactId>
+      <artifactId>spark-sql_${scala.binary.version}</artifactId>
     </dependency>
     <!-- Provided by the folder iceberg/, which only a command with a catalog has on its class path. -->
     <dependency>

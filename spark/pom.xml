@@ -13,9 +13,7 @@
   <properties>
     <!-- Scala reads the Java sources; javac alone compiles them, with its checks. -->
     <recompileMode>all</recompileMode>
-    <!-- Delta has a jar for each line of Spark, and Iceberg has none for this one. -->
-    <spark.line>4.3</spark.line>
-    <notOnThisSpark>org.apache.iceberg:iceberg-spark-runtime-4.1_2.13</notOnThisSpark>
+    <compat.scope>provided</compat.scope>
   </properties>
 
   <dependencies>
@@ -25,13 +23,26 @@
     </dependency>
     <dependency>
       <groupId>org.apache.spark</groupId>
-      <artifactId>spark-sql_2.13</artifactId>
+      <artifactId>spark-sql_${scala.binary.version}</artifactId>
       <scope>provided</scope>
+    </dependency>
+    <!-- Gives Scala 2.12 the methods of 2.13 that we use. On 2.13 it is empty, and is not bundled. -->
+    <dependency>
+      <groupId>org.scala-lang.modules</groupId>
+      <artifactId>scala-collection-compat_${scala.binary.version}</artifactId>
+      <version>2.13.0</version>
+      <scope>${compat.scope}</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <!-- Table formats that a user's Spark may have. The drop-in jar bundles neither, and needs neither. -->
     <dependency>
       <groupId>io.delta</groupId>
-      <artifactId>delta-spark_${spark.line}_2.13</artifactId>
+      <artifactId>${delta.artifact}</artifactId>
       <version>${delta.version}</version>
       <scope>provided</scope>
       <exclusions>
@@ -67,7 +78,7 @@
     </dependency>
     <dependency>
       <groupId>org.apache.iceberg</groupId>
-      <artifactId>iceberg-spark-runtime-4.1_2.13</artifactId>
+      <artifactId>${iceberg.runtime}</artifactId>
       <version>${iceberg.version}</version>
       <scope>provided</scope>
       <exclusions>
@@ -184,6 +195,10 @@
   <build>
     <plugins>
       <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>build-helper-maven-plugin</artifactId>
+      </plugin>
+      <plugin>
         <groupId>net.alchim31.maven</groupId>
         <artifactId>scala-maven-plugin</artifactId>
         <version>4.9.5</version>
@@ -244,7 +259,7 @@
             </goals>
             <configuration>
               <createDependencyReducedPom>false</createDependencyReducedPom>
-              <filters>
+              <filters combine.children="append">
                 <filter>
                   <artifact>*:*</artifact>
                   <excludes>
@@ -260,36 +275,6 @@
   </build>
 
   <profiles>
-    <!-- The table formats for the older lines of Spark. See .ci/spark-versions. -->
-    <profile>
-      <id>spark-4.1</id>
-      <activation>
-        <property>
-          <name>spark.version</name>
-          <value>4.1.4</value>
-        </property>
-      </activation>
-      <properties>
-        <spark.line>4.1</spark.line>
-        <delta.version>4.4.1</delta.version>
-        <hadoop.version>3.4.2</hadoop.version>
-        <notOnThisSpark>none:none</notOnThisSpark>
-      </properties>
-    </profile>
-    <profile>
-      <id>spark-4.2</id>
-      <activation>
-        <property>
-          <name>spark.version</name>
-          <value>4.2.1</value>
-        </property>
-      </activation>
-      <properties>
-        <spark.line>4.2</spark.line>
-        <delta.version>4.4.1</delta.version>
-      </properties>
-    </profile>
-
     <!-- With no checks to run, Zinc compiles both languages, and only what a change affects. -->
     <profile>
       <id>quick</id>
@@ -313,6 +298,111 @@
       </build>
     </profile>
 
+    <profile>
+      <id>spark-3.5</id>
+      <activation>
+        <property>
+          <name>spark.line</name>
+          <value>3.5</value>
+        </property>
+      </activation>
+      <properties>
+        <recompileMode>all</recompileMode>
+        <compat.scope>compile</compat.scope>
+      </properties>
+      <build>
+        <plugins>
+          <!-- Scala 2.12 cannot parse Java 17. See JavaHeaders. -->
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.5.0</version>
+            <executions>
+              <execution>
+                <phase>generate-resources</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <skip>${maven.main.skip}</skip>
+                  <executable>${java.home}/bin/java</executable>
+                  <arguments>
+                    <argument>src/build/JavaHeaders.java</argument>
+                    <argument>${project.build.directory}/java-headers</argument>
+                    <argument>src/main/java</argument>
+                    <argument>src/main/spark-3.5</argument>
+                    <argument>src/main/spark-before-4.3</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>build-helper-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>scala</id>
+                <goals>
+                  <goal>add-source</goal>
+                </goals>
+                <configuration>
+                  <sources>src/main/scala</sources>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>net.alchim31.maven</groupId>
+            <artifactId>scala-maven-plugin</artifactId>
+            <configuration>
+              <sourceDir>${project.build.directory}/java-headers</sourceDir>
+              <includes>
+                <include>**/*.scala</include>
+                <include>io.evenjoin.*/*.java</include>
+              </includes>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>${maven.main.skip}</skipMain>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-shade-plugin</artifactId>
+            <configuration>
+              <!-- Spark may have an older release of that library. -->
+              <relocations>
+                <relocation>
+                  <pattern>scala.collection.compat</pattern>
+                  <shadedPattern>io.evenjoin.shaded.scala.collection.compat</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>scala.jdk</pattern>
+                  <shadedPattern>io.evenjoin.shaded.scala.jdk</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>scala.util.Using</pattern>
+                  <shadedPattern>io.evenjoin.shaded.scala.util.Using</shadedPattern>
+                </relocation>
+              </relocations>
+              <filters>
+                <filter>
+                  <artifact>org.scala-lang.modules:*</artifact>
+                  <includes>
+                    <include>scala/collection/compat/**</include>
+                    <include>scala/jdk/**</include>
+                    <include>scala/util/Using*</include>
+                  </includes>
+                </filter>
+              </filters>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
     <!-- Spark's own queries and answers, for the test classes named *Suite. See .ci/spark-suites. -->
     <profile>
       <id>spark-suites</id>
@@ -330,7 +420,7 @@
                   <artifactItems>
                     <artifactItem>
                       <groupId>org.apache.spark</groupId>
-                      <artifactId>spark-sql_2.13</artifactId>
+                      <artifactId>spark-sql_${scala.binary.version}</artifactId>
                       <version>${spark.version}</version>
                       <classifier>tests</classifier>
                       <includes>sql-tests/inputs/**,sql-tests/results/**,test-data/postgresql/**,tpcds/**</includes>

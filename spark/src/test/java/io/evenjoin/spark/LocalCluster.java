@@ -52,7 +52,7 @@ public final class LocalCluster implements AutoCloseable {
                 .config("spark.log.level", "ERROR")
                 .config("spark.executor.extraClassPath", System.getProperty("java.class.path"))
                 .config("spark.executor.extraJavaOptions", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC")
-                .config("spark.executorEnv.SPARK_SCALA_VERSION", "2.13")
+                .config("spark.executorEnv.SPARK_SCALA_VERSION", System.getProperty("scala.binary.version"))
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
                 .config(Setting.MODE.key(), "always")
                 .config(Setting.MIN_TASK_ROWS.key(), 100)

@@ -41,7 +41,12 @@ public final class S3Server implements AutoCloseable {
                 """.formatted(endpoint, KEY, SECRET));
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         server = new ProcessBuilder(
-                        java, "-Xmx512m", "-jar", "target/dependency/s3proxy.jar", "--properties", settings.toString())
+                        java,
+                        "-Xmx512m",
+                        "-jar",
+                        SparkLine.BUILD_FOLDER + "/dependency/s3proxy.jar",
+                        "--properties",
+                        settings.toString())
                 .redirectErrorStream(true)
                 .start();
         BufferedReader log = server.inputReader();

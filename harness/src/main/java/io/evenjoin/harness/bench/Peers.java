@@ -35,7 +35,7 @@ final class Peers {
         }
         Path copy = Files.createDirectories(PROJECT.resolve("target/for-iceberg"));
         String script = "tar -C \"$0\" -c --exclude=target --exclude=.git . | tar -C \"$1\" -x && cd \"$1\" &&"
-                + " mvn -B -q -Dquick -Dmaven.test.skip -Dspark.version=\"$2\" -pl spark -am package";
+                + " mvn -B -q -Dquick -Dmaven.test.skip -Dspark.line=\"$2\" -Dbuild.folder=target -pl spark -am package";
         shell.require(List.of("sh", "-c", script, Shell.HOME.toString(), copy.toString(), TableFormat.ICEBERGS_SPARK));
         return copy;
     }

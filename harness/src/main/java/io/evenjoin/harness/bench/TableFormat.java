@@ -10,7 +10,7 @@ enum TableFormat {
     ICEBERG("lake.db.result");
 
     /** Iceberg runs on no newer Spark. */
-    static final String ICEBERGS_SPARK = "4.1.4";
+    static final String ICEBERGS_SPARK = "4.1";
 
     private final String table;
 

@@ -295,7 +295,7 @@ public final class JoinRun implements AutoCloseable {
         try {
             return withDictionaries.get();
         } catch (ExecutionException failure) {
-            throw ExceptionUtils.asRuntimeException(failure.getCause());
+            return ExceptionUtils.rethrow(failure.getCause());
         } catch (InterruptedException interrupt) {
             Thread.currentThread().interrupt();
             throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", interrupt);

@@ -4,6 +4,7 @@ import static io.evenjoin.storage.commit.StorageFailure.chain;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.shim.SinceSpark40;
 import io.evenjoin.storage.commit.StorageFailure;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -129,21 +130,22 @@ public final class JobFailures {
     }
 
     private static Optional<EvenJoinException> ofSpark(Throwable failure) {
-        if (!(failure instanceof SparkThrowable error) || error.getCondition() == null) {
+        if (!(failure instanceof SparkThrowable error)) {
             return Optional.empty();
         }
-        if (error.getCondition().equals("SPARK_JOB_CANCELLED")) {
+        String condition = SinceSpark40.conditionOf(error);
+        if (condition.equals("SPARK_JOB_CANCELLED")) {
             return Optional.of(
                     new EvenJoinException(ErrorCode.INTERRUPTED, gist(failure), "Nothing was committed.", failure));
         }
-        if (error.getCondition().startsWith("FAILED_READ_FILE")) {
+        if (condition.startsWith("FAILED_READ_FILE")) {
             return Optional.of(ofReading(error.getMessageParameters().get("path"), failure));
         }
-        if (error.getCondition().startsWith("INVALID_CONF_VALUE")) {
+        if (condition.startsWith("INVALID_CONF_VALUE")) {
             return Optional.of(
                     new EvenJoinException(ErrorCode.BAD_OPTION, gist(failure), "Correct the setting.", failure));
         }
-        if (error.getCondition().startsWith("INVALID_DRIVER_MEMORY")) {
+        if (condition.startsWith("INVALID_DRIVER_MEMORY")) {
             return Optional.of(new EvenJoinException(ErrorCode.BAD_OPTION, gist(failure), MORE_MEMORY, failure));
         }
         return Optional.empty();

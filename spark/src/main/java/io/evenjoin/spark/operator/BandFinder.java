@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.ValueEncoding;
+import io.evenjoin.spark.shim.StaticCall;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -18,9 +19,7 @@ import org.apache.spark.sql.catalyst.expressions.GreaterThan;
 import org.apache.spark.sql.catalyst.expressions.GreaterThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.LessThan;
 import org.apache.spark.sql.catalyst.expressions.LessThanOrEqual;
-import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke;
 import org.apache.spark.sql.types.DataTypes;
-import scala.Option;
 
 /** Picks, among a join's conjuncts, the one or two inequalities between the sides that make its band. */
 public final class BandFinder {
@@ -95,15 +94,7 @@ public final class BandFinder {
         if (!FLOATING.contains(ValueEncoding.of(value.dataType()))) {
             return value;
         }
-        return new StaticInvoke(
-                BandFinder.class,
-                DataTypes.LongType,
-                "rank",
-                Expressions.seq(List.of(Expressions.cast(value, DataTypes.DoubleType))),
-                Expressions.seq(List.of()),
-                true,
-                false,
-                true,
-                Option.empty());
+        return StaticCall.of(
+                BandFinder.class, "rank", DataTypes.LongType, Expressions.cast(value, DataTypes.DoubleType));
     }
 }

@@ -10,6 +10,7 @@ import io.evenjoin.spark.rows.Infallible;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.CatalystRules;
+import io.evenjoin.spark.shim.SinceSpark41;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,6 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BinaryComparison;
-import org.apache.spark.sql.catalyst.expressions.CollationKey;
 import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -184,7 +184,7 @@ public final class OnClause {
      * that their collation calls equal.
      */
     private static Expression comparableByBits(Expression key) {
-        return CollationKey.injectCollationKey(CatalystRules.normalizeFloats(key));
+        return SinceSpark41.collationKey(CatalystRules.normalizeFloats(key));
     }
 
     private static boolean hasUdf(Expression expression) {

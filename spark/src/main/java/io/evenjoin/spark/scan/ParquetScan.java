@@ -12,6 +12,7 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
+import io.evenjoin.spark.shim.PreferredHosts;
 import io.evenjoin.storage.scan.DictionaryRows;
 import io.evenjoin.storage.scan.DictionarySampler;
 import io.evenjoin.storage.scan.Footer;
@@ -19,6 +20,7 @@ import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.PrunedFile;
 import io.evenjoin.storage.scan.RowGroupSampler;
+import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
@@ -46,9 +48,6 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.util.SerializableConfiguration;
-import scala.Tuple2;
-import scala.collection.immutable.Seq;
-import scala.reflect.ClassTag;
 
 /**
  * A Parquet table that we read ourselves, straight into batches and in tasks of equal size. It
@@ -145,19 +144,18 @@ public final class ParquetScan {
         TaskReader reader = reader(columns, dictionaries, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
-        List<Tuple2<JavaSerialized<List<ScanListing.FileRange>>, Seq<String>>> tasks =
-                Splits.even(measuredFiles(tuning), tasks(tuning)).stream()
-                        .map(split -> split.stream()
-                                .flatMap(range -> pruned.get(range.file()).inFile(range).stream())
-                                .toList())
-                        .map(split -> coverage == Coverage.SAMPLE ? RowGroupSampler.of(split, rowGroups::get) : split)
-                        .map(split -> new Tuple2<>(
-                                new JavaSerialized<>(
-                                        split.stream().map(listing::fileRange).toList()),
-                                Expressions.seq(listing.hosts(split))))
-                        .toList();
-        return context.sc()
-                .makeRDD(Expressions.seq(tasks), ClassTag.apply(JavaSerialized.class))
+        List<List<RowRange>> splits = Splits.even(measuredFiles(tuning), tasks(tuning)).stream()
+                .map(split -> split.stream()
+                        .flatMap(range -> pruned.get(range.file()).inFile(range).stream())
+                        .toList())
+                .map(split -> coverage == Coverage.SAMPLE ? RowGroupSampler.of(split, rowGroups::get) : split)
+                .toList();
+        return PreferredHosts.rdd(
+                        context.sc(),
+                        splits,
+                        split -> new JavaSerialized<>(
+                                split.stream().map(listing::fileRange).toList()),
+                        listing::hosts)
                 .toJavaRDD()
                 .flatMap(ranges -> reader.read(ranges.deserialize()))
                 .rdd();

@@ -1,9 +1,12 @@
 package io.evenjoin.spark.scan;
 
+import io.evenjoin.spark.shim.SinceSpark40;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.version.FileVersions;
+import java.io.IOException;
 import java.io.Serializable;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,10 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.FileSourceScanExec;
-import org.apache.spark.sql.execution.PartitionedFileUtil;
 import org.apache.spark.sql.execution.datasources.FileStatusWithMetadata;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import scala.jdk.javaapi.CollectionConverters;
@@ -32,9 +36,9 @@ final class ScanListing {
 
     ScanListing(FileSourceScanExec scan, Configuration hadoop) {
         List<Listed> selected = new ArrayList<>();
-        CollectionConverters.asJava(scan.selectedPartitions().filePartitionIterator())
-                .forEachRemaining(partition -> CollectionConverters.asJava(partition.files())
-                        .forEachRemaining(status -> selected.add(new Listed(status, partition.values()))));
+        CollectionConverters.asJava(SinceSpark40.selectedFiles(scan))
+                .forEach(partition -> CollectionConverters.asJava(partition.files())
+                        .forEach(status -> selected.add(new Listed(status, partition.values()))));
         FileVersions versions = versions(scan.relation(), selected, hadoop);
         // A path that was named twice is read twice.
         List<InputFile> all = new ArrayList<>();
@@ -65,17 +69,28 @@ final class ScanListing {
      */
     List<String> hosts(List<RowRange> split) {
         RowRange rowRange = Collections.max(split, Comparator.comparingLong(RowRange::rows));
-        Listed file = listed.get(rowRange.file());
         double rowBytes = (double) rowRange.file().lengthBytes() / rowRange.fileRows();
-        return Stream.of(PartitionedFileUtil.getPartitionedFile(
-                                file.status(),
-                                file.status().getPath(),
-                                file.partitionValues(),
-                                (long) (rowRange.fromRow() * rowBytes),
-                                (long) (rowRange.rows() * rowBytes))
-                        .locations())
+        long from = (long) (rowRange.fromRow() * rowBytes);
+        long to = (long) (rowRange.toRow() * rowBytes);
+        if (!(listed.get(rowRange.file()).status().fileStatus() instanceof LocatedFileStatus file)) {
+            return List.of();
+        }
+        return Stream.ofNullable(file.getBlockLocations())
+                .flatMap(Stream::of)
+                .max(Comparator.comparingLong(block ->
+                        Math.min(to, block.getOffset() + block.getLength()) - Math.max(from, block.getOffset())))
+                .stream()
+                .flatMap(ScanListing::hostsOf)
                 .filter(host -> !host.equals("localhost"))
                 .toList();
+    }
+
+    private static Stream<String> hostsOf(BlockLocation block) {
+        try {
+            return Stream.of(block.getHosts());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /**

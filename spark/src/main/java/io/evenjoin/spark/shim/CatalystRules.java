@@ -3,8 +3,6 @@ package io.evenjoin.spark.shim;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.optimizer.NormalizeFloatingNumbers$;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DatetimeType;
 import org.apache.spark.sql.types.DecimalType;
@@ -41,10 +39,5 @@ public final class CatalystRules {
 
     public static boolean isDatetime(DataType type) {
         return type instanceof DatetimeType;
-    }
-
-    /** The query whose result is cached. */
-    public static LogicalPlan cachedPlan(InMemoryRelation cached) {
-        return cached.cacheBuilder().logicalPlan();
     }
 }

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.shim;
 
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.sources.Filter;
 import scala.collection.immutable.Seq;
@@ -10,11 +12,14 @@ public final class FileScans {
 
     /** The size of the files that it has listed. A table's statistics may be missing or old. */
     public static long listedBytes(FileSourceScanExec scan) {
-        return scan.selectedPartitions().totalFileSize();
+        return asJava(SinceSpark40.selectedFiles(scan)).stream()
+                .flatMap(partition -> asJava(partition.files()).stream())
+                .mapToLong(file -> file.getLen())
+                .sum();
     }
 
     /** The filters that it gives to its reader, with the values of its subqueries. */
     public static Seq<Filter> pushedFilters(FileSourceScanExec scan) {
-        return scan.pushedDownFilters();
+        return scan.pushedDownFilters().toList();
     }
 }

@@ -10,7 +10,6 @@ import org.apache.spark.storage.BlockManager;
 import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.storage.StorageLevel;
 import scala.jdk.javaapi.CollectionConverters;
-import scala.jdk.javaapi.OptionConverters;
 import scala.reflect.ClassTag;
 
 /**
@@ -35,8 +34,10 @@ public record LocalBlocks(int rddId) implements Serializable {
 
     /** Looks on this executor only. */
     public Optional<Iterator<Object>> get(int block) {
-        return OptionConverters.toJava(store().getLocalValues(new RDDBlockId(rddId, block)))
-                .map(found -> CollectionConverters.asJava(found.data()));
+        var found = store().getLocalValues(new RDDBlockId(rddId, block));
+        return found.isEmpty()
+                ? Optional.empty()
+                : Optional.of(CollectionConverters.asJava(found.get().data()));
     }
 
     /** Removes the blocks from every executor, in the background. */

@@ -3,18 +3,14 @@ package io.evenjoin.spark.shim;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.spark.TaskContext;
 import org.apache.spark.api.python.ChainedPythonFunctions;
 import org.apache.spark.api.python.PythonEvalType;
 import org.apache.spark.api.python.PythonFunction;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.PythonUDF;
-import org.apache.spark.sql.execution.python.EvalPythonEvaluatorFactory;
 import org.apache.spark.sql.execution.python.EvalPythonExec;
-import org.apache.spark.sql.execution.python.EvalPythonExec.ArgumentMetadata;
 import org.apache.spark.sql.types.StructType;
-import scala.Tuple2;
 import scala.collection.Iterator;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
@@ -26,42 +22,33 @@ import scala.jdk.javaapi.CollectionConverters;
 public final class PythonFunctions implements Serializable {
     private static final long serialVersionUID = 1;
 
-    private final EvalPythonEvaluatorFactory runner;
-    private final Seq<Tuple2<ChainedPythonFunctions, Object>> functions;
-    private final ArgumentMetadata[][] arguments;
-    private final StructType schema;
+    private final PythonRunner runner;
 
     /** @param arguments where each UDF finds its arguments in a row of that schema */
-    public PythonFunctions(EvalPythonExec operator, ArgumentMetadata[][] arguments, StructType schema) {
-        List<Tuple2<ChainedPythonFunctions, Object>> chains = new ArrayList<>();
-        for (PythonUDF udf : CollectionConverters.asJava(operator.udfs())) {
-            List<PythonFunction> chain =
-                    chain(udf).stream().map(PythonUDF::func).toList();
-            chains.add(new Tuple2<>(
-                    new ChainedPythonFunctions(
-                            CollectionConverters.asScala(chain).toList()),
-                    udf.resultId().id()));
-        }
-        this.runner = operator.evaluatorFactory();
-        this.functions = CollectionConverters.asScala(chains).toList();
-        this.arguments = arguments;
-        this.schema = schema;
+    public PythonFunctions(EvalPythonExec operator, int[][] arguments, StructType schema) {
+        runner = new PythonRunner(operator, arguments, schema);
     }
 
     /** Whether it takes an iterator of batches. Such a UDF often loads a model first, and expects to do so once for a task. */
     public static boolean takesIterator(PythonUDF udf) {
-        return udf.evalType() == PythonEvalType.SQL_SCALAR_PANDAS_ITER_UDF()
-                || udf.evalType() == PythonEvalType.SQL_SCALAR_ARROW_ITER_UDF();
+        return PythonEvalType.toString(udf.evalType()).endsWith("_ITER_UDF");
     }
 
     /** The arguments that the JVM computes. */
     public static Seq<Expression> argumentsOf(PythonUDF udf) {
-        return chain(udf).get(0).children();
+        return chain(udf).get(0).children().toList();
     }
 
     /** Gives a row with the UDFs' results for each row of arguments. It must be read to its end. */
     public Iterator<InternalRow> call(Iterator<InternalRow> rows) {
-        return runner.evaluate(functions, arguments, rows, schema, TaskContext.get());
+        return runner.call(rows);
+    }
+
+    static ChainedPythonFunctions functionsOf(PythonUDF udf) {
+        List<PythonFunction> functions =
+                chain(udf).stream().map(PythonUDF::func).toList();
+        return new ChainedPythonFunctions(
+                CollectionConverters.asScala(functions).toList());
     }
 
     /** A UDF whose only argument is another is applied to that one's result in Python. The innermost comes first. */

@@ -8,6 +8,7 @@ import io.evenjoin.spark.rows.ValueEncoding
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
 import org.apache.spark.sql.types.{DoubleType, LongType}
+import scala.collection.compat._
 
 /**
  * Plans a partial aggregate inside the join operator. The operator aggregates only plain columns,
@@ -34,7 +35,7 @@ private final class AggregateInOperator(query: AggregateOverJoin) {
   }
 
   /** If a key's rows fell into several groups on both sides, each tile would emit the product of those groups. */
-  private val singleGroupSide = sides.findLast(side => groups.filter(side.computes).forall(side.isDeterminedByKey))
+  private val singleGroupSide = sides.reverse.find(side => groups.filter(side.computes).forall(side.isDeterminedByKey))
 
   /** The logical plan: a [[PartialAggregation]] over the join, and all that must wait until after it. */
   def partialResult: Option[PartialResult] = singleGroupSide.map { _ =>

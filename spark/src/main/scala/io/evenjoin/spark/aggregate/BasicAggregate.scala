@@ -1,6 +1,7 @@
 package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.aggregate.AggregateCall
+import io.evenjoin.spark.shim.SinceSpark41
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{Max, Min, Sum}
 import org.apache.spark.sql.types.{Decimal, DecimalType, DoubleType, LongType}
@@ -44,7 +45,7 @@ private object BasicAggregate {
     override def ofOperator(count: Expression, value: Expression, high: Expression): Seq[Expression] = Seq(count)
 
     override def merge(buffer: Seq[Expression], weight: Expression): Seq[Expression] = {
-      val count = Sum(Multiply(buffer.head, weight, EvalMode.ANSI), NumericEvalContext(EvalMode.ANSI))
+      val count = SinceSpark41.ansiSum(Multiply(buffer.head, weight, EvalMode.ANSI))
       Seq(Coalesce(Seq(count.toAggregateExpression(), Literal(0L))))
     }
   }

@@ -3,7 +3,7 @@ package io.evenjoin.spark.aggregate
 import io.evenjoin.core.aggregate.{AggregateCall, PartialAggregate}
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.spec.Packing
-import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.operator.{EvenJoinExec, Memoized}
 import io.evenjoin.spark.rows.{Expressions, ValueEncoding}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -31,10 +31,12 @@ final case class EvenJoinAggregateExec(
 
   override protected def stringArgs: Iterator[Any] = Iterator(groups, calls)
 
-  override protected def doExecute(): RDD[InternalRow] = operator.whenReady {
+  override protected def doExecute(): RDD[InternalRow] = rows.value
+
+  @transient private lazy val rows = new Memoized[RDD[InternalRow]](operator.whenReady {
     operator.newRunForSpark(Packing.AGGREGATED)
       .aggregated(partialAggregate, Expressions.list(output), operator.postMetrics)
-  }
+  })
 
   private def operator = child.asInstanceOf[EvenJoinExec]
 

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.aggregate
 
 import io.evenjoin.spark.aggregate.BasicAggregate._
+import io.evenjoin.spark.shim.SinceSpark41
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Average, Count, DeclarativeAggregate, Max, Min, Sum}
 import org.apache.spark.sql.types._
@@ -21,7 +22,7 @@ private final class FinalProjection private (function: DeclarativeAggregate, arg
   private def bufferFrom(buffers: Seq[Seq[Expression]]): Seq[Expression] = (function, kinds.head) match {
     case (sum: Sum, ExactSum) =>
       val isEmpty = IsNull(buffers.head.last)
-      val value = if (sum.dataType == LongType) long(buffers.head, sum.evalContext.evalMode) else decimal(buffers.head)
+      val value = if (sum.dataType == LongType) long(buffers.head, SinceSpark41.evalMode(sum)) else decimal(buffers.head)
       // Only some sums have an isEmpty field in their buffer. The others are null when empty.
       Seq(If(isEmpty, Literal(null, value.dataType), value), isEmpty)
     case (_: Average, ExactSum) => decimal(buffers.head) +: buffers.last

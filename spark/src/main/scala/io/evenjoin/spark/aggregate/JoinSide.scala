@@ -2,10 +2,11 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.core.batch.Side
 import io.evenjoin.spark.rows.Infallible
+import io.evenjoin.spark.shim.SinceSpark40
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
-import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.types._
+import scala.collection.compat._
 
 /**
  * One side of a join, and the grouping columns that its pre-aggregation must keep for the join and
@@ -88,6 +89,6 @@ private final class JoinSide(
    */
   private def survivesGrouping(value: Expression): Boolean = value.dataType match {
     case FloatType | DoubleType | _: StructType | _: ArrayType | _: UserDefinedType[_] => false
-    case other => UnsafeRowUtils.isBinaryStable(other)
+    case other => SinceSpark40.isBinaryStable(other)
   }
 }

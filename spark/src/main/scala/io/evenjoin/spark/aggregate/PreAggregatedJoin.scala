@@ -2,6 +2,7 @@ package io.evenjoin.spark.aggregate
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.Join
+import scala.collection.compat._
 
 /**
  * Computes an aggregate over a join by aggregating its sides first (Yan and Larson's eager

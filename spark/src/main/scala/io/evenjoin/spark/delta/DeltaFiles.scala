@@ -16,9 +16,10 @@ import org.apache.spark.sql.delta.DeltaLog
 import org.apache.spark.sql.delta.actions.{AddFile, Metadata}
 import org.apache.spark.sql.delta.constraints.{Constraint, DeltaInvariantCheckerExec}
 import org.apache.spark.sql.delta.sources.DeltaSQLConf
-import org.apache.spark.sql.delta.stats.{StatisticsCollection, StatsCollectionUtils}
+import org.apache.spark.sql.delta.stats.StatisticsCollection
 import org.apache.spark.sql.types._
 import org.apache.spark.util.SerializableConfiguration
+import scala.collection.compat._
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
@@ -47,7 +48,7 @@ private final class DeltaFiles(
 
   /** Once the write has run: its files' entries. */
   def added: Seq[AddFile] = {
-    val prefixLength = StatsCollectionUtils.getDataSkippingStringPrefixLength(spark, metadata)
+    val prefixLength = DeltaRelease.prefixLength(spark, metadata)
     val leaves = ParquetLayouts.leafPaths(schema).asScala.toSeq.map(_.toSeq)
     val figures = statistics.map(new DeltaStatistics(_, leaves, prefixLength, conf.sessionLocalTimeZone))
     val now = System.currentTimeMillis

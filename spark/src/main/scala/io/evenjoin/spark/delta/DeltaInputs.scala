@@ -1,9 +1,11 @@
 package io.evenjoin.spark.delta
 
+import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.tableformat.{PlainParquetInputs, SnapshotFiles}
 import org.apache.spark.sql.catalyst.expressions.PlanExpression
 import org.apache.spark.sql.delta.{DeltaParquetFileFormat, IdMapping}
 import org.apache.spark.sql.execution.{FileSourceScanExec, SparkPlan}
+import scala.collection.compat._
 
 /**
  * Reads a Delta table as plain Parquet. Delta's scan asks for a column that the table lacks whenever it needs more than
@@ -25,7 +27,7 @@ final class DeltaInputs extends PlainParquetInputs {
   }
 
   private def isPlain(scan: FileSourceScanExec, format: DeltaParquetFileFormat): Boolean =
-    !format.hasTablePath && !format.isCDCRead && format.columnMappingMode != IdMapping && scan.stream.isEmpty &&
+    !format.hasTablePath && !format.isCDCRead && format.columnMappingMode != IdMapping && !SinceSpark40.isOfStream(scan) &&
       scan.requiredSchema.forall(field => format.referenceSchema.fieldNames.contains(field.name)) &&
       scan.requiredSchema.size + scan.relation.partitionSchema.size == scan.output.size &&
       !(scan.partitionFilters ++ scan.dataFilters).exists(_.exists(_.isInstanceOf[PlanExpression[_]]))

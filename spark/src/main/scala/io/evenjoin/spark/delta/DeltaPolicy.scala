@@ -7,12 +7,10 @@ import org.apache.spark.sql.delta.{ColumnWithDefaultExprUtils, DeltaConfigs, Del
 import org.apache.spark.sql.delta.actions.{Metadata, Protocol}
 import org.apache.spark.sql.delta.files.TransactionalWrite
 import org.apache.spark.sql.delta.schema.SchemaUtils
+import scala.collection.compat._
 
 /** Decides whether our files are what Delta's writer would have made. Whatever is not known to be falls back. */
 private object DeltaPolicy {
-
-  /** We extend classes that Delta may change in any release. */
-  private val Versions = Seq("4.4.", "4.5.")
 
   /** Table features that ask nothing of a data file, or nothing that [[JoinTransaction]] does not give. */
   private val Features = Set(
@@ -21,7 +19,7 @@ private object DeltaPolicy {
     "materializePartitionColumns", "rowTracking", "timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck")
 
   def unsupportedVersion: Option[String] =
-    Option.unless(Versions.exists(io.delta.VERSION.startsWith))(s"this jar was not built for Delta ${io.delta.VERSION}")
+    Option.unless(DeltaRelease.Versions.exists(io.delta.VERSION.startsWith))(s"this jar was not built for Delta ${io.delta.VERSION}")
 
   def unsupported(spark: SparkSession, log: DeltaLog, protocol: Protocol, metadata: Metadata, options: Option[DeltaOptions]): Option[String] = {
     val optimized = options.flatMap(_.optimizeWrite).getOrElse(TransactionalWrite.shouldOptimizeWrite(metadata, spark.sessionState.conf))

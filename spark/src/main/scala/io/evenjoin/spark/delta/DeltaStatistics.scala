@@ -1,9 +1,10 @@
 package io.evenjoin.spark.delta
 
+import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.storage.parquet.{DataFile, FileStatistics}
 import java.nio.{ByteBuffer, ByteOrder}
+import java.nio.charset.StandardCharsets.UTF_8
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.json.StructsToJsonEvaluator
 import org.apache.spark.sql.delta.stats.StatisticsCollection
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
@@ -19,7 +20,7 @@ import org.apache.spark.unsafe.types.UTF8String
 private final class DeltaStatistics(wanted: StatisticsCollection, leaves: Seq[Seq[String]], prefixLength: Int, timeZone: String) {
   private val leafAt = leaves.zipWithIndex.toMap
   private val schema = wanted.statsSchema
-  private val toJson = StructsToJsonEvaluator(Map.empty, schema, Some(timeZone))
+  private val toJson = SinceSpark40.toJson(schema, timeZone)
 
   def json(file: DataFile): String = {
     def each(fields: DataType, parent: Seq[String] = Nil)(figure: (FileStatistics.Column, DataType) => Option[Any]): InternalRow =
@@ -39,7 +40,7 @@ private final class DeltaStatistics(wanted: StatisticsCollection, leaves: Seq[Se
         case _ => null
       }
     }
-    toJson.evaluate(InternalRow.fromSeq(figures)).toString
+    toJson(InternalRow.fromSeq(figures))
   }
 
   private def lower(bound: Array[Byte], dataType: DataType): Option[Any] = value(bound, dataType).map {
@@ -63,7 +64,7 @@ private final class DeltaStatistics(wanted: StatisticsCollection, leaves: Seq[Se
       case FloatType => Some(number.getFloat + 0.0f)
       case DoubleType => Some(number.getDouble + 0.0)
       case decimal: DecimalType => Some(Decimal(FileStatistics.decimal(bound, decimal.precision, decimal.scale)))
-      case StringType => Some(UTF8String.fromBytes(bound)).filter(_.isValid)
+      case StringType => Some(UTF8String.fromString(new String(bound, UTF_8))).filter(_.getBytes.sameElements(bound))
       case _ => None
     }
   }

@@ -3,7 +3,7 @@ package io.evenjoin.spark.delta
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
 import io.evenjoin.spark.tableformat.WriteDataFiles
 import io.evenjoin.storage.commit.StorageFailure
-import org.apache.spark.sql.{DataFrame, Dataset}
+import org.apache.spark.sql.Dataset
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
 import org.apache.spark.sql.delta.{DeltaLog, DeltaOptions, OptimisticTransaction}
@@ -32,7 +32,7 @@ private final class JoinTransaction(started: OptimisticTransaction)
     } else {
       val normalized @ (query, stored, generated, _) = super.normalizeData(deltaLog, options, data.toDF())
       val constraints = Constraints.getAll(metadata, data.sparkSession) ++ generated ++ more
-      Constraints.validateCheckConstraints(data.sparkSession, constraints, deltaLog, metadata.schema)
+      DeltaRelease.validate(data.sparkSession, constraints, deltaLog, metadata)
       val (_, statistics) = getOptionalStatsTrackerAndStatsCollection(stored, deltaLog.dataPath, metadata.physicalPartitionSchema, data.toDF())
       val planned = for {
         _ <- WrittenJoin.of(query.optimizedPlan.output, query.optimizedPlan)
@@ -51,7 +51,7 @@ private final class JoinTransaction(started: OptimisticTransaction)
       }
     }
 
-  override protected def normalizeData(log: DeltaLog, options: Option[DeltaOptions], data: DataFrame): Normalized =
+  override protected def normalizeData(log: DeltaLog, options: Option[DeltaOptions], data: DeltaRelease.Data): Normalized =
     declined.getOrElse(super.normalizeData(log, options, data))
 
   private def run(files: DeltaFiles, write: QueryExecution): Seq[FileAction] = {

@@ -2,6 +2,7 @@ package io.evenjoin.spark.evidence
 
 import java.math.MathContext
 import java.util.Locale
+import scala.collection.compat._
 
 /** The estimated rows of one key on the two sides of a join. */
 final case class KeyRows(left: Double, right: Double) {

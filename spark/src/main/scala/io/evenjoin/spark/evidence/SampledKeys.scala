@@ -1,5 +1,6 @@
 package io.evenjoin.spark.evidence
 
+import scala.collection.compat._
 import scala.collection.mutable
 
 /**
@@ -62,10 +63,15 @@ private final class SampledKeys private (private val entries: Array[Long], readS
     if (pairs < MinHits * MinHits) 0 else pairs * tableScale * right.tableScale
   }
 
-  private def keys: Iterator[Key] = Iterator.unfold(0) { first =>
-    Option.when(first < entries.length) {
+  private def keys: Iterator[Key] = new Iterator[Key] {
+    private var first = 0
+
+    override def hasNext: Boolean = first < entries.length
+
+    override def next(): Key = {
       val key = Key(entries(first) & ~SliceMask, slicesFrom(first))
-      (key, first + key.slices.length)
+      first += key.slices.length
+      key
     }
   }
 
@@ -112,5 +118,5 @@ private object SampledKeys {
     new SampledKeys(entries.result().sorted, readScale, tableScale)
   }
 
-  private def counted(slices: Array[Int]): Map[Int, Long] = slices.groupMapReduce(identity)(_ => 1L)(_ + _)
+  private def counted(slices: Array[Int]): Map[Int, Long] = slices.toSeq.groupMapReduce(identity)(_ => 1L)(_ + _)
 }

@@ -1,8 +1,10 @@
 package io.evenjoin.spark.evidence
 
 import java.util.concurrent.{Callable, Executors, TimeUnit}
+import scala.collection.compat._
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
+import scala.collection.Searching._
 import scala.util.Using
 
 import io.evenjoin.core.key.Key
@@ -118,7 +120,7 @@ private object SampledTable {
     val (rows, bytes) = inParallel(opened) { file =>
       InputParquetFile.inspect(file.input, hadoop, (footer: Footer) => {
         // A table format may store a column under another name, and it would then seem to be all null.
-        val (rows, bytes) = (footer.rowGroupRows.sum, stored.map(column => footer.rowGroupBytes(java.util.List.of(column.name)).sum))
+        val (rows, bytes) = (footer.rowGroupRows.sum, stored.map(column => footer.rowGroupBytes(Seq(column.name).asJava).sum))
         Option.when(scanned.forall(footer.canRead) && (rows == 0 || !bytes.contains(0L)))((rows, bytes.sum)).toJava
       }).get
     }.unzip
@@ -130,7 +132,7 @@ private object SampledTable {
         for (file <- opened.indices if starts(file) < to && starts(file + 1) > from) {
           var first = from.max(starts(file))
           val range = new RowRange(opened(file).input, rows(file), first - starts(file), to.min(starts(file + 1)) - starts(file))
-          Using.resource(new SplitReader(java.util.List.of(range), scanned.asJava, new SplitReader.Limits(4096, ReadBytes), hadoop)) {
+          Using.resource(new SplitReader(Seq(range).asJava, scanned.asJava, new SplitReader.Limits(4096, ReadBytes), hadoop)) {
             _.asScala.foreach { batch =>
               while (wanted.hasNext && wanted.head < first + batch.rows)
                 each(new JoinedRow(view.at(batch, (wanted.next() - first).toInt), opened(file).partitionValues))

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.evidence
 
 import java.lang.ref.SoftReference
+import scala.collection.compat._
 import scala.collection.concurrent.TrieMap
 import scala.util.control.NonFatal
 

@@ -18,6 +18,7 @@ import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.connector.write.Write
 import org.apache.spark.sql.types.{DataType, StringType, StructType}
+import scala.collection.compat._
 import scala.jdk.CollectionConverters._
 
 /** The data files of one write to an Iceberg table: what they must hold, and their entries for the manifests. */

@@ -96,12 +96,14 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
       case NonFatal(failure) => logWarning("The SQL tab will lack this join's figures", failure)
     }
 
-  override protected def doExecute(): RDD[InternalRow] = EvenJoinExec.rows(lazily(), operands, output)
+  override protected def doExecute(): RDD[InternalRow] = EvenJoinExec.rows(tasks.value, operands, output)
 
   override protected def doExecuteColumnar(): RDD[ColumnarBatch] = {
     val (layouts, columns) = (operands.layouts, Expressions.list(output))
-    lazily().flatMap(OutputVectors.of(_, layouts, columns).asScala)
+    tasks.value.flatMap(OutputVectors.of(_, layouts, columns).asScala)
   }
+
+  @transient private lazy val tasks = new Memoized(lazily())
 
   private def lazily(): RDD[OutputBatches] = {
     val execution = JoinMetrics.execution(sparkContext)

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.operator
 
 import scala.annotation.tailrec
+import scala.collection.compat._
 import scala.jdk.OptionConverters._
 
 import io.evenjoin.spark.projection.{Pipeline, ScanProjection}

@@ -1,9 +1,9 @@
 package io.evenjoin.spark.operator
 
+import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, SubqueryAlias}
-import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{LogicalRDD, ProjectExec, QueryExecution, SparkPlan}
 
 /** Plans a query that is one join, perhaps under projections, on our operator, whatever [[JoinPolicy]] says. */
@@ -23,7 +23,7 @@ object ForcedJoin extends AliasHelper {
     ProjectedJoin.of(physical(projections))
   }
 
-  private def plannedAlone(spark: SparkSession, side: LogicalPlan): SparkPlan = {
+  private def plannedAlone(spark: ClassicSession, side: LogicalPlan): SparkPlan = {
     val optimized = spark.sessionState.optimizer.execute(side)
     // The optimizer keeps the order of a plan's columns, though not always their ids.
     val columns = side.output.zip(optimized.output).map { case (column, now) =>
@@ -33,7 +33,7 @@ object ForcedJoin extends AliasHelper {
   }
 
   /** Optimizes an expression as a projection of rows about which nothing is known. */
-  private def optimizedAlone(spark: SparkSession, condition: Expression): Expression = {
+  private def optimizedAlone(spark: ClassicSession, condition: Expression): Expression = {
     // The optimizer may move common subexpressions into further projections.
     def inlined(plan: LogicalPlan): Seq[Expression] = plan match {
       case Project(list, child) =>
@@ -45,7 +45,7 @@ object ForcedJoin extends AliasHelper {
     inlined(spark.sessionState.optimizer.execute(Project(Seq(Alias(condition, "condition")()), rows))).head
   }
 
-  private def anyRows(spark: SparkSession, columns: Seq[Attribute]) = LogicalRDD(columns, spark.sparkContext.emptyRDD[InternalRow])(spark)
+  private def anyRows(spark: ClassicSession, columns: Seq[Attribute]) = LogicalRDD(columns, spark.sparkContext.emptyRDD[InternalRow])(spark)
 
   private def findJoin(plan: LogicalPlan): Join = plan match {
     case join: Join if join.condition.nonEmpty && JoinTypes.of(join.joinType).nonEmpty => join

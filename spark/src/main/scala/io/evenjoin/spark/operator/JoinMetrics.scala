@@ -45,7 +45,7 @@ object JoinMetrics {
   def ofKeys(spark: SparkContext, conf: SQLConf, report: JoinReport): Map[String, SQLMetric] = {
     val shown = report.hotKeys.asScala.take(Setting.SHOWN_KEYS.number(conf).min(Int.MaxValue).toInt)
     val metrics = for {
-      (key, rank) <- shown.zip(LazyList.from(1))
+      (key, rank) <- shown.zip(1 to shown.size)
       (side, rows) <- Seq("left" -> key.leftRows, "right" -> key.rightRows)
     } yield {
       val metric = SQLMetrics.createMetric(spark, s"hot key $rank [${sanitized(key.value, conf)}], $side rows")

@@ -6,19 +6,21 @@ import io.evenjoin.spark.execution.ClusterSize
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.shim.{CatalystRules, Determinism, ExecutorState}
+import io.evenjoin.spark.shim.SinceSpark40.ArrowMap
+import io.evenjoin.spark.shim.{CachedPlans, Determinism, ExecutorState}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
 import org.apache.spark.sql.catalyst.plans.{LeftOuter, RightOuter}
-import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Filter, Join, LogicalPlan, MapInArrow, MapInPandas, NO_BROADCAST_AND_REPLICATION}
+import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Filter, Join, LogicalPlan, MapInPandas, NO_BROADCAST_AND_REPLICATION}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
 import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, TableCacheQueryStageExec}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import scala.collection.compat._
 
 /**
  * Decides whether a join runs on our operator, and why. Unless a hint or the mode setting says otherwise, it takes a join for
@@ -87,11 +89,11 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     !emitsPairs(join) && clauseOf(join).exists(_.callsUdf)
 
   private def hasBarrier(plan: LogicalPlan): Boolean = plan.exists {
-    case batches: MapInArrow => batches.isBarrier
+    case batches: ArrowMap => batches.isBarrier
     case frames: MapInPandas => frames.isBarrier
     case rows: LogicalRDD => Determinism.isBarrier(rows.rdd)
     case objects: ExternalRDD[_] => Determinism.isBarrier(objects.rdd)
-    case cached: InMemoryRelation => hasBarrier(CatalystRules.cachedPlan(cached))
+    case cached: InMemoryRelation => hasBarrier(CachedPlans.of(cached))
     case stage: LogicalQueryStage => stage.physicalPlan.isInstanceOf[TableCacheQueryStageExec] && hasBarrier(stage.logicalPlan)
     case _ => false
   }

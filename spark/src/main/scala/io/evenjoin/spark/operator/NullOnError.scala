@@ -15,8 +15,10 @@ final case class NullOnError(child: Expression, errors: LongAccumulator) extends
   override def dataType: DataType = child.dataType
   override def nullable: Boolean = true
   override def alwaysEvaluatedInputs: Seq[Expression] = Nil
-  override def withNewAlwaysEvaluatedInputs(inputs: Seq[Expression]): NullOnError = this
   override def branchGroups: Seq[Seq[Expression]] = Nil
+
+  /** An override since Spark 4.0. */
+  def withNewAlwaysEvaluatedInputs(inputs: Seq[Expression]): NullOnError = this
 
   /** True for the rows on which the child throws. */
   def throws: Expression = IsNull(copy(child = IsNull(child)))

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.projection
 
+import scala.collection.compat._
 import scala.collection.mutable
 
 import io.evenjoin.core.spec.JoinType

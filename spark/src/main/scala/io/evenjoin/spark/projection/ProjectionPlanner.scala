@@ -1,5 +1,6 @@
 package io.evenjoin.spark.projection
 
+import scala.collection.compat._
 import scala.collection.mutable
 
 import io.evenjoin.core.batch.{Both, ColumnType, Side}
@@ -10,7 +11,6 @@ import io.evenjoin.spark.shim.{BroadcastTable, PythonFunctions}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
 import org.apache.spark.sql.execution.SparkPlan
-import org.apache.spark.sql.execution.python.EvalPythonExec.ArgumentMetadata
 import org.apache.spark.sql.execution.python.{ArrowEvalPythonExec, BatchEvalPythonExec, EvalPythonExec}
 import org.apache.spark.sql.types.{StringType, StructField, StructType}
 
@@ -72,13 +72,13 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
   }
 
   private def callPython(operator: EvalPythonExec, udfs: Seq[PythonUDF], results: Seq[Attribute]): Unit = {
-    val named = udfs.map(PythonFunctions.argumentsOf(_).map {
-      case NamedArgumentExpression(name, value) => (value, Some(name))
-      case value => (value, None)
+    val values = udfs.map(PythonFunctions.argumentsOf(_).map {
+      case named: NamedArgumentExpression => named.value
+      case value => value
     })
     // A function without arguments still needs a row for each call.
-    val arguments = named.flatten.map(_._1).distinct.padTo(1, Literal.TrueLiteral).map(Alias(_, "argument")())
-    val places = named.map(_.map { case (value, name) => ArgumentMetadata(arguments.indexWhere(_.child == value), name) }.toArray)
+    val arguments = values.flatten.distinct.padTo(1, Literal.TrueLiteral).map(Alias(_, "argument")())
+    val places = values.map(_.map(value => arguments.indexWhere(_.child == value)).toArray)
     val schema = StructType(arguments.zipWithIndex.map { case (argument, index) => StructField(s"_$index", argument.dataType) })
     val ofTheseUdfs = operator match {
       case _ if results == operator.resultAttrs => operator

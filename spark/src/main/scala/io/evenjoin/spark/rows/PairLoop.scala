@@ -1,5 +1,6 @@
 package io.evenjoin.spark.rows
 
+import scala.collection.compat._
 import scala.jdk.OptionConverters._
 import scala.util.Try
 

@@ -5,6 +5,7 @@ import java.io.Closeable
 import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
+import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.storage.scan.{InputParquetFile, RowRange}
 import org.apache.hadoop.conf.Configuration
 import org.apache.spark.paths.SparkPath
@@ -12,7 +13,6 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.FileSourceScanExec
 import org.apache.spark.sql.execution.datasources.{FileFormat, PartitionedFile}
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
-import org.apache.spark.sql.execution.datasources.v2.FileDataSourceV2
 import org.apache.spark.sql.types.{LongType, StructField, StructType}
 
 /**
@@ -54,7 +54,7 @@ private final class FallbackReader(val schema: StructType, reader: PartitionedFi
       catch {
         case NonFatal(failure) =>
           InputParquetFile.explainFailureOfSpark(rowRange.file, hadoop)
-          throw FileDataSourceV2.attachFilePath(path.urlEncoded, failure)
+          throw SinceSpark40.readFailure(path.urlEncoded, failure)
       }
   }
 }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.scan
 
+import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.storage.version.FileVersions
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}

@@ -6,6 +6,7 @@ import org.apache.spark.sql.catalyst.catalog.CatalogTable
 import org.apache.spark.sql.catalyst.catalog.CatalogTypes.TablePartitionSpec
 import org.apache.spark.sql.execution.command.{AlterTableAddPartitionCommand, AlterTableDropPartitionCommand}
 import org.apache.spark.sql.execution.datasources.PartitioningUtils
+import scala.collection.compat._
 
 /** The list of a table's partitions in its catalog. A reader finds a partition only once it is listed there. */
 private final class CatalogPartitions private (spark: SparkSession, table: CatalogTable, root: Path) {

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql
 
-import org.apache.spark.sql.{ExtendedExplainGenerator, SparkSession}
+import io.evenjoin.spark.shim.SinceSpark40.ExplainGenerator
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Expression, TaggingExpression}
 import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero
 import org.apache.spark.sql.catalyst.plans.logical.Join
@@ -10,7 +11,7 @@ import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.joins.BaseJoinExec
 
 /** Appends to EXPLAIN why each join, and each write over one of our joins, falls back to Spark. */
-final class FallbackReasons extends ExtendedExplainGenerator with AdaptiveSparkPlanHelper {
+final class FallbackReasons extends ExplainGenerator with AdaptiveSparkPlanHelper {
   override def title: String = "evenjoin"
 
   override def generateExtendedInfo(plan: SparkPlan): String =
@@ -18,12 +19,12 @@ final class FallbackReasons extends ExtendedExplainGenerator with AdaptiveSparkP
 
   private def reasons(plan: SparkPlan): Seq[String] = collectWithSubqueries(plan) {
     case operator: BaseJoinExec =>
-      operator.logicalLink.flatMap(_.collectFirst { case join: Join => join }).flatMap { join =>
+      operator.logicalLink.flatMap(_.collectFirst { case join: Join => join }).toSeq.flatMap { join =>
         val on = join.condition.fold("")(" on " + asWritten(_).sql)
         join.getTagValue(FallbackReasons.Reason).map(why => s"${operator.nodeName}$on falls back to Spark: $why.")
       }
     case finished: CommandResultExec => reasons(finished.commandPhysicalPlan)
-    case operator => WriteFallbackReasons.of(operator)
+    case operator => WriteFallbackReasons.of(operator).toSeq
   }.flatten.distinct
 
   /** Without what the optimizer has wrapped around floating-point keys. */

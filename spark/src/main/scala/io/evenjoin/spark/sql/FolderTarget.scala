@@ -3,6 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.write.Partitioning
 import io.evenjoin.storage.commit.{Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output}
 import io.evenjoin.storage.parquet.DataFile
@@ -14,7 +15,6 @@ import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
-import org.apache.spark.sql.classic.ClassicConversions._
 import org.apache.spark.sql.execution.command.CommandUtils
 import org.apache.spark.sql.execution.datasources.{FileIndex, InsertIntoHadoopFsRelationCommand}
 import scala.jdk.CollectionConverters._

@@ -12,6 +12,7 @@ import org.apache.spark.sql.execution.command.DDLUtils
 import org.apache.spark.sql.execution.datasources.{DataSourceUtils, InsertIntoHadoopFsRelationCommand, WriteFiles}
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StringType, StructType, TimestampType}
+import scala.collection.compat._
 import scala.jdk.CollectionConverters._
 
 /**

@@ -2,7 +2,6 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.operator.EvenJoinHint
 import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute
-import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 
@@ -33,7 +32,7 @@ object ResolveHints extends Rule[LogicalPlan] {
     case other => other
   }
 
-  private def nameOf(table: Expression): String = table match {
+  private def nameOf(table: Any): String = table match {
     case name: UnresolvedAttribute => name.nameParts.last
     case other => other.toString
   }

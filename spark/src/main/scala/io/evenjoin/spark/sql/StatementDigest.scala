@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.expressions.{Alias, AttributeReference, Exp
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, ScriptTransformation}
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.types.{DataType, Metadata, ObjectType}
+import scala.collection.compat._
 import scala.jdk.CollectionConverters._
 
 /**

@@ -1,17 +1,16 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
-import io.evenjoin.spark.shim.PythonFunctions
-import org.apache.spark.sql.catalyst.SQLConfHelper
+import io.evenjoin.spark.shim.{PythonFunctions, SinceSpark40, SinceSpark41}
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
-import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide, JoinSelectionHelper}
+import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.ExistenceJoin
 import org.apache.spark.sql.catalyst.plans.logical.{ArrowEvalPython, BaseEvalPython, BatchEvalPython, Filter, Join, LogicalPlan, Project}
 import org.apache.spark.sql.execution.python.{ArrowEvalPythonExec, BatchEvalPythonExec}
 import org.apache.spark.sql.execution.{FilterExec, PlanLater, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage}
-import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, HashJoin}
+import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
 
 /**
  * A query that our write can run: one of our joins, under any projections, filters, Python UDFs and lookups in broadcast tables.
@@ -29,7 +28,7 @@ final class WrittenJoin private (val join: Join, reason: String, val query: Logi
   private def under(node: LogicalPlan)(physical: SparkPlan => SparkPlan) = new WrittenJoin(join, reason, node, planned.andThen(physical))
 }
 
-object WrittenJoin extends JoinSelectionHelper with SQLConfHelper {
+object WrittenJoin {
 
   /** The write of some columns of a query, or why it falls back to Spark. */
   def of(columns: Seq[NamedExpression], query: LogicalPlan): Either[String, WrittenJoin] =
@@ -49,10 +48,8 @@ object WrittenJoin extends JoinSelectionHelper with SQLConfHelper {
   }
 
   private def lookup(join: Join): Option[WrittenJoin] = join match {
-    case ExtractEquiJoinKeys(joinType, leftKeys, rightKeys, condition, _, left, right, _)
-        if !joinType.isInstanceOf[ExistenceJoin] && hashJoinSupported(leftKeys, rightKeys) =>
-      val (byLeft, byRight) = HashJoin.normalizeJoinKeys(leftKeys, rightKeys)
-      for (side <- broadcastSide(join); streamed <- of(if (side == BuildRight) left else right).toOption)
+    case ExtractEquiJoinKeys(joinType, leftKeys, rightKeys, condition, _, left, right, _) if !joinType.isInstanceOf[ExistenceJoin] =>
+      for ((byLeft, byRight) <- SinceSpark41.hashKeys(leftKeys, rightKeys); side <- broadcastSide(join); streamed <- of(if (side == BuildRight) left else right).toOption)
         yield streamed.under(join) { rows =>
           val (leftPlan, rightPlan) = if (side == BuildRight) (rows, PlanLater(right)) else (PlanLater(left), rows)
           BroadcastHashJoinExec(byLeft, byRight, joinType, side, condition, leftPlan, rightPlan)
@@ -65,7 +62,7 @@ object WrittenJoin extends JoinSelectionHelper with SQLConfHelper {
     case Seq(_, LogicalQueryStage(_, _: BroadcastQueryStageExec)) => Some(BuildRight)
     case Seq(LogicalQueryStage(_, _: BroadcastQueryStageExec), _) => Some(BuildLeft)
     case _ =>
-      val wantsShuffle = getShuffleHashJoinBuildSide(join, hintOnly = true, conf).nonEmpty
-      getBroadcastBuildSide(join, hintOnly = true, conf).orElse(if (wantsShuffle) None else getBroadcastBuildSide(join, hintOnly = false, conf))
+      val wantsShuffle = SinceSpark40.hintsShuffledHashJoin(join)
+      SinceSpark40.broadcastSide(join, hintOnly = true).orElse(if (wantsShuffle) None else SinceSpark40.broadcastSide(join, hintOnly = false))
   }
 }

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.tableformat
 
 import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.shim.SinceSpark40
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Expression, PlanExpression, PredicateHelper}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -25,7 +26,7 @@ abstract class PlainParquetInputs extends ColumnarRule with PredicateHelper {
   protected def scanOf(original: SparkPlan, files: SnapshotFiles, stored: Seq[Attribute], options: Map[String, String]): FileSourceScanExec = {
     val schema = DataTypeUtils.fromAttributes(stored)
     val relation = HadoopFsRelation(files, files.partitionSchema, schema, None, new ParquetFileFormat, options)(original.session)
-    val scan = FileSourceScanExec(relation, None, stored ++ original.output.drop(stored.size), schema, Nil, None, None, Nil, None)
+    val scan = SinceSpark40.fileScan(relation, stored ++ original.output.drop(stored.size))
     scan.copyTagsFrom(original)
     scan
   }

@@ -1,8 +1,9 @@
 package io.evenjoin.spark.write
 
 import io.evenjoin.core.batch.Side
-import org.apache.spark.sql.{classic, Dataset, Row}
-import org.apache.spark.sql.catalyst.expressions.{And, CommonExpressionRef, Expression, SubqueryExpression, With}
+import io.evenjoin.spark.shim.SinceSpark40.{classicSession, inlined, withPlan}
+import org.apache.spark.sql.{Dataset, Row}
+import org.apache.spark.sql.catalyst.expressions.{And, Expression, SubqueryExpression}
 import org.apache.spark.sql.catalyst.optimizer._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, OneRowRelation, Project}
 
@@ -20,7 +21,7 @@ final class FixedQuery(query: Dataset[Row]) {
     rules.foldLeft(plan)((before, rule) => rule(before))
   }
 
-  val joined: Dataset[Row] = if (fixed == plan) query else new classic.Dataset(spark, fixed, query.encoder)
+  val joined: Dataset[Row] = if (fixed == plan) query else withPlan(query, fixed)
 
   /** The condition is the join's key equalities AND this. */
   def where(text: String): String = asRun(text, joinOf(_).condition.get.asInstanceOf[And].right)
@@ -33,7 +34,7 @@ final class FixedQuery(query: Dataset[Row]) {
 
   private def asRun(text: String, part: LogicalPlan => Expression): String =
     if (part(fixed) == part(plan) && FixedQuery.VaryingText.findFirstIn(text).isEmpty) text
-    else spark.withActive(ConstantFolding(Filter(FixedQuery.inlined(part(fixed)), OneRowRelation())).expressions.head.sql)
+    else spark.withActive(ConstantFolding(Filter(inlined(part(fixed)), OneRowRelation())).expressions.head.sql)
 }
 
 object FixedQuery {
@@ -51,10 +52,5 @@ object FixedQuery {
   def isProjectedJoin(query: Dataset[Row]): Boolean = query.queryExecution.analyzed match {
     case Project(_, _: Join) => true
     case _ => false
-  }
-
-  /** Inlines the common expressions of `BETWEEN` and others, which have no SQL form. */
-  private def inlined(condition: Expression): Expression = condition.transformUp { case With(child, operands) =>
-    child.transform { case use: CommonExpressionRef => operands.find(_.id == use.id).fold[Expression](use)(_.child) }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.property.Dice;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
@@ -286,7 +287,7 @@ class AggregateBeforeJoinTest {
     }
 
     private static SparkSession session(boolean ansi) {
-        SparkSession session = ((org.apache.spark.sql.classic.SparkSession) spark).cloneSession();
+        SparkSession session = SparkLine.cloneOf(spark);
         session.conf().set("spark.sql.ansi.enabled", ansi);
         return session;
     }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.differential;
 
+import io.evenjoin.spark.shim.SinceSpark40;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,7 @@ record Outcome(List<String> lines, Throwable failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SparkThrowable error
                     && String.valueOf(error.getSqlState()).matches("22...|P0001|39000")) {
-                return Optional.of(error.getCondition());
+                return Optional.of(SinceSpark40.conditionOf(error));
             }
             if (cause instanceof ArithmeticException) {
                 return Optional.of("ARITHMETIC_OVERFLOW");

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.differential;
 
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.suites.Suites;
 import java.nio.file.Files;
@@ -65,8 +66,8 @@ final class Sessions {
 
     /** Starts the context that all sessions share. */
     static SparkSession start() {
-        stockParent = builder().master("local[" + THREADS + "]").create();
-        ourParent = builder().withExtensions(new EvenJoinExtensions()).create();
+        stockParent = SparkLine.create(builder().master("local[" + THREADS + "]"));
+        ourParent = SparkLine.create(builder().withExtensions(new EvenJoinExtensions()));
         return stockParent;
     }
 
@@ -136,7 +137,7 @@ final class Sessions {
         }
     }
 
-    private static org.apache.spark.sql.classic.SparkSession.Builder builder() {
-        return org.apache.spark.sql.classic.SparkSession.builder().config("spark.log.level", "OFF");
+    private static SparkSession.Builder builder() {
+        return SparkSession.builder().config("spark.log.level", "OFF");
     }
 }

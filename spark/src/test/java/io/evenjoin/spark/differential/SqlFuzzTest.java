@@ -3,6 +3,7 @@ package io.evenjoin.spark.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.differential.Sessions.Event;
 import io.evenjoin.spark.property.Dice;
 import io.evenjoin.spark.settings.Setting;
@@ -90,7 +91,8 @@ class SqlFuzzTest {
         sessions.events().forEach(event -> count(event.name()));
         Optional<String> difference = difference(stock, ours, marked, sessions);
         if (difference.isPresent()) {
-            Path file = Files.createDirectories(Path.of("target", "fuzz")).resolve(name + ".test");
+            Path file = Files.createDirectories(SparkLine.BUILD_FOLDER.resolve("fuzz"))
+                    .resolve(name + ".test");
             String entry = (written ? "write\n" : "query\n") + query + "\n----\n" + String.join("\n", stock.lines());
             Files.writeString(
                     file, String.join("\n\n", String.join("\n\n", tables), String.join("\n", settings), entry + "\n"));

@@ -3,6 +3,7 @@ package io.evenjoin.spark.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,9 +34,8 @@ class EvidenceTest {
 
     private static SparkSession context;
 
-    private final SparkSession stock = withTables(builder().create());
-    private final SparkSession spark =
-            withTables(builder().withExtensions(new EvenJoinExtensions()).create());
+    private final SparkSession stock = withTables(SparkLine.create(builder()));
+    private final SparkSession spark = withTables(SparkLine.create(builder().withExtensions(new EvenJoinExtensions())));
 
     /**
      * In {@code t}, {@code hot} has one value on the last 20,000 rows, and {@code warm} on 6,000 scattered rows. {@code many} has
@@ -245,7 +245,7 @@ class EvidenceTest {
         return session;
     }
 
-    private static org.apache.spark.sql.classic.SparkSession.Builder builder() {
-        return org.apache.spark.sql.classic.SparkSession.builder().config("spark.log.level", "OFF");
+    private static SparkSession.Builder builder() {
+        return SparkSession.builder().config("spark.log.level", "OFF");
     }
 }

@@ -4,12 +4,14 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -170,9 +172,10 @@ class WriteTest {
 
     /** Any other failure of a job is worth starting over. */
     @Test
-    void aCancelledWriteStaysCancelled() {
+    void aCancelledWriteStaysCancelled() throws ReflectiveOperationException {
+        SparkLine.assumeAtLeast("4.0", "Cancelling future jobs");
         spark.sparkContext().setJobGroup("cancelled", "", false);
-        spark.sparkContext().cancelJobGroupAndFutureJobs("cancelled");
+        MethodUtils.invokeMethod(spark.sparkContext(), "cancelJobGroupAndFutureJobs", "cancelled");
 
         assertThatThrownBy(() -> spark.sql(JOIN).write().parquet(out.toString()))
                 .hasMessageStartingWith("[INTERRUPTED]");

@@ -2,7 +2,6 @@ package io.evenjoin.spark.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.execution.JoinOutcome;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +65,7 @@ class ProgressTest {
             long rowsToPause = ROWS_TO_PAUSE.getAndAdd(-output.rows());
             if (rowsToPause > 0 && rowsToPause <= output.rows()) {
                 SEEN.drainPermits();
-                seen = Uninterruptibles.tryAcquireUninterruptibly(SEEN, 30, TimeUnit.SECONDS);
+                seen = Failable.<Boolean, InterruptedException>get(() -> SEEN.tryAcquire(30, TimeUnit.SECONDS));
             }
         }
 

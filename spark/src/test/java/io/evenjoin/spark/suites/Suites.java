@@ -1,6 +1,7 @@
 package io.evenjoin.spark.suites;
 
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.operator.EvenJoinExec;
 import io.evenjoin.spark.rows.Expressions;
 import java.io.IOException;
@@ -17,7 +18,7 @@ import org.apache.spark.sql.execution.adaptive.QueryStageExec;
 
 /** What the suites made of Spark's own tests share. The profile spark-suites unpacks their files. */
 public final class Suites {
-    static final Path FILES = Path.of("target", "spark-suites", package$.MODULE$.SPARK_VERSION());
+    static final Path FILES = SparkLine.BUILD_FOLDER.resolve("spark-suites").resolve(package$.MODULE$.SPARK_VERSION());
     static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
     private Suites() {}

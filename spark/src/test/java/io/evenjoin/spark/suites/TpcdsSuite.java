@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -39,12 +40,8 @@ class TpcdsSuite {
 
     @BeforeAll
     static void start() throws IOException {
-        stock = SparkSession.builder()
-                .master("local[*]")
-                .config("spark.log.level", "OFF")
-                .create();
-        extended =
-                SparkSession.builder().withExtensions(new EvenJoinExtensions()).create();
+        stock = SparkLine.create(SparkSession.builder().master("local[*]").config("spark.log.level", "OFF"));
+        extended = SparkLine.create(SparkSession.builder().withExtensions(new EvenJoinExtensions()));
         TpcdsTables.register(stock);
         TpcdsTables.register(extended);
         try (Stream<Path> files = Files.list(Suites.FILES.resolve("tpcds"))) {
@@ -115,7 +112,7 @@ class TpcdsSuite {
 
     /** Several queries run at once, and only their answers count. */
     private static SparkSession withFewTasks(SparkSession original) {
-        SparkSession session = ((org.apache.spark.sql.classic.SparkSession) original).cloneSession();
+        SparkSession session = SparkLine.cloneOf(original);
         session.conf().set("spark.sql.shuffle.partitions", Suites.THREADS);
         session.conf().set(Setting.CORES.key(), Suites.THREADS);
         return session;

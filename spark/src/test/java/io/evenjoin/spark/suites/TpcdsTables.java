@@ -1,5 +1,6 @@
 package io.evenjoin.spark.suites;
 
+import io.evenjoin.spark.SparkLine;
 import io.trino.tpcds.Results;
 import io.trino.tpcds.Session;
 import io.trino.tpcds.Table;
@@ -19,7 +20,7 @@ import org.apache.spark.sql.types.StructType;
 
 /** TPC-DS at scale 1 as Parquet, generated once into the build folder. */
 final class TpcdsTables {
-    private static final Path FOLDER = Path.of("target", "tpcds");
+    private static final Path FOLDER = SparkLine.BUILD_FOLDER.resolve("tpcds");
     private static final int CHUNKS = 8;
 
     private TpcdsTables() {}

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.SparkLine;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -41,7 +42,9 @@ abstract class WriteContract extends CommitContract {
 
     @BeforeAll
     void start() throws IOException {
-        File folder = new File("target/tables", format().name().toLowerCase(Locale.ROOT)).getAbsoluteFile();
+        File folder = new File(
+                        SparkLine.BUILD_FOLDER + "/tables", format().name().toLowerCase(Locale.ROOT))
+                .getAbsoluteFile();
         FileUtils.deleteDirectory(folder);
         warehouse = folder.toString();
         lake = new Lake(format(), warehouse, Map.of());

@@ -2,6 +2,7 @@ package io.evenjoin.spark.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.settings.Setting;
@@ -30,7 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Spark reads the same types and rows from our files as from its own result. */
 class ResultFilesTest {
     /** Where both results are left for {@code .ci/readers.py}, which shows them to the other readers. */
-    private static final Path FOR_OTHER_READERS = Path.of("target", "readers").toAbsolutePath();
+    private static final Path FOR_OTHER_READERS =
+            SparkLine.BUILD_FOLDER.resolve("readers").toAbsolutePath();
 
     private static final List<String> COMMON_TYPES = List.of(
             "h % 2 = 0",

@@ -3,6 +3,7 @@ package io.evenjoin.storage.parquet;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
+import io.evenjoin.storage.shim.ZstdParameters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
@@ -95,10 +96,9 @@ final class PageCompressor implements AutoCloseable {
             return ZstdFrames.storedSize(body.size());
         }
         boolean thorough = effort == Effort.THOROUGH;
-        // Zero stands for the level's own setting.
-        zstd.setLevel(effort.level)
-                .setMinMatch(thorough ? 0 : MIN_MATCH_BYTES)
-                .setHashLog(thorough || body.size() > SMALL_PAGE_BYTES ? 0 : SMALL_HASH_BITS);
+        zstd.setLevel(effort.level);
+        ZstdParameters.set(
+                zstd, thorough ? 0 : MIN_MATCH_BYTES, thorough || body.size() > SMALL_PAGE_BYTES ? 0 : SMALL_HASH_BITS);
         frame.truncate(0);
         frame.extend(Zstd.compressBound(body.size()));
         frame.truncate(zstd.compressByteArray(frame.array(), 0, frame.size(), body.array(), 0, body.size()));

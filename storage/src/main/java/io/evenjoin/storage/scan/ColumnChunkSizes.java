@@ -1,5 +1,6 @@
 package io.evenjoin.storage.scan;
 
+import io.evenjoin.storage.shim.SizeStatistics;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Type;
 
@@ -11,10 +12,7 @@ final class ColumnChunkSizes {
         if (chunk.getType() != Type.BYTE_ARRAY) {
             return Math.max(chunk.getTotal_uncompressed_size(), chunk.getNum_values() * Long.BYTES);
         }
-        boolean isStated =
-                chunk.isSetSize_statistics() && chunk.getSize_statistics().isSetUnencoded_byte_array_data_bytes();
-        long valueBytes =
-                isStated ? chunk.getSize_statistics().getUnencoded_byte_array_data_bytes() : byDictionary(chunk);
+        long valueBytes = SizeStatistics.valueBytes(chunk).orElseGet(() -> byDictionary(chunk));
         return Math.max(chunk.getTotal_uncompressed_size(), chunk.getNum_values() * Integer.BYTES + valueBytes);
     }
 

@@ -2,6 +2,7 @@ package io.evenjoin.storage.scan;
 
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.storage.scan.Splits.FileRows;
+import io.evenjoin.storage.shim.SizeStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -126,20 +127,22 @@ public final class PageSizes {
     }
 
     private List<Volume> indexedPages(ColumnChunk chunk, long rows) {
-        if (!chunk.isSetOffset_index_offset() || !chunk.getMeta_data().isSetSize_statistics()) {
+        if (!chunk.isSetOffset_index_offset()
+                || SizeStatistics.valueBytes(chunk.getMeta_data()).isEmpty()) {
             return List.of();
         }
         ColumnChunkInput input = new ColumnChunkInput();
         input.open(file, chunk.getOffset_index_offset(), chunk.getOffset_index_length());
         OffsetIndex index = Thrift.read(new OffsetIndex(), input, input.remainingBytes(), "an index of pages");
+        List<Long> bytes = SizeStatistics.valueBytesByPage(index);
         List<Volume> pages = new ArrayList<>();
-        for (int page = 0; page < index.getUnencoded_byte_array_data_bytesSize(); page++) {
+        for (int page = 0; page < bytes.size(); page++) {
             long end = page + 1 < index.getPage_locationsSize()
                     ? index.getPage_locations().get(page + 1).getFirst_row_index()
                     : rows;
             pages.add(new Volume(
                     (double) (end - index.getPage_locations().get(page).getFirst_row_index()),
-                    index.getUnencoded_byte_array_data_bytes().get(page).doubleValue()));
+                    bytes.get(page).doubleValue()));
         }
         return pages;
     }

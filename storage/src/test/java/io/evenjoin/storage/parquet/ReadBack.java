@@ -18,22 +18,24 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.statistics.Statistics;
-import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.parquet.io.ColumnIOFactory;
-import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 
 /** Reads a sample's files with parquet-java and DuckDB, which share no code with the writer. */
 record ReadBack(SampleResult sample, Path folder, List<DataFile> files) {
+    private static final Configuration HADOOP = new Configuration();
+
     void assertExact() throws IOException, SQLException {
         Map<List<String>, Long> expected = sample.expectedRows();
         assertSame("parquet-java", readWithParquetJava(), expected);
@@ -65,10 +67,11 @@ record ReadBack(SampleResult sample, Path folder, List<DataFile> files) {
 
     private ParquetFileReader open(DataFile file) throws IOException {
         return new ParquetFileReader(
-                new LocalInputFile(folder.resolve(file.name())),
-                ParquetReadOptions.builder(new PlainParquetConfiguration())
-                        .usePageChecksumVerification(true)
-                        .build());
+                HadoopInputFile.fromPath(
+                        new org.apache.hadoop.fs.Path(
+                                folder.resolve(file.name()).toUri()),
+                        HADOOP),
+                ParquetReadOptions.builder().usePageChecksumVerification(true).build());
     }
 
     private Map<List<String>, Long> readWithParquetJava() throws IOException {
