@@ -29,6 +29,11 @@ public record ExtendedTile(Tile tile, Side side, PairColumns columns) implements
         return column.side() == side && column.index() >= firstColumn();
     }
 
+    /** Returns the same further columns for a part of the tile. */
+    public ExtendedTile with(Tile part) {
+        return new ExtendedTile(part, side, columns);
+    }
+
     @Override
     public Batch batch(Side wanted) {
         return tile.batch(wanted);
@@ -36,7 +41,7 @@ public record ExtendedTile(Tile tile, Side side, PairColumns columns) implements
 
     @Override
     public ExtendedTile withBatch(Side replaced, Batch batch) {
-        return new ExtendedTile(tile.withBatch(replaced, batch), side, columns);
+        return with(tile.withBatch(replaced, batch));
     }
 
     @Override

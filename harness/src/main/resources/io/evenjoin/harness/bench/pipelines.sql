@@ -29,6 +29,12 @@ SELECT ${COLUMNS}, advertiser FROM ${JOIN} LEFT JOIN campaigns ON click_campaign
 -- form: both-sides
 SELECT ${COLUMNS}, cost - bid AS margin FROM ${JOIN}
 
+-- form: both-decimal
+SELECT ${COLUMNS}, cost - CAST(bid AS DECIMAL(9, 4)) AS margin FROM ${JOIN}
+
+-- form: both-text
+SELECT ${COLUMNS}, CASE WHEN clicked_at > shown_at THEN publisher ELSE 'organic' END AS credited FROM ${JOIN}
+
 -- form: both-flag
 SELECT ${COLUMNS}, clicked_at > shown_at AS later FROM ${JOIN}
 

@@ -11,7 +11,7 @@ import org.apache.spark.TaskContext;
  * Adds written rows and bytes to a task's output metrics. It also stops a killed task, since one
  * tile can fill any number of row groups.
  */
-record CountedFiles(FileSource files, TaskContext task) implements FileSource {
+record CountedFiles(FileSource files, boolean isLocal, TaskContext task) implements FileSource {
     @Override
     public NewFile create() throws IOException {
         return files.create();
@@ -19,7 +19,7 @@ record CountedFiles(FileSource files, TaskContext task) implements FileSource {
 
     @Override
     public FileSource in(String folder) {
-        return new CountedFiles(files.in(folder), task);
+        return new CountedFiles(files.in(folder), isLocal, task);
     }
 
     @Override

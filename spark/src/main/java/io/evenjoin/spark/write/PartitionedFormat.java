@@ -10,7 +10,9 @@ import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.ResultLayout;
-import io.evenjoin.storage.parquet.ResultWriter;
+import io.evenjoin.storage.parquet.WriterPool;
+import io.evenjoin.storage.partitioned.FolderIndex;
+import io.evenjoin.storage.partitioned.FolderWriters;
 import io.evenjoin.storage.partitioned.CachedFolderIndex;
 import io.evenjoin.storage.partitioned.FolderBuffers;
 import io.evenjoin.storage.partitioned.PartitionedWriter;
@@ -40,7 +42,7 @@ record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, L
 
     @Override
     public long writerMemoryBytes() {
-        return (PartitionedWriter.MAX_OPEN_WRITERS + 1) * layout.writerMemoryBytes();
+        return WriterPool.memoryBytes(layout, FolderWriters.MAX_WRITERS) + layout.writerMemoryBytes() / 3;
     }
 
     @Override
@@ -50,13 +52,14 @@ record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, L
                 folders.sides().map(ValueEncoding::columnTypes),
                 Math.min(memoryBytes, layout.writerMemoryBytes()),
                 new ExecutorDisk());
-        long forWriters = memoryBytes - buffers.replayBytes();
-        long writerBytes = Math.max(1, Math.min(forWriters, layout.writerMemoryBytes()));
+        WriterPool pool = new WriterPool(layout, memoryBytes - buffers.replayBytes(), FolderWriters.MAX_WRITERS);
+        FolderIndex index = new CachedFolderIndex(new HivePartitionIndex(folders), columns);
+        int openFiles = files.isLocal() ? FolderWriters.MAX_WRITERS : FolderWriters.MAX_REMOTE_FILES;
         return new PartitionedWriter(
-                new CachedFolderIndex(new HivePartitionIndex(folders), columns),
+                index,
+                columns,
+                new FolderWriters(index, pool, files, openFiles, new ExecutorDisk()),
                 buffers,
-                folder -> new ResultWriter(layout, files.in(folder), writerBytes),
-                (int) Math.max(1, forWriters / writerBytes),
                 () -> TaskKill.throwIfKilled(TaskContext.get()));
     }
 

@@ -11,6 +11,11 @@ public interface FileSource {
         return this;
     }
 
+    /** Whether the files are on a local disk, where many may be open at once. */
+    default boolean isLocal() {
+        return false;
+    }
+
     /** Called with the rows and bytes of each row group, and of each footer, that has been written. */
     default void written(long rows, long bytes) {}
 }

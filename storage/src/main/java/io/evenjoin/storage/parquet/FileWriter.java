@@ -75,7 +75,7 @@ final class FileWriter implements AutoCloseable {
     /** Returns without waiting. The caller bounds the memory with {@link #awaitUnwrittenAtMost}. */
     void append(EncodedRowGroup group) {
         if (open != null && !open.hasRoomFor(group)) {
-            finishFile();
+            endFile();
         }
         if (open == null) {
             startFile();
@@ -88,16 +88,23 @@ final class FileWriter implements AutoCloseable {
         background.thread.execute(action);
     }
 
-    /** Waits until the row groups that are still to be written take no more than that much memory. */
-    void awaitUnwrittenAtMost(long bytes) {
+    /** Waits until the row groups that are still to be written take no more than that much memory, and returns what they take. */
+    long awaitUnwrittenAtMost(long bytes) {
         background.awaitAtMost(bytes);
+        return background.unwrittenBytes;
+    }
+
+    /** Ends the open file, if there is one, without waiting. */
+    void endFile() {
+        if (open != null) {
+            finished.add(open.finish());
+            open = null;
+        }
     }
 
     /** Returns once every file is closed. */
     List<DataFile> finish() {
-        if (open != null) {
-            finishFile();
-        }
+        endFile();
         background.awaitAtMost(-1);
         return finished;
     }
@@ -114,11 +121,6 @@ final class FileWriter implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private void finishFile() {
-        finished.add(open.finish());
-        open = null;
     }
 
     private final class OpenFile {

@@ -23,6 +23,7 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
 
     private final RowGroups groups;
     private final PairWriter pairs;
+    private final Runnable closePool;
 
     /** Null until the first tile. */
     private TileWriter tiles;
@@ -39,7 +40,16 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     }
 
     ResultWriter(ResultLayout layout, FileSource source, WriterLimits limits) {
-        this.groups = new RowGroups(layout, source, limits);
+        this(new WriterPool(layout, limits, 1), source);
+    }
+
+    private ResultWriter(WriterPool own, FileSource source) {
+        this(new RowGroups(own, source), own::close);
+    }
+
+    ResultWriter(RowGroups groups, Runnable closePool) {
+        this.groups = groups;
+        this.closePool = closePool;
         this.pairs = new PairWriter(groups);
     }
 
@@ -66,6 +76,11 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
         }
     }
 
+    /** Begins to {@link #finish}, without waiting for the disk. No rows may follow. */
+    public void endFiles() {
+        groups.endFiles();
+    }
+
     @Override
     @SuppressWarnings("NonApiType") // A task result must be serialisable.
     public ArrayList<DataFile> finish() {
@@ -74,11 +89,12 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
 
     @Override
     public void close() {
+        closePool.run();
         groups.close();
     }
 
     /** Sizes row groups as if the attempt had already written that many rows. Used for size estimates. */
     void assumeEarlierRows(long rows) {
-        groups.assumeEarlierRows(rows);
+        groups.pool().countRows(rows);
     }
 }

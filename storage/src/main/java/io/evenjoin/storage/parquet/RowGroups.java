@@ -2,39 +2,32 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.apache.parquet.schema.MessageType;
 
-/**
- * What the row groups of one writer share: the schema, the scratch space of the encoders, the files, and the memory.
- *
- * <p>Several row groups are open at once, because each kind of rows has its own. Together they may hold one and a half
- * times the bytes of a full one, and with those that wait to be written, twice.
- */
+/** The row groups of one writer, and the files that they go to. */
 final class RowGroups implements AutoCloseable {
-    private final ResultLayout layout;
+    private final WriterPool pool;
     private final MessageType schema;
     private final int leaves;
-    private final WriterLimits limits;
     private final FileWriter files;
-    private final PageEncoder pageEncoder = new PageEncoder();
-    private final EncodingChooser chooser;
     private final List<RowGroupEncoder> encoders = new ArrayList<>();
     private long expectedRows;
-    private long assumedRows;
 
-    RowGroups(ResultLayout layout, FileSource source, WriterLimits limits) {
-        this.layout = layout;
-        this.schema = layout.schema();
+    RowGroups(WriterPool pool, FileSource source) {
+        this.pool = pool;
+        this.schema = pool.layout().schema();
         this.leaves = schema.getPaths().size();
-        this.limits = limits;
-        this.files = new FileWriter(layout, source, limits);
-        this.chooser = new EncodingChooser(pageEncoder, layout.allowsVersion2Encodings());
+        this.files = new FileWriter(pool.layout(), source, pool.limits());
+        pool.add(this);
+    }
+
+    WriterPool pool() {
+        return pool;
     }
 
     ResultLayout layout() {
-        return layout;
+        return pool.layout();
     }
 
     MessageType schema() {
@@ -42,15 +35,19 @@ final class RowGroups implements AutoCloseable {
     }
 
     WriterLimits limits() {
-        return limits;
+        return pool.limits();
     }
 
     PageEncoder pageEncoder() {
-        return pageEncoder;
+        return pool.pageEncoder();
     }
 
     EncodingChooser chooser() {
-        return chooser;
+        return pool.chooser();
+    }
+
+    List<RowGroupEncoder> encoders() {
+        return encoders;
     }
 
     RowGroupEncoder newEncoder() {
@@ -62,15 +59,12 @@ final class RowGroups implements AutoCloseable {
     /** Counts rows that will be written. {@link #finish} checks that all of them were. */
     void expect(long rows) {
         expectedRows += rows;
-    }
-
-    void assumeEarlierRows(long rows) {
-        assumedRows = rows;
+        pool.countRows(rows);
     }
 
     /** The most rows that a row group may have now. */
     int maxRows() {
-        return limits.groupRows(assumedRows + expectedRows);
+        return pool.maxRows();
     }
 
     ColumnChunk[] newColumns() {
@@ -88,18 +82,24 @@ final class RowGroups implements AutoCloseable {
         }
     }
 
-    /** Ends the largest open row group if it is full, or all are too large together, and waits for the disk if it must. */
     void keepWithinMemory() {
-        long fullBytes = limits.groupBytes();
-        encoders.stream()
-                .max(Comparator.comparingLong(RowGroupEncoder::encodedBytes))
-                .filter(largest -> largest.encodedBytes() >= fullBytes || openBytes() >= fullBytes + fullBytes / 2)
-                .ifPresent(RowGroupEncoder::finishRowGroup);
-        files.awaitUnwrittenAtMost(2 * fullBytes - openBytes());
+        pool.keepWithinMemory();
+    }
+
+    /** Returns the bytes that are still to be written then. */
+    long awaitUnwrittenAtMost(long bytes) {
+        return files.awaitUnwrittenAtMost(bytes);
+    }
+
+    /** Hands on all rows, and has the last file closed in the background. */
+    void endFiles() {
+        encoders.forEach(RowGroupEncoder::flush);
+        files.endFile();
     }
 
     List<DataFile> finish() {
-        encoders.forEach(RowGroupEncoder::flush);
+        endFiles();
+        pool.remove(this);
         List<DataFile> written = files.finish();
         long rows = written.stream().mapToLong(DataFile::rows).sum();
         if (rows != expectedRows) {
@@ -110,11 +110,7 @@ final class RowGroups implements AutoCloseable {
 
     @Override
     public void close() {
-        pageEncoder.close();
         files.close();
     }
 
-    private long openBytes() {
-        return encoders.stream().mapToLong(RowGroupEncoder::encodedBytes).sum();
-    }
 }

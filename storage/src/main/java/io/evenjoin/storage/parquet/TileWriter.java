@@ -45,17 +45,13 @@ final class TileWriter {
     private final PairWriter pairs;
     private ExtendedTile extended;
 
-    /** @param first a tile or an extended one. All others must be of the same kind, with the same further columns. */
     TileWriter(RowGroups groups, PairWriter pairs, OutputBatch first) {
         this.groups = groups;
         this.pairs = pairs;
-        Predicate<ResultColumn> isFurther = first instanceof ExtendedTile tile ? tile::isFurther : column -> false;
-        this.slices = Both.of(side -> new SideEncoder(
-                column -> column.side() == side && !isFurther.test(column),
-                groups,
-                groups.limits().tilePageBytes()));
+        SliceEncoders encoders = groups.pool().slices(() -> SliceEncoders.of(groups, first));
+        this.slices = encoders.sides();
+        this.further = encoders.further();
         this.shared = groups.newEncoder();
-        this.further = first instanceof ExtendedTile tile ? new PairColumnEncoder(groups, tile) : null;
     }
 
     void write(OutputBatch output) {

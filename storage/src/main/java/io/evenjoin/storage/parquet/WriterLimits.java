@@ -72,11 +72,26 @@ record WriterLimits(
     }
 
     /**
-     * The writer's memory: two row groups (see {@link RowGroups}), four buffers and the two sides of a slice with room
+     * The writer's memory: two row groups (see {@link WriterPool}), four buffers and the two sides of a slice with room
      * for their growth, a tile's page before and after compression, and the scratch space of any other page.
      */
     long memoryBytes() {
         return 2L * groupBytes + 6L * bufferBytes + 9L * sliceBytes() / 4 + 2L * tilePageBytes + 4L * pageBytes;
+    }
+
+    /** What each further writer of a {@link WriterPool} adds to the memory for open row groups. */
+    int furtherGroupBytes() {
+        return groupBytes / 4;
+    }
+
+    /** That, and its own four buffers. */
+    long furtherWriterBytes() {
+        return furtherGroupBytes() + 6L * bufferBytes;
+    }
+
+    /** How many writers of one pool fit in that memory; at least one. */
+    int writersWithin(long bytes) {
+        return clamp(1 + (bytes - memoryBytes()) / furtherWriterBytes(), 1, Integer.MAX_VALUE);
     }
 
     private static int clamp(long value, int min, int max) {

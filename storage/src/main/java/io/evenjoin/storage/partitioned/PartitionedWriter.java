@@ -15,7 +15,8 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
+import io.evenjoin.core.result.ResultColumn;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -32,21 +33,17 @@ import java.util.function.IntUnaryOperator;
  *                +---------------+--------------+
  * </pre>
  *
- * <p>A Parquet writer takes tens of megabytes, and there may be thousands of folders. So only the first folders get a
+ * <p>A Parquet writer takes megabytes, and there may be thousands of folders. So only the first folders get a
  * writer that stays open. The rows of the others wait in {@link FolderBuffers}, and are written
  * at the end, one folder at a time. Either way an attempt adds one file to a folder.
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> {
-    /** Thirty more, with smaller row groups, made a result of 25 folders no faster. */
-    public static final int MAX_OPEN_WRITERS = 4;
-
     private final FolderIndex folders;
+    private final List<ResultColumn> columns;
+    private final FolderWriters writers;
     private final FolderBuffers buffers;
-    private final Function<String, OutputSink<ArrayList<DataFile>>> writers;
-    private final int openWriters;
     private final Runnable stopIfKilled;
-    private final Map<Integer, OutputSink<ArrayList<DataFile>>> open = new HashMap<>();
 
     /** By folder; all zero between sorts. */
     private int[] counts = new int[1];
@@ -57,48 +54,43 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     /** The indexes of some items, stably sorted by folder. */
     private record Sorted(int[] items, List<Run> runs) {}
 
-    /**
-     * @param writers opens a folder's writer. The writers must give distinct names to all their files, across folders too.
-     * @param openWriters how many there is memory for; at least one
-     */
+    /** @param columns the partition columns */
     public PartitionedWriter(
             FolderIndex folders,
+            List<ResultColumn> columns,
+            FolderWriters writers,
             FolderBuffers buffers,
-            Function<String, OutputSink<ArrayList<DataFile>>> writers,
-            int openWriters,
             Runnable stopIfKilled) {
         this.folders = folders;
-        this.buffers = buffers;
+        this.columns = columns;
         this.writers = writers;
-        this.openWriters = openWriters;
+        this.buffers = buffers;
         this.stopIfKilled = stopIfKilled;
     }
 
     @Override
     public void accept(OutputBatch output) {
         if (output instanceof Tile tile) {
-            partition(tile.left(), tile.right());
-        } else if (output instanceof ExtendedTile extended) {
+            cut(tile, this::write);
+        } else if (!(output instanceof ExtendedTile extended)) {
+            partition((RowPairs) output);
+        } else if (columns.stream().anyMatch(extended::isFurther)) {
             extended.columns().expand(extended.tile(), this::accept);
         } else {
-            partition((RowPairs) output);
+            cut(extended.tile(), (folder, part) -> write(folder, extended.with(part)));
         }
     }
 
     @Override
     public ArrayList<DataFile> finish() {
-        ArrayList<DataFile> files = new ArrayList<>();
-        for (int folder : List.copyOf(open.keySet())) {
-            finish(folder, files);
-        }
+        ArrayList<DataFile> files = new ArrayList<>(writers.finish(stopIfKilled));
         for (int folder : buffers.seal()) {
-            OutputSink<ArrayList<DataFile>> writer = writers.apply(folders.path(folder));
-            open.put(folder, writer);
+            OutputSink<?> writer = writers.of(folder);
             buffers.replay(folder, output -> {
                 stopIfKilled.run();
                 writer.accept(output);
             });
-            finish(folder, files);
+            files.addAll(writers.finish(stopIfKilled));
         }
         return files;
     }
@@ -106,30 +98,27 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     @Override
     public void close() {
         try (buffers) {
-            closeAll(open.values().iterator());
+            writers.close();
         }
     }
 
-    private static void closeAll(Iterator<OutputSink<ArrayList<DataFile>>> writers) {
-        if (writers.hasNext()) {
-            try (OutputSink<?> unused = writers.next()) {
-                closeAll(writers);
-            }
+    private void write(int folder, Tile part) {
+        OutputSink<?> writer = writers.of(folder);
+        if (writer != null) {
+            writer.accept(part);
+        } else {
+            buffers.addProduct(folder, part.left(), part.right());
         }
     }
 
-    private void finish(int folder, List<DataFile> files) {
-        String path = folders.path(folder);
-        List<String> values = folders.values(folder);
-        open.get(folder).finish().forEach(file -> files.add(file.in(path).withPartition(values)));
-        open.remove(folder).close();
-    }
-
-    /** Null if the folder's rows must wait. */
-    private OutputSink<ArrayList<DataFile>> writerOf(int folder) {
-        return open.size() < openWriters
-                ? open.computeIfAbsent(folder, first -> writers.apply(folders.path(folder)))
-                : open.get(folder);
+    /** The buffers cannot hold columns that have no values yet. */
+    private void write(int folder, ExtendedTile part) {
+        OutputSink<?> writer = writers.of(folder);
+        if (writer != null) {
+            writer.accept(part);
+        } else {
+            part.columns().expand(part.tile(), this::accept);
+        }
     }
 
     private void partition(RowPairs pairs) {
@@ -140,7 +129,7 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
             int rows = run.to() - run.from();
             int[] leftRows = rows == pairs.count() ? pairs.leftRows() : pick(pairs.leftRows(), 0, sorted, run);
             int[] rightRows = rows == pairs.count() ? pairs.rightRows() : pick(pairs.rightRows(), 0, sorted, run);
-            OutputSink<?> writer = writerOf(run.folder());
+            OutputSink<?> writer = writers.of(run.folder());
             if (writer != null) {
                 writer.accept(new RowPairs(pairs.left(), leftRows, pairs.right(), rightRows, rows));
             } else {
@@ -152,18 +141,16 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
         }
     }
 
-    private void partition(Chunk left, Chunk right) {
+    /** Hands on each part of the tile, with its folder. */
+    private void cut(Tile tile, BiConsumer<Integer, Tile> consumer) {
+        Chunk left = tile.left();
+        Chunk right = tile.right();
         List<Chunk> rightParts = parts(right, row -> folders.of(left.batch(), PADDING, right.batch(), row));
         for (Chunk leftPart : parts(left, row -> folders.of(left.batch(), row, right.batch(), PADDING))) {
             for (Chunk rightPart : rightParts) {
                 stopIfKilled.run();
                 int folder = folders.of(left.batch(), first(leftPart), right.batch(), first(rightPart));
-                OutputSink<?> writer = writerOf(folder);
-                if (writer != null) {
-                    writer.accept(new Tile(leftPart, rightPart));
-                } else {
-                    buffers.addProduct(folder, leftPart, rightPart);
-                }
+                consumer.accept(folder, new Tile(leftPart, rightPart));
             }
         }
     }

@@ -1,5 +1,5 @@
 /**
- * Writes a result into Hive-style partition folders, with one Parquet writer open at a time. Start at
+ * Writes a result into Hive-style partition folders. Start at
  * {@link io.evenjoin.storage.partitioned.PartitionedWriter}.
  */
 package io.evenjoin.storage.partitioned;

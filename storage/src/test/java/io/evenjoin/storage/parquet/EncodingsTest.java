@@ -182,9 +182,7 @@ class EncodingsTest {
     /** Writes each list of left rows as a row group, with random efforts. */
     private List<DataFile> writeAs(ValueEncoding encoding, SampleResult sample) throws IOException {
         try (RowGroups groups = new RowGroups(
-                sample.layout().withStatistics(),
-                SampleResult.filesIn(folder),
-                sample.layout().limits())) {
+new WriterPool(sample.layout().withStatistics(), sample.layout().limits(), 1), SampleResult.filesIn(folder))) {
             SideEncoder side = new SideEncoder(LEFT, groups, MIB);
             for (OutputBatch output : sample.outputs) {
                 RowPairs pairs = (RowPairs) output;

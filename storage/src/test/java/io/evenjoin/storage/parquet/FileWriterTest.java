@@ -64,7 +64,7 @@ class FileWriterTest {
         ColumnChunk[] chunk = new ColumnChunk[1];
         sample.addPairs(rows, rows);
         twice.addPairs(rows, rows);
-        try (RowGroups groups = new RowGroups(sample.layout(), null, SMALL_GROUPS)) {
+        try (RowGroups groups = new RowGroups(new WriterPool(sample.layout(), SMALL_GROUPS, 1), null)) {
             SideEncoder side = new SideEncoder(LEFT, groups, SMALL_GROUPS.pageBytes());
             side.addInner(new Chunk(sample.outputs.get(0).batch(LEFT), rows, 0, ROWS), 1);
             groups.chooser().choose(side.chunks(), true);
