@@ -115,6 +115,21 @@ class ExecutorResourcesTest {
     }
 
     @Test
+    void theBuffersOfComputedColumnsAreCharged(@TempDir Path out) {
+        spy(() -> SEEN.add(TaskContext.get().taskMemoryManager().getMemoryConsumptionForThisTask()));
+        spark.sql("SELECT a, b FROM l JOIN r ON l.k = r.k AND spy(a + b) > 0")
+                .write()
+                .parquet(out + "/bare");
+        long bare = seenBytes().getMax();
+
+        SEEN.clear();
+        spark.sql("SELECT upper(text) AS t, string(b) AS s FROM l JOIN r ON l.k = r.k AND spy(a + b) > 0")
+                .write()
+                .parquet(out + "/computed");
+        assertThat(seenBytes().getMax()).isGreaterThan(bare + (4 << 20));
+    }
+
+    @Test
     void aKilledTaskTriesNoFurtherPair() {
         spy(() -> {
             SEEN.add(TaskContext.get());

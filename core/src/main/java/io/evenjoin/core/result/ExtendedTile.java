@@ -5,15 +5,15 @@ import io.evenjoin.core.batch.Side;
 import java.util.function.Consumer;
 
 /**
- * A tile with further columns, each of fixed width, that depend on both rows of a pair. They are numbered as if they
+ * A tile with further columns that depend on both rows of a pair. They are numbered as if they
  * followed the columns of one side, but have no values yet. A writer computes them, and need expand only them.
  */
 public record ExtendedTile(Tile tile, Side side, PairColumns columns) implements OutputBatch {
-    /** Computes the further columns. Each pair must be given to one of its methods, once. */
+    /** Computes the further columns. Each pair must get its values from one of its methods, once. */
     public interface PairColumns {
         int count();
 
-        /** Returns them alone, with a row for each pair. The batch is valid until the next call. */
+        /** Returns them alone, with a row for each pair; or for the first few, if the values are large. The batch is valid until the next call. */
         Batch of(RowPairs pairs);
 
         /** Lists the pairs of some part of the tile, with the further columns in their place. */

@@ -2,6 +2,7 @@ package io.evenjoin.core.result;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Side;
+import java.util.Arrays;
 
 /**
  * Result rows listed one by one: row {@code i} is {@code left[leftRows[i]]} beside {@code right[rightRows[i]]}. The
@@ -35,6 +36,16 @@ public record RowPairs(Batch left, int[] leftRows, Batch right, int[] rightRows,
     /** Returns the same number of pairs, with other rows on one side. */
     public RowPairs with(Side side, Batch batch, int[] rows) {
         return of(side, batch, rows, batch(side.other()), positions(side.other()), count);
+    }
+
+    /** Returns the pairs after the first so many. */
+    public RowPairs after(int first) {
+        return new RowPairs(
+                left,
+                Arrays.copyOfRange(leftRows, first, count),
+                right,
+                Arrays.copyOfRange(rightRows, first, count),
+                count - first);
     }
 
     @Override

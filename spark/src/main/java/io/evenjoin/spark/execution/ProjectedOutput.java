@@ -3,12 +3,13 @@ package io.evenjoin.spark.execution;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
+import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.stage.MappedRdd;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
 /**
- * Puts a projection in front of each task's sink. The tasks are numbered through all stages of the join, or
+ * Puts a projection in front of each task's sink, and gives it up to half of the sink's memory. The tasks are numbered through all stages of the join, or
  * {@code rand} and {@code monotonically_increasing_id} would repeat their values in each stage.
  */
 final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
@@ -32,7 +33,11 @@ final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
 
     private static <R> SinkFactory<Projected<R>> before(
             SinkFactory<R> sinks, ProjectionPlan projection, int firstTask, int batchRows) {
-        return (attempt, memoryBytes) -> projection.before(
-                sinks.open(attempt, memoryBytes), firstTask + TaskContext.getPartitionId(), batchRows);
+        return (attempt, memoryBytes) -> {
+            long granted = TaskMemory.reserve(TaskContext.get(), Math.min(projection.memoryBytes(), memoryBytes / 2))
+                    .getUsed();
+            int task = firstTask + TaskContext.getPartitionId();
+            return projection.before(sinks.open(attempt, memoryBytes - granted), task, batchRows, granted);
+        };
     }
 }

@@ -7,6 +7,7 @@ import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.spark.operator.BandFinder.Inequality;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Infallible;
+import io.evenjoin.spark.rows.NullOnError;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.CatalystRules;
@@ -26,6 +27,7 @@ import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.util.LongAccumulator;
+import scala.Option;
 
 /**
  * Splits the conjuncts of a join condition into equi-join keys, one-sided predicates, the band, and
@@ -134,7 +136,7 @@ public final class OnClause {
                 .reduce(And::new)
                 .<Expression>map(all -> new If(all, value, new Literal(null, value.dataType())))
                 .orElse(value);
-        return Infallible.apply(guarded) ? guarded : new NullOnError(guarded, errors.on(side));
+        return Infallible.apply(guarded) ? guarded : new NullOnError(guarded, Option.apply(errors.on(side)));
     }
 
     private void add(Expression conjunct) {

@@ -20,12 +20,18 @@ final class Constants implements Projection {
         public Projection open(ProjectionPlan.Task task) {
             return new Constants(rowByRow, task);
         }
+
+        @Override
+        public long memoryBytes() {
+            return rowByRow.memoryBytes() + MAX_BYTES;
+        }
     }
 
     private final Side side;
     private final RowMapper mapper;
     private final InternalRow values;
     private final RowBatcher filler;
+    private final long maxBytes;
     private Batch filled;
 
     private Constants(RowMapper.Spec spec, ProjectionPlan.Task task) {
@@ -33,14 +39,15 @@ final class Constants implements Projection {
         mapper = spec.open(task);
         values = spec.function().open(List.of(), task.index).first(InternalRow.empty());
         filler = RowBatcher.of(spec.function().output(), 0);
+        maxBytes = task.allowed(MAX_BYTES);
         filled = filler.build();
     }
 
     @Override
     public void apply(OutputBatch rows, Consumer<OutputBatch> next) {
         Batch batch = rows.batch(side);
-        if (filled.rows() < batch.rows() && filler.sizeBytes() < MAX_BYTES) {
-            for (int row = filled.rows(); row < batch.rows() && filler.sizeBytes() < MAX_BYTES; row++) {
+        if (filled.rows() < batch.rows() && filler.sizeBytes() < maxBytes) {
+            for (int row = filled.rows(); row < batch.rows() && filler.sizeBytes() < maxBytes; row++) {
                 filler.append(values);
             }
             filled = filler.build();

@@ -15,6 +15,7 @@ final class MappedRows {
     /** Measuring each row would cost more than copying it. The first few are measured sooner, in case all are huge. */
     private static final int MAX_UNMEASURED_ROWS = 64;
 
+    private final long maxBytes;
     private final boolean copies;
     private final int[] sourceRows;
     private final int[] positions;
@@ -26,7 +27,8 @@ final class MappedRows {
     private boolean large;
     private int count;
 
-    MappedRows(List<Attribute> added, int maxRows) {
+    MappedRows(List<Attribute> added, int maxRows, long maxBytes) {
+        this.maxBytes = maxBytes;
         copies = !added.isEmpty();
         sourceRows = new int[maxRows];
         positions = copies ? IntStream.range(0, maxRows).toArray() : sourceRows;
@@ -51,7 +53,7 @@ final class MappedRows {
         if (copies && count - measured >= Math.min(MAX_UNMEASURED_ROWS, measured)) {
             oldBytes += source.sizeBytes(sourceRows, measured, count);
             measured = count;
-            large = oldBytes + newColumns.sizeBytes() >= MAX_BYTES;
+            large = oldBytes + newColumns.sizeBytes() >= maxBytes;
         }
         return count - 1;
     }

@@ -14,7 +14,7 @@ import org.apache.spark.TaskContext;
 record PairCondition(RowMapper.Spec rowByRow) implements ProjectionPlan.Step {
     @Override
     public Projection open(ProjectionPlan.Task task) {
-        return PairLoop.of(rowByRow.function().expressions(), rowByRow.input())
+        return PairLoop.withText(rowByRow.function().expressions(), rowByRow.input())
                 .<Projection>map(loop -> (rows, next) -> {
                     if (rows instanceof RowPairs pairs) {
                         // The lists are the join's own, and may be used again.
@@ -26,6 +26,11 @@ record PairCondition(RowMapper.Spec rowByRow) implements ProjectionPlan.Step {
                     }
                 })
                 .orElseGet(() -> rowByRow.open(task));
+    }
+
+    @Override
+    public long memoryBytes() {
+        return rowByRow.memoryBytes();
     }
 
     private static void filter(PairLoop loop, RowPairs pairs, ProjectionPlan.Task task, Consumer<OutputBatch> next) {

@@ -22,10 +22,18 @@ public record ProjectionPlan(
     /** One step, which each task compiles for itself. */
     interface Step extends Serializable {
         Projection open(Task task);
+
+        /** The memory that its buffers take at their full size. */
+        default long memoryBytes() {
+            return 0;
+        }
     }
 
     /** What the steps of one task share. */
     static final class Task {
+        /** With less, every step would be very slow. */
+        private static final long MIN_BUFFER_BYTES = 128 << 10;
+
         /** What a function such as {@code rand} takes for the index of its partition. */
         final int index;
 
@@ -34,22 +42,35 @@ public record ProjectionPlan(
         /** The rows that lookups have added, less those that they and filters have removed. */
         long addedRows;
 
-        Task(int index, int batchRows) {
+        private final double memoryShare;
+
+        Task(int index, int batchRows, double memoryShare) {
             this.index = index;
             this.batchRows = batchRows;
+            this.memoryShare = memoryShare;
+        }
+
+        /** The size of a buffer: less than its full one if the steps were not granted all their memory. */
+        long allowed(long fullBytes) {
+            return Math.max(MIN_BUFFER_BYTES, (long) (fullBytes * memoryShare));
         }
     }
 
     /** A sink's result, and how many more rows it was given than the join made. That may be negative. */
     public record Projected<R>(R result, long addedRows) implements Serializable {}
 
+    /** The memory that the steps of one task want. They make do with less. */
+    public long memoryBytes() {
+        return steps.stream().mapToLong(Step::memoryBytes).sum();
+    }
+
     /**
      * Puts the projection in front of a sink.
      *
      * @param taskIndex differs between any two tasks of the join, and is the same in all attempts of one
      */
-    public <R> OutputSink<Projected<R>> before(OutputSink<R> sink, int taskIndex, int batchRows) {
-        Task task = new Task(taskIndex, batchRows);
+    public <R> OutputSink<Projected<R>> before(OutputSink<R> sink, int taskIndex, int batchRows, long grantedBytes) {
+        Task task = new Task(taskIndex, batchRows, (double) grantedBytes / Math.max(1, memoryBytes()));
         return new OutputSink<>() {
             /** Compiled for the first rows, so that a failure finds a sink to close. */
             private Projection projection;

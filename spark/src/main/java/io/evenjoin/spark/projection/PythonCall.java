@@ -38,7 +38,12 @@ final class PythonCall implements Projection {
             implements ProjectionPlan.Step {
         @Override
         public Projection open(ProjectionPlan.Task task) {
-            return new PythonCall(this);
+            return new PythonCall(this, task.allowed(MAX_HELD_BYTES));
+        }
+
+        @Override
+        public long memoryBytes() {
+            return MAX_HELD_BYTES + MappedRows.MAX_BYTES;
         }
     }
 
@@ -48,9 +53,11 @@ final class PythonCall implements Projection {
     private final RowBatcher results;
     private final VisitedRows visits = new VisitedRows();
     private final List<OutputBatch> held = new ArrayList<>();
+    private final long maxHeldBytes;
     private long heldBytes;
 
-    private PythonCall(Spec spec) {
+    private PythonCall(Spec spec, long maxHeldBytes) {
+        this.maxHeldBytes = maxHeldBytes;
         this.spec = spec;
         side = spec.side();
         view = RowView.of(spec.arguments(), spec.arguments());
@@ -61,7 +68,7 @@ final class PythonCall implements Projection {
     public void apply(OutputBatch rows, Consumer<OutputBatch> next) {
         heldBytes += (long)
                 (rows instanceof Tile tile ? tile.left().bytes() + tile.right().bytes() : rows.bytes());
-        if (heldBytes < MAX_HELD_BYTES) {
+        if (heldBytes < maxHeldBytes) {
             held.add(rows instanceof Tile tile ? copy(tile) : copy((RowPairs) rows));
         } else {
             held.add(rows);

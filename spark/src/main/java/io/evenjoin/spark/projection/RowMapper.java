@@ -12,6 +12,7 @@ import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.TaskKill;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -49,6 +50,12 @@ final class RowMapper implements Projection {
         public RowMapper open(ProjectionPlan.Task task) {
             return new RowMapper(this, task);
         }
+
+        /** Its rows, with room for their arrays to grow; a filter holds only positions. */
+        @Override
+        public long memoryBytes() {
+            return (function.output().isEmpty() ? 1 : 2) * MappedRows.MAX_BYTES;
+        }
     }
 
     private final Spec spec;
@@ -77,7 +84,8 @@ final class RowMapper implements Projection {
         results = spec.function()
                 .open(Stream.concat(own.stream(), others.stream()).toList(), task.index);
         nullRow = Batch.ofNulls(ValueEncoding.columnTypes(own), 1);
-        mapped = new MappedRows(spec.function().output(), PIECE_BATCHES * task.batchRows);
+        mapped = new MappedRows(
+                spec.function().output(), PIECE_BATCHES * task.batchRows, task.allowed(MappedRows.MAX_BYTES));
         listedRows = new int[task.batchRows];
         listedPartners = new int[task.batchRows];
     }
@@ -93,8 +101,8 @@ final class RowMapper implements Projection {
         }
     }
 
-    /** Evaluates a function of pairs that has one result for each. */
-    void forEachResult(RowPairs pairs, Consumer<InternalRow> consumer) {
+    /** Evaluates a function of pairs that has one result for each, until the consumer returns false. */
+    void forEachResult(RowPairs pairs, Predicate<InternalRow> consumer) {
         int[] rows = pairs.positions(side);
         int[] partners = pairs.positions(side.other());
         for (int i = 0; i < pairs.count(); i++) {
@@ -104,7 +112,9 @@ final class RowMapper implements Projection {
             if (i == 0 || partners[i] != partners[i - 1]) {
                 joined.withRight(views.on(side.other()).at(pairs.batch(side.other()), partners[i]));
             }
-            consumer.accept(first(joined));
+            if (!consumer.test(first(joined))) {
+                return;
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.projection;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.ExtendedTile;
@@ -10,18 +11,24 @@ import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.spark.rows.PairLoop;
 import io.evenjoin.spark.rows.RowBatcher;
+import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.TaskKill;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 
-/** The last step of a projection, if that adds columns of fixed width from both sides. It leaves a tile's to the writer. */
+/** The last step of a projection, if that adds columns from both sides. It leaves a tile's to the writer. */
 final class TileExtender implements Projection, ExtendedTile.PairColumns {
     record Spec(RowMapper.Spec step) implements ProjectionPlan.Step {
         @Override
         public Projection open(ProjectionPlan.Task task) {
             return new TileExtender(step, task);
+        }
+
+        @Override
+        public long memoryBytes() {
+            return 2 * step.memoryBytes();
         }
     }
 
@@ -31,13 +38,17 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
     private final RowBatcher values;
     private final Gatherer gatherer = new Gatherer();
     private final int batchRows;
+    private final long maxBytes;
+    private final boolean hasText;
     private int[] inOrder = {};
 
     private TileExtender(RowMapper.Spec spec, ProjectionPlan.Task task) {
         this.spec = spec;
         batchRows = task.batchRows;
+        maxBytes = task.allowed(MappedRows.MAX_BYTES);
         mapper = spec.open(task);
-        loop = PairLoop.of(spec.function().expressions(), spec.input());
+        loop = PairLoop.withText(spec.function().expressions(), spec.input());
+        hasText = ValueEncoding.columnTypes(spec.function().output()).contains(ColumnType.BYTES);
         values = RowBatcher.of(spec.function().output(), task.batchRows);
     }
 
@@ -53,16 +64,26 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
     /** Gives each pair a copy of its row on one side, with the new columns. The mapper does so too, but row by row. */
     private void extend(RowPairs pairs, Consumer<OutputBatch> next) {
         Side side = spec.side();
-        if (pairs.isPadding(side)
-                || pairs.batch(side).sizeBytes(pairs.positions(side), 0, pairs.count()) > MappedRows.MAX_BYTES) {
+        if (pairs.isPadding(side) || pairs.batch(side).sizeBytes(pairs.positions(side), 0, pairs.count()) > maxBytes) {
             mapper.apply(pairs, next);
             return;
         }
         if (inOrder.length < pairs.count()) {
             inOrder = IntStream.range(0, pairs.count()).toArray();
         }
-        Batch copies = gatherer.gather(pairs.batch(side), pairs.positions(side), 0, pairs.count());
-        next.accept(pairs.with(side, copies.plus(of(pairs).columns()), inOrder));
+        for (RowPairs rest = pairs; rest.count() > 0; ) {
+            Batch added = of(rest);
+            Batch copies = gatherer.gather(rest.batch(side), rest.positions(side), 0, added.rows());
+            Side other = side.other();
+            next.accept(RowPairs.of(
+                    side,
+                    copies.plus(added.columns()),
+                    inOrder,
+                    rest.batch(other),
+                    rest.positions(other),
+                    added.rows()));
+            rest = rest.after(added.rows());
+        }
     }
 
     @Override
@@ -78,7 +99,10 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
         }
         // With the mapper's compiled expressions, so that a random one continues its sequence.
         values.begin();
-        mapper.forEachResult(pairs, values::append);
+        mapper.forEachResult(pairs, row -> {
+            values.append(row);
+            return !hasText || values.sizeBytes() < RowBatcher.MAX_BATCH_BYTES;
+        });
         return values.build();
     }
 

@@ -22,7 +22,8 @@ record StagingSinks(StagingArea staging, ResultFormat format) implements SinkFac
         TaskMemory memory = TaskMemory.reserve(task, Math.max(ResultWriter.MIN_MEMORY_BYTES, wanted));
 
         OutputSink<ArrayList<DataFile>> writer = format.writer(
-                kind -> new CountedFiles(staging.filesOf(kind, attemptName), staging.isLocal(), task), Math.min(wanted, memory.getUsed()));
+                kind -> new CountedFiles(staging.filesOf(kind, attemptName), staging.isLocal(), task),
+                Math.min(wanted, memory.getUsed()));
         return staging.isLocal() ? writer : new RemoteSink(writer);
     }
 

@@ -6,7 +6,7 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
-import io.evenjoin.spark.rows.Operands
+import io.evenjoin.spark.rows.{NullOnError, Operands}
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow

@@ -3,13 +3,12 @@ package io.evenjoin.spark.projection
 import scala.collection.compat._
 import scala.collection.mutable
 
-import io.evenjoin.core.batch.{Both, ColumnType, Side}
+import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.spark.projection.Pipeline.{CallPython, Count, Define, Keep, LookUp}
-import io.evenjoin.spark.rows.{Expressions, Infallible, SideLayout, ValueEncoding}
+import io.evenjoin.spark.rows.{Expressions, SideLayout, ValueEncoding}
 import io.evenjoin.spark.shim.{BroadcastTable, PythonFunctions}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.python.{ArrowEvalPythonExec, BatchEvalPythonExec, EvalPythonExec}
 import org.apache.spark.sql.types.{StringType, StructField, StructType}
@@ -37,6 +36,11 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
   }
   private val steps = mutable.Buffer.empty[ProjectionPlan.Step]
   private val pending = mutable.LinkedHashMap.empty[ExprId, Alias]
+  private val withOneSidedParts = new OneSidedParts(part => sidesOf(Seq(part)), part => {
+    val column = Alias(part, "part")()
+    pending(column.exprId) = column
+    column.toAttribute
+  })
 
   private def addIndicator(): Attribute = {
     val indicator = AttributeReference("indicator", StringType)()
@@ -97,6 +101,7 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
     add(function, sidesOf(expressions), step => function match {
       case _: RowFunction.Filter if step.ofPairs => new PairCondition(step)
       case _: RowFunction.Columns if expressions.forall(_.isInstanceOf[Literal]) => new Constants.Spec(step)
+      case _: RowFunction.Columns if !step.ofPairs => new ColumnLoop.Spec(step)
       case _ => step
     })
   }
@@ -124,21 +129,6 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
     (ofRows.map(_._2) ++ Seq(literals) ++ ofPairs.map(_._2)).foreach(addColumns)
   }
 
-  /**
-   * Takes out of an expression over both sides the parts that one side decides, so that they are not computed for each pair.
-   * Only a part that cannot fail may leave its branch, and only one that reads more than numbers is worth a column.
-   */
-  private def withOneSidedParts(expression: Expression): Expression =
-    if (sidesOf(Seq(expression)).size < 2) expression
-    else expression.transformDown {
-      case test @ (_: IsNull | _: IsNotNull) => test
-      case part if part.children.nonEmpty && sidesOf(Seq(part)).size == 1 && Infallible(part) &&
-          part.references.exists(column => !CodeGenerator.isPrimitiveType(column.dataType)) =>
-        val column = Alias(part, "part")()
-        pending(column.exprId) = column
-        column.toAttribute
-    }
-
   /** Computes the pending values that these expressions read, each after those that it reads itself. */
   private def computeInputs(expressions: Seq[Expression]): Unit = {
     def inputs(of: Seq[Expression]) = of.flatMap(_.references.toSeq).distinctBy(_.exprId).flatMap(column => pending.get(column.exprId))
@@ -163,7 +153,7 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
   }
 
   private def extendsTiles(step: RowMapper.Spec): Boolean =
-    step.ofPairs && step.function.isInstanceOf[RowFunction.Columns] && !ValueEncoding.columnTypes(step.function.output).contains(ColumnType.BYTES)
+    step.ofPairs && step.function.isInstanceOf[RowFunction.Columns]
 
   /** The columns of a lookup's table count for nothing here: they are on no side until the lookup has run. */
   private def sidesOf(expressions: Seq[Expression]): Set[Side] =

@@ -69,7 +69,30 @@ class PairLoopTest {
             })
     void givesSparksValues(String sql) {
         Expression expression = parsed(sql);
-        PairLoop loop = PairLoop.of(List.of(expression), sides).orElseThrow();
+        assertGivesSparksValues(
+                expression, PairLoop.of(List.of(expression), sides).orElseThrow());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "l.text = r.text",
+                "string(l.n + r.n)",
+                "l.m + r.m",
+                "l.m * 1.1",
+                "try_cast(r.m AS DECIMAL(3, 2))",
+                "IF(l.b, r.text, l.text)",
+                "concat(l.text, '-', upper(r.text))",
+                "coalesce(r.text, NULL, 'none')",
+                "length(l.text) + r.y"
+            })
+    void givesSparksTextsAndDecimals(String sql) {
+        Expression expression = parsed(sql);
+        assertGivesSparksValues(
+                expression, PairLoop.withText(List.of(expression), sides).orElseThrow());
+    }
+
+    private static void assertGivesSparksValues(Expression expression, PairLoop loop) {
         Expression bound = Expressions.bind(
                 expression, SideLayout.sideBySide(sides.map(side -> new SideLayout(side, List.of(), null, 0))));
         InternalRow[] rows = tables.left().queryExecution().executedPlan().executeCollect();

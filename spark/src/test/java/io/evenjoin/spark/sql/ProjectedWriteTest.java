@@ -112,6 +112,18 @@ class ProjectedWriteTest {
         assertThatThrownBy(() -> written(quotient + JOIN)).hasMessageContaining("DIVIDE_BY_ZERO");
     }
 
+    /** The cast fails for key 0, and is taken out of the expression over both sides. */
+    @Test
+    void aPartOfOneSideFailsOnlyIfAPairNeedsIt() {
+        String sides =
+                " FROM (SELECT *, IF(a %% 2 = 0 AND %s, a, NULL) AS n FROM l) l JOIN (SELECT *, IF(k = 0, 'x', string(b)) AS t FROM r) r USING (k)";
+        String query = "SELECT n + int(t) AS total" + sides;
+
+        assertThat(sorted(written(query.formatted("k <> 0"))))
+                .isEqualTo(sessions.sparksRows(query.formatted("k <> 0")));
+        assertThatThrownBy(() -> written(query.formatted("true"))).hasMessageContaining("CAST_INVALID_INPUT");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -124,6 +136,12 @@ class ProjectedWriteTest {
                 "SELECT a, b" + JOIN + " ANTI JOIN " + SMALL + " ON tag = b % 11",
                 "SELECT a, b, tag FROM " + SMALL + " RIGHT JOIN (SELECT *" + JOIN + ") USING (day)",
                 "SELECT /*+ EVENJOIN */ a, repeat(text, 9000) AS wide FROM l JOIN (SELECT * FROM r WHERE b < 50) USING (k)",
+                "SELECT a, b, IF(a > b, text, 'none') AS one" + JOIN,
+                "SELECT a, b, repeat(sha2(concat(a, b), 256), IF(k = 0, 40, 1)) AS wide" + JOIN,
+                "SELECT concat(text, b) AS one, repeat(string(a * b), 300) AS two" + JOIN,
+                "SELECT a, decimal(a) * 1.1 AS gross, hour(timestamp_seconds(b * 999)) AS hr, length(text) AS n" + JOIN,
+                "SELECT datediff(timestamp_seconds(a * 9999), timestamp_seconds(b * 999)) AS days, a - int(string(b)) AS n"
+                        + JOIN,
                 "SELECT a + (SELECT max(b) FROM r) AS c" + JOIN + " WHERE nvl(a, 0) < (SELECT avg(b) FROM r)"
             })
     void theRowsAreSparks(String query) {
@@ -136,7 +154,7 @@ class ProjectedWriteTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a % 4", "(a + b) % 4", "3"})
+    @ValueSource(strings = {"a % 4", "b % 50", "(a + b) % 4", "3"})
     void aPartitionColumnMayBeComputed(String part) {
         String query = "SELECT a, a - b AS gap, int(" + part + ") AS part" + JOIN;
         spark.sql(query)

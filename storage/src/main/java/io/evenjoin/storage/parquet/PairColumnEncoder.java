@@ -14,39 +14,44 @@ import java.util.stream.IntStream;
 final class PairColumnEncoder {
     private final RowGroups groups;
     private final SideEncoder encoder;
-    private final int maxRows;
 
     PairColumnEncoder(RowGroups groups, ExtendedTile first) {
         this.groups = groups;
         encoder = new SideEncoder(first::isFurther, groups, groups.limits().pageBytes());
-        maxRows = Math.max(
-                1, groups.limits().groupBytes() / Long.BYTES / first.columns().count());
     }
 
-    /** The most rows of a slice whose values are sure to fit in a row group. */
-    int maxRows() {
-        return maxRows;
-    }
-
-    /** Adds a slice's chunks to the columns. As in those of the sides, each outer row goes beside all the inner ones in turn. */
-    void encode(ExtendedTile tile, Side innerSide, Chunk inner, Chunk outer, ColumnChunk[] columns, PageMemory memory) {
+    /**
+     * Adds a slice's chunks to the columns. As in those of the sides, each outer row goes beside all the inner ones in turn.
+     * Their size is not known in advance, so it stops once they fill a row group, and returns the number of pairs that it has taken.
+     */
+    int encode(ExtendedTile tile, Side innerSide, Chunk inner, Chunk outer, ColumnChunk[] columns, PageMemory memory) {
         int[] innerRows = Arrays.copyOfRange(inner.positions(), inner.from(), inner.to());
         int[] outerRow = new int[innerRows.length];
         int[] inOrder = IntStream.range(0, innerRows.length).toArray();
-        for (int i = outer.from(); i < outer.to(); i++) {
-            Arrays.fill(outerRow, outer.positions()[i]);
+        int pairs = inner.rows() * outer.rows();
+        int done = 0;
+        for (boolean full = false; done < pairs && !full; ) {
+            int first = done % innerRows.length;
+            int[] rest = first == 0 ? innerRows : Arrays.copyOfRange(innerRows, first, innerRows.length);
+            Arrays.fill(outerRow, outer.positions()[outer.from() + done / innerRows.length]);
             Batch values = tile.columns()
-                    .of(RowPairs.of(innerSide, inner.batch(), innerRows, outer.batch(), outerRow, innerRows.length));
+                    .of(RowPairs.of(innerSide, inner.batch(), rest, outer.batch(), outerRow, rest.length));
             // The columns before them are never read.
             Batch inPlace = new Batch(values.rows(), Collections.nCopies(tile.firstColumn(), values.column(0)))
                     .plus(values.columns());
-            encoder.addInner(new Chunk(inPlace, inOrder, 0, inOrder.length), 1);
-            boolean last = i == outer.to() - 1;
-            if (last || encoder.bufferedBytes() >= groups.limits().bufferBytes()) {
-                groups.chooser().choose(encoder.chunks(), last);
+            encoder.addInner(new Chunk(inPlace, inOrder, 0, values.rows()), 1);
+            done += values.rows();
+            if (done == pairs || encoder.bufferedBytes() >= groups.limits().bufferBytes()) {
+                groups.chooser().choose(encoder.chunks(), done == pairs);
                 encoder.encodeBuffer(memory);
+                full = heldBytes() >= groups.limits().groupBytes();
             }
         }
         encoder.finishChunks(columns, memory);
+        return done;
+    }
+
+    private long heldBytes() {
+        return encoder.chunks().stream().mapToLong(ChunkEncoder::heldBytes).sum();
     }
 }

@@ -112,5 +112,4 @@ final class RowGroups implements AutoCloseable {
     public void close() {
         files.close();
     }
-
 }

@@ -4,16 +4,15 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.ExtendedTile;
 import io.evenjoin.core.result.OutputBatch;
-import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.result.Tile.Chunk;
 import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * Writes tiles at a cost that follows the size of their chunks, not of their product. The longer side of a tile is the
@@ -29,7 +28,8 @@ import java.util.function.Predicate;
  *              strip             ^----- Small slices, and small tiles, share row groups.
  * </pre>
  *
- * A large slice of an {@link ExtendedTile} gets its further columns from a {@link PairColumnEncoder}. A small one is listed as pairs.
+ * A large slice of an {@link ExtendedTile} gets its further columns from a {@link PairColumnEncoder}. It ends
+ * early if they fill the row group; the rest of its last outer row is then listed as pairs, as a small slice is.
  */
 final class TileWriter {
     /** The inner rows of a shared slice: so few that a page holds many repeats, even without a dictionary. */
@@ -58,7 +58,7 @@ final class TileWriter {
         extended = further == null ? null : (ExtendedTile) output;
         Tile tile = further == null ? (Tile) output : extended.tile();
         Side innerSide = tile.left().rows() >= tile.right().rows() ? Side.LEFT : Side.RIGHT;
-        for (Chunk inner : cut(innerSide, tile.chunk(innerSide), stripRows(maxRows()))) {
+        for (Chunk inner : cut(innerSide, tile.chunk(innerSide), stripRows(groups.maxRows()))) {
             writeStrip(innerSide, inner, tile.chunk(innerSide.other()));
         }
     }
@@ -73,40 +73,61 @@ final class TileWriter {
     }
 
     private void writeStrip(Side innerSide, Chunk inner, Chunk allOuter) {
-        int count = (allOuter.rows() - 1) / (maxRows() / inner.rows()) + 1;
+        int count = (allOuter.rows() - 1) / (groups.maxRows() / inner.rows()) + 1;
         int sliceRows = (allOuter.rows() - 1) / count + 1;
         PageMemory innerMemory = new PageMemory();
         Map<Integer, ColumnChunk[]> innerByRepeats = new HashMap<>();
-        for (Chunk outer : cut(innerSide.other(), allOuter, sliceRows)) {
+        for (int from = allOuter.from(); from < allOuter.to(); ) {
+            Chunk outer = fittingPart(innerSide.other(), allOuter, from, sliceRows);
             int rows = outer.rows() * inner.rows();
             if (rows < minSliceRows()) {
                 addToSharedGroup(innerSide, inner, outer);
+                from = outer.to();
                 continue;
             }
-            ColumnChunk[] innerColumns = innerByRepeats.computeIfAbsent(outer.rows(), repeats -> {
-                slices.on(innerSide).addInner(inner, repeats);
-                return encode(innerSide, groups.newColumns(), innerMemory);
-            });
-            slices.on(innerSide.other()).addOuter(outer, inner.rows());
             PageMemory ownMemory = new PageMemory();
-            ColumnChunk[] columns = encode(innerSide.other(), innerColumns.clone(), ownMemory);
-            if (extended != null) {
-                further.encode(extended, innerSide, inner, outer, columns, ownMemory);
+            ColumnChunk[] columns = groups.newColumns();
+            int taken = extended == null ? rows : further.encode(extended, innerSide, inner, outer, columns, ownMemory);
+            if (taken == rows) {
+                ColumnChunk[] innerColumns = innerByRepeats.computeIfAbsent(outer.rows(), repeats -> {
+                    slices.on(innerSide).addInner(inner, repeats);
+                    return encode(innerSide, groups.newColumns(), innerMemory);
+                });
+                Arrays.setAll(columns, leaf -> columns[leaf] == null ? innerColumns[leaf] : columns[leaf]);
+                slices.on(innerSide.other()).addOuter(outer, inner.rows());
+            } else {
+                addFirstPairs(innerSide, inner, outer, taken);
+                encode(innerSide, columns, ownMemory);
             }
-            groups.write(rows, columns);
+            groups.write(taken, encode(innerSide.other(), columns, ownMemory));
             groups.releaseOnceWritten(ownMemory);
             groups.keepWithinMemory();
+            from += taken / inner.rows();
+            if (taken % inner.rows() > 0) {
+                Chunk rest = part(inner, inner.from() + taken % inner.rows(), inner.rows());
+                addToSharedGroup(innerSide, rest, part(allOuter, from++, 1));
+            }
         }
         groups.releaseOnceWritten(innerMemory);
     }
 
-    /** Listing an extended slice costs far more than sharing a plain one, so a smaller one is worth a row group. */
-    private int minSliceRows() {
-        return Math.min(groups.limits().minGroupRows(), maxRows()) / (further == null ? 2 : 32);
+    /** Buffers the two sides of a slice that has ended early, perhaps within an outer row. */
+    private void addFirstPairs(Side innerSide, Chunk inner, Chunk outer, int pairs) {
+        int wholeRows = pairs / inner.rows();
+        int more = pairs % inner.rows();
+        if (wholeRows > 0) {
+            slices.on(innerSide).addInner(inner, wholeRows);
+            slices.on(innerSide.other()).addOuter(part(outer, outer.from(), wholeRows), inner.rows());
+        }
+        if (more > 0) {
+            slices.on(innerSide).addInner(part(inner, inner.from(), more), 1);
+            slices.on(innerSide.other()).addOuter(part(outer, outer.from() + wholeRows, 1), more);
+        }
     }
 
-    private int maxRows() {
-        return further == null ? groups.maxRows() : Math.min(groups.maxRows(), further.maxRows());
+    /** Listing an extended slice costs far more than sharing a plain one, so a smaller one is worth a row group. */
+    private int minSliceRows() {
+        return Math.min(groups.limits().minGroupRows(), groups.maxRows()) / (further == null ? 2 : 32);
     }
 
     /** Encodes the buffered side of a slice, and adds its chunks to the columns. */
@@ -140,13 +161,17 @@ final class TileWriter {
         for (int from = all.from();
                 from < all.to();
                 from = parts.get(parts.size() - 1).to()) {
-            Chunk part = part(all, from, maxRows);
-            while (!slices.on(side).fits(part, groups.limits().sliceBytes())) {
-                part = part(all, from, part.rows() / 2);
-            }
-            parts.add(part);
+            parts.add(fittingPart(side, all, from, maxRows));
         }
         return parts;
+    }
+
+    private Chunk fittingPart(Side side, Chunk all, int from, int maxRows) {
+        Chunk part = part(all, from, maxRows);
+        while (!slices.on(side).fits(part, groups.limits().sliceBytes())) {
+            part = part(all, from, part.rows() / 2);
+        }
+        return part;
     }
 
     private static Chunk part(Chunk all, int from, int maxRows) {

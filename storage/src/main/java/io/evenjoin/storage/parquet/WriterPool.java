@@ -24,7 +24,10 @@ public final class WriterPool implements AutoCloseable {
 
     /** A pool for as many writers as that memory allows, up to a limit. A single one may get smaller row groups. */
     public WriterPool(ResultLayout layout, long memoryBytes, int maxWriters) {
-        this(layout, layout.limits().within(memoryBytes), Math.min(maxWriters, layout.limits().writersWithin(memoryBytes)));
+        this(
+                layout,
+                layout.limits().within(memoryBytes),
+                Math.min(maxWriters, layout.limits().writersWithin(memoryBytes)));
     }
 
     WriterPool(ResultLayout layout, WriterLimits limits, int maxWriters) {

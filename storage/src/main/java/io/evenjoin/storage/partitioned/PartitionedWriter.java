@@ -5,18 +5,15 @@ import static io.evenjoin.core.result.RowPairs.PADDING;
 import io.evenjoin.core.result.ExtendedTile;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.result.Tile.Chunk;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
-import io.evenjoin.core.result.ResultColumn;
 import java.util.function.IntUnaryOperator;
 
 /**

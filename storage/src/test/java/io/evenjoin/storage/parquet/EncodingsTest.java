@@ -182,7 +182,8 @@ class EncodingsTest {
     /** Writes each list of left rows as a row group, with random efforts. */
     private List<DataFile> writeAs(ValueEncoding encoding, SampleResult sample) throws IOException {
         try (RowGroups groups = new RowGroups(
-new WriterPool(sample.layout().withStatistics(), sample.layout().limits(), 1), SampleResult.filesIn(folder))) {
+                new WriterPool(sample.layout().withStatistics(), sample.layout().limits(), 1),
+                SampleResult.filesIn(folder))) {
             SideEncoder side = new SideEncoder(LEFT, groups, MIB);
             for (OutputBatch output : sample.outputs) {
                 RowPairs pairs = (RowPairs) output;

@@ -36,8 +36,12 @@ class ExtendedTileTest {
         private final Side side;
         private long expandedPairs;
 
-        Codes(Side side) {
+        /** As with large values, {@link #of} answers for no more pairs than this. */
+        private final int maxAnswered;
+
+        Codes(Side side, int maxAnswered) {
             this.side = side;
+            this.maxAnswered = maxAnswered;
         }
 
         @Override
@@ -47,8 +51,8 @@ class ExtendedTileTest {
 
         @Override
         public Batch of(RowPairs pairs) {
-            long[] values = new long[pairs.count()];
-            boolean[] nulls = new boolean[pairs.count()];
+            long[] values = new long[Math.min(maxAnswered, pairs.count())];
+            boolean[] nulls = new boolean[values.length];
             for (int i = 0; i < values.length; i++) {
                 nulls[i] = pairs.leftRows()[i] == pairs.rightRows()[i];
                 values[i] = nulls[i] ? 0 : 10_000L * pairs.leftRows()[i] + pairs.rightRows()[i];
@@ -59,7 +63,7 @@ class ExtendedTileTest {
         @Override
         public void expand(Tile part, Consumer<OutputBatch> lists) {
             expandedPairs += part.rows();
-            part.expand(100, pairs -> {
+            part.expand(Math.min(100, maxAnswered), pairs -> {
                 Batch own = new Gatherer().gather(pairs.batch(side), pairs.positions(side), 0, pairs.count());
                 lists.accept(pairs.with(
                         side,
@@ -73,13 +77,34 @@ class ExtendedTileTest {
     @CsvSource({"LEFT, 700, 300, 0.1", "RIGHT, 700, 300, 0.1", "LEFT, 130, 999, 0.1", "RIGHT, 7, 5, 1"})
     void everyPairGetsItsOwnValue(Side side, int leftRows, int rightRows, double mostExpanded, @TempDir Path folder)
             throws Exception {
+        Codes codes = new Codes(side, Integer.MAX_VALUE);
+        assertExact(codes, leftRows, rightRows, SMALL, folder);
+        assertThat((double) codes.expandedPairs).isLessThanOrEqualTo(mostExpanded * leftRows * rightRows);
+    }
+
+    /** The row groups are so small that the column fills them after a few outer rows, or within the first. */
+    @ParameterizedTest
+    @CsvSource({"LEFT, 37, 2048", "RIGHT, 1000, 2048", "RIGHT, 5, 128", "LEFT, 1, 128"})
+    void aSliceEndsWhereItsColumnFillsARowGroup(Side side, int maxAnswered, int groupBytes, @TempDir Path folder)
+            throws Exception {
+        Codes codes = new Codes(side, maxAnswered);
+        assertExact(
+                codes,
+                300,
+                70,
+                new WriterLimits(groupBytes, 1 << 10, 1 << 11, groupBytes, 1 << 9, 1 << 14, 1 << 18),
+                folder);
+    }
+
+    private static void assertExact(Codes codes, int leftRows, int rightRows, WriterLimits limits, Path folder)
+            throws Exception {
+        Side side = codes.side;
         ResultLayout layout = new ResultLayout(
                 MessageTypeParser.parseMessageType(
                         "message m { optional int64 l; optional int64 code; optional int64 r; }"),
                 Map.of(),
                 List.of(field(Side.LEFT, 0), field(side, 1), field(Side.RIGHT, 0)));
-        Codes codes = new Codes(side);
-        try (ResultWriter writer = new ResultWriter(layout, SampleResult.filesIn(folder), SMALL)) {
+        try (ResultWriter writer = new ResultWriter(layout, SampleResult.filesIn(folder), limits)) {
             writer.accept(new ExtendedTile(new Tile(shuffled(leftRows), shuffled(rightRows)), side, codes));
             writer.finish();
         }
@@ -92,7 +117,6 @@ class ExtendedTileTest {
             counts.next();
             assertThat(List.of(counts.getInt(1), counts.getInt(2))).containsOnly(leftRows * rightRows);
         }
-        assertThat((double) codes.expandedPairs).isLessThanOrEqualTo(mostExpanded * leftRows * rightRows);
     }
 
     private static ResultField field(Side side, int index) {

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.operator
+package io.evenjoin.spark.rows
 
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -8,10 +8,10 @@ import org.apache.spark.sql.types.DataType
 import org.apache.spark.util.LongAccumulator
 
 /**
- * The child's value, or null if it throws; errors are counted for [[ErrorCheck]]. It is a
+ * The child's value, or null if it throws; errors may be counted. It is a
  * conditional expression so that subexpression elimination does not move anything out of the `try`.
  */
-final case class NullOnError(child: Expression, errors: LongAccumulator) extends UnaryExpression with ConditionalExpression {
+final case class NullOnError(child: Expression, errors: Option[LongAccumulator]) extends UnaryExpression with ConditionalExpression {
   override def dataType: DataType = child.dataType
   override def nullable: Boolean = true
   override def alwaysEvaluatedInputs: Seq[Expression] = Nil
@@ -27,12 +27,13 @@ final case class NullOnError(child: Expression, errors: LongAccumulator) extends
     try child.eval(input)
     catch {
       case _: Exception =>
-        errors.add(1L)
+        errors.foreach(_.add(1L))
         null
     }
 
   override protected def doGenCode(context: CodegenContext, result: ExprCode): ExprCode = {
     val attempt = child.genCode(context)
+    val count = errors.fold("")(context.addReferenceObj("errors", _) + ".add(1L);")
     result.copy(code = code"""
       boolean ${result.isNull} = true;
       ${CodeGenerator.javaType(dataType)} ${result.value} = ${CodeGenerator.defaultValue(dataType)};
@@ -41,7 +42,7 @@ final case class NullOnError(child: Expression, errors: LongAccumulator) extends
         ${result.isNull} = ${attempt.isNull};
         ${result.value} = ${attempt.value};
       } catch (Exception ignored) {
-        ${context.addReferenceObj("errors", errors)}.add(1L);
+        $count
       }""")
   }
 

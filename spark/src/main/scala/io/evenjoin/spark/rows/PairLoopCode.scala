@@ -1,0 +1,135 @@
+package io.evenjoin.spark.rows
+
+import io.evenjoin.core.batch._
+import io.evenjoin.spark.rows.ValueEncoding._
+import io.evenjoin.spark.shim.TaskKill
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+import org.apache.spark.sql.catalyst.expressions.codegen._
+import org.apache.spark.sql.catalyst.expressions.codegen.Block.BlockHelper
+import org.apache.spark.sql.types.{DataType, DecimalType}
+import org.apache.spark.unsafe.Platform
+import org.apache.spark.unsafe.types.UTF8String
+
+/** The generated class of a [[PairLoop]] extends this one, and calls its methods for text. */
+abstract class PairLoopCode {
+  private val task = TaskContext.get()
+
+  /** Returns how many pairs it has evaluated. Results of fixed width go to the arrays, and others to the builder. */
+  def run(
+      inputs: Array[Column],
+      leftRows: Array[Int],
+      rightRows: Array[Int],
+      count: Int,
+      outputs: Array[Array[Long]],
+      outputNulls: Array[Array[Boolean]],
+      texts: BatchBuilder): Int
+
+  final def text(column: Column, row: Int): UTF8String = column match {
+    case coded: DictionaryColumn =>
+      if (coded.ids()(row) == Dictionary.ABSENT) view(coded.others, row) else view(coded.dictionary.entries, coded.ids()(row))
+    case _ => view(column.asInstanceOf[BytesColumn], row)
+  }
+
+  /** Returns the bytes that the value takes in the column. */
+  final def append(column: BytesColumnBuilder, value: UTF8String): Int =
+    if (value == null) {
+      column.appendNull()
+      Integer.BYTES
+    } else {
+      val at = column.appendValue(value.numBytes)
+      value.writeToMemory(column.bytes, Platform.BYTE_ARRAY_OFFSET.toLong + at)
+      Integer.BYTES + value.numBytes
+    }
+
+  /** One expression over a long text may take milliseconds. */
+  final def stopIfKilled(): Unit = if (task != null) TaskKill.throwIfKilled(task)
+
+  private def view(column: BytesColumn, row: Int) = UTF8String.fromBytes(column.bytes, column.offsets()(row), column.length(row))
+}
+
+private object PairLoopCode {
+
+  /** Empty if the loop would be too long for the JVM to compile. */
+  def compile(expressions: Seq[Expression], read: Seq[Attribute], sides: Seq[Side]): Option[PairLoopCode] = {
+    val context = new CodegenContext
+    val rows = sides.map(_.of("leftRows[pair]", "rightRows[pair]"))
+    context.INPUT_ROW = null
+    context.currentVars = read.indices.map { i =>
+      // A text is read only where it is used, which may be in a rare branch.
+      val value = if (isText(read(i))) JavaCode.expression(s"text(inputs$i, ${rows(i)})", read(i).dataType) else JavaCode.variable(s"input$i", read(i).dataType)
+      ExprCode(JavaCode.isNullVariable(s"inputIsNull$i"), value)
+    }
+    val inputArrays = read.indices.map { i =>
+      val values = if (isText(read(i))) s"${name[Column]} inputs$i = inputs[$i];" else s"long[] inputs$i = ((${name[LongColumn]}) inputs[$i]).values();"
+      s"$values boolean[] inputNulls$i = inputs[$i].nulls();"
+    }
+    val outputArrays = expressions.indices.map { i =>
+      if (isText(expressions(i))) s"${name[BytesColumnBuilder]} outputs$i = (${name[BytesColumnBuilder]}) texts.column($i);"
+      else s"long[] outputs$i = outputs[$i]; boolean[] outputNulls$i = outputNulls[$i];"
+    }
+    val loads = read.indices.map { i =>
+      val dataType = read(i).dataType
+      val value = if (isText(read(i))) "" else s"${CodeGenerator.javaType(dataType)} input$i = ${decoded(s"inputs$i[${rows(i)}]", dataType)};"
+      s"boolean inputIsNull$i = inputNulls$i != null && inputNulls$i[${rows(i)}]; $value"
+    }
+    val stores = expressions.zipWithIndex.map { case (expression, i) =>
+      val result = Expressions.bind(expression, Expressions.list(read)).genCode(context)
+      code"""${result.code}
+            |${store(i, result.isNull.toString, result.value.toString, expression.dataType)}""".stripMargin
+    }
+    val source = s"""
+      public Object generate(Object[] references) { return new Loop(references); }
+
+      class Loop extends ${name[PairLoopCode]} {
+        private final Object[] references;
+        ${context.declareMutableStates()}
+
+        Loop(Object[] references) {
+          this.references = references;
+          ${context.initMutableStates()}
+        }
+
+        public int run(${name[Column]}[] inputs, int[] leftRows, int[] rightRows, int count, long[][] outputs, boolean[][] outputNulls, ${name[BatchBuilder]} texts) {
+          ${(inputArrays ++ outputArrays).mkString("\n")}
+          long textBytes = 0;
+          for (int pair = 0; pair < count; pair++) {
+            ${if ((read ++ expressions).exists(isText)) s"if (textBytes >= ${RowBatcher.MAX_BATCH_BYTES}L) return pair; stopIfKilled();" else ""}
+            ${loads.mkString("\n")}
+            ${stores.mkString("\n")}
+          }
+          return count;
+        }
+
+        ${context.declareAddedFunctions()}
+      }"""
+    val (generated, sizes) = CodeGenerator.compile(new CodeAndComment(source, context.getPlaceHolderToComments()))
+    if (sizes.maxMethodCodeSize > CodeGenerator.DEFAULT_JVM_HUGE_METHOD_LIMIT) None
+    else Some(generated.generate(context.references.toArray).asInstanceOf[PairLoopCode])
+  }
+
+  /** As in Spark's rows, a decimal that does not fit its type is null. */
+  private def store(i: Int, isNull: String, value: String, dataType: DataType): String = {
+    def fixed(none: String, bits: String) = s"boolean none$i = $none; outputNulls$i[pair] = none$i; outputs$i[pair] = none$i ? 0L : $bits;"
+    (ValueEncoding.of(dataType), ValueEncoding.stored(dataType)) match {
+      case (STRING, _) => s"textBytes += append(outputs$i, $isNull ? null : $value);"
+      case (_, decimal: DecimalType) => fixed(s"$isNull || !$value.changePrecision(${decimal.precision}, ${decimal.scale})", s"$value.toUnscaledLong()")
+      case (BOOLEAN, _) => fixed(isNull, s"($value ? 1L : 0L)")
+      case (FLOAT, _) => fixed(isNull, s"(long) Float.floatToRawIntBits($value)")
+      case (DOUBLE, _) => fixed(isNull, s"Double.doubleToRawLongBits($value)")
+      case _ => fixed(isNull, s"(long) $value")
+    }
+  }
+
+  private def decoded(stored: String, dataType: DataType): String = (ValueEncoding.of(dataType), ValueEncoding.stored(dataType)) match {
+    case (_, decimal: DecimalType) => s"Decimal.createUnsafe($stored, ${decimal.precision}, ${decimal.scale})"
+    case (BOOLEAN, _) => s"$stored != 0"
+    case (FLOAT, _) => s"Float.intBitsToFloat((int) $stored)"
+    case (DOUBLE, _) => s"Double.longBitsToDouble($stored)"
+    case _ => s"(${CodeGenerator.javaType(dataType)}) $stored"
+  }
+
+  private def isText(value: Expression) = ValueEncoding.of(value.dataType) == STRING
+
+  private def name[T](implicit of: scala.reflect.ClassTag[T]) = of.runtimeClass.getName
+}
