@@ -18,7 +18,7 @@ record Form(String name, List<String> before, String write, String query) {
 
     static List<Form> all(Path out, Optional<TableFormat> format) throws IOException {
         try (InputStream file =
-                Form.class.getResourceAsStream(format.isPresent() ? "table-formats.sql" : "pipelines.sql")) {
+                Form.class.getResourceAsStream(format.map(TableFormat::forms).orElse("pipelines.sql"))) {
             String text = new String(file.readAllBytes(), UTF_8)
                     .replace("${TABLE}", format.map(TableFormat::table).orElse(""))
                     .replace(

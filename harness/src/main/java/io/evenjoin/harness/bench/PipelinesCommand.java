@@ -49,7 +49,8 @@ public final class PipelinesCommand implements Callable<Integer> {
 
     @Option(
             names = "--format",
-            description = "Gives Spark a table format, delta or iceberg, and runs the forms for such tables.")
+            description =
+                    "Gives Spark a table format, delta or iceberg, or the object store s3, and runs the forms for such tables.")
     private Optional<TableFormat> format = Optional.empty();
 
     @Mixin
@@ -68,7 +69,12 @@ public final class PipelinesCommand implements Callable<Integer> {
             scratch = folder;
             shell = new Shell(scratch.root().resolve("log"));
             duckDb = new DuckDb(scratch.spill());
-            compare(forms());
+            try (S3Proxy s3 = format.equals(Optional.of(TableFormat.S3)) ? new S3Proxy(shell, scratch.root()) : null) {
+                if (s3 != null) {
+                    s3.settings().forEach(options.settings::putIfAbsent);
+                }
+                compare(forms());
+            }
         }
         System.out.printf(
                 "%s %s, seed %d, %s: seconds, their ratio, CPU seconds, MB%n",
@@ -125,6 +131,9 @@ public final class PipelinesCommand implements Callable<Integer> {
 
     private Timing write(Form form, WarmSession spark) throws IOException, InterruptedException {
         Scratch.delete(out());
+        if (form.write().contains("s3a://")) {
+            Files.createDirectories(out());
+        }
         for (String statement : form.before()) {
             spark.run(statement);
         }
@@ -143,7 +152,7 @@ public final class PipelinesCommand implements Callable<Integer> {
     private void check(Form form) throws SQLException {
         String views = TABLES.stream()
                 .map(table -> "CREATE VIEW %s AS FROM %s;".formatted(table, DuckDb.scan(folderOf(table))))
-                .collect(Collectors.joining());
+                .collect(Collectors.joining("", "CREATE MACRO costly(id) AS 0;", ""));
         String row = duckDb.rows(views + "DESCRIBE " + form.query()).stream()
                 .map(column -> column.get(0) + "::" + column.get(1))
                 .collect(Collectors.joining(", "));

@@ -4,10 +4,13 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 
-/** A table format that a stock Spark is given, by the profile of this name in {@code peers/pom.xml}. */
+/** A kind of table for which a stock Spark needs more jars. It is given them by the profile of this name in {@code peers/pom.xml}. */
 enum TableFormat {
     DELTA("result"),
-    ICEBERG("lake.db.result");
+    ICEBERG("lake.db.result"),
+
+    /** Plain Parquet on an object store. */
+    S3("result");
 
     /** Iceberg runs on no newer Spark. */
     static final String ICEBERGS_SPARK = "4.1";
@@ -23,9 +26,15 @@ enum TableFormat {
         return table;
     }
 
+    /** The resource that has its forms. */
+    String forms() {
+        return this == S3 ? "object-store.sql" : "table-formats.sql";
+    }
+
     Map<String, String> settings(Engine engine, Path warehouse) {
         String ours = engine.isPeer() ? "" : ",io.evenjoin.spark.EvenJoinExtensions";
         return switch (this) {
+            case S3 -> Map.of();
             case DELTA ->
                 Map.of(
                         "spark.sql.extensions",

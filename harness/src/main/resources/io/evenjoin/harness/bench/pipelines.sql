@@ -23,6 +23,11 @@ FULL JOIN (SELECT impression_id, device_id, CAST(shown_campaign AS BIGINT) AS sh
   FROM impressions WHERE bid > 0.01) i
 ON c.device_id = i.device_id
 
+-- form: udf-side
+-- The function takes microseconds, and is never negative.
+SELECT ${COLUMNS}
+FROM (SELECT * FROM clicks WHERE costly(click_id) >= 0) c FULL JOIN impressions i ON c.device_id = i.device_id
+
 -- form: lookup
 SELECT ${COLUMNS}, advertiser FROM ${JOIN} LEFT JOIN campaigns ON click_campaign = campaign
 

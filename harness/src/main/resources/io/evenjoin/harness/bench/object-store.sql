@@ -1,0 +1,8 @@
+-- The forms of pipelines.sql for plain Parquet on an object store. The bucket `out` is the folder ${OUT}.
+
+-- form: bare
+SELECT ${COLUMNS} FROM ${JOIN}
+
+-- form: s3-folder
+-- write: INSERT OVERWRITE DIRECTORY 's3a://out/result' USING parquet
+SELECT ${COLUMNS} FROM ${JOIN}
