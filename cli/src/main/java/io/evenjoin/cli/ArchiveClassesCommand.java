@@ -21,7 +21,9 @@ final class ArchiveClassesCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Console console = Console.of(command);
-        new ClassArchive(Installation.current()).ensure(console::tell);
+        ClassArchive archive = new ClassArchive(Installation.current());
+        archive.ensure(console::tell);
+        archive.ensureOwnClasses();
         console.printSummary(JsonSummary.withStatus("done"));
         return 0;
     }

@@ -3,6 +3,7 @@ package io.evenjoin.cluster.layout;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -12,13 +13,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.apache.hadoop.fs.FileUtil;
 
 /**
  * A class data sharing (CDS) archive of the library classes that a join loads, so that drivers and
  * executors start sooner. An archive is valid only for the JVM and the jars that it was made from,
  * so each installation makes its own.
+ *
+ * <p>The command line adds a second, dynamic archive on top, of our own classes and lambdas. That one is quick to make
+ * again after each build.
  */
 public record ClassArchive(Installation installation) {
     public List<String> options() {
@@ -42,6 +49,50 @@ public record ClassArchive(Installation installation) {
         } catch (IOException failure) {
             tell.accept("Jobs will start more slowly, without an archive of classes: " + failure);
         }
+    }
+
+    /** Records the second archive from a tiny join, unless it is newer than the first and than our jars. */
+    public void ensureOwnClasses() throws InterruptedException {
+        Path own = sibling("-own.jsa");
+        Path work = sibling("-own.new");
+        try (FileChannel lock = FileChannel.open(sibling(".lock"), CREATE, WRITE)) {
+            lock.lock();
+            if (Files.exists(file()) && !isNewest(own)) {
+                Files.deleteIfExists(own);
+                FileUtil.fullyDelete(work.toFile());
+                if (evenjoin("", "generate", "nightly", "--scale=0.0005", "--out=" + work)
+                        && evenjoin(
+                                "-XX:ArchiveClassesAtExit=" + work.getFileName() + "/archive",
+                                "join",
+                                work + "/left",
+                                work + "/right",
+                                "--on=device_id",
+                                "--how=full",
+                                "--out=" + work + "/out")) {
+                    AtomicFiles.publish(work.resolve("archive"), own);
+                }
+                FileUtil.fullyDelete(work.toFile());
+            }
+        } catch (IOException failure) {
+            // Jobs only start a little more slowly without it.
+        }
+    }
+
+    private boolean isNewest(Path archive) throws IOException {
+        long made = archive.toFile().lastModified();
+        return file().toFile().lastModified() < made
+                && Stream.of(installation.jars().split(File.pathSeparator))
+                        .allMatch(jar -> new File(jar).lastModified() < made);
+    }
+
+    /** Runs a command without the user's settings, which might send it to a cluster. */
+    private boolean evenjoin(String javaOptions, String... arguments) throws IOException, InterruptedException {
+        ProcessBuilder command = new ProcessBuilder(installation.launcher().toString())
+                .directory(installation.home().toFile());
+        command.command().addAll(List.of(arguments));
+        command.environment().keySet().retainAll(List.of("PATH", "JAVA_HOME"));
+        command.environment().putAll(Map.of("EVENJOIN_HEAP", "1g", "EVENJOIN_JAVA_OPTS", javaOptions));
+        return succeeds(command);
     }
 
     private boolean isValid(byte[] names) throws IOException, InterruptedException {
@@ -69,11 +120,15 @@ public record ClassArchive(Installation installation) {
         List<String> command = new ArrayList<>(
                 List.of(installation.java().toString(), "-XX:+UseG1GC", "-Xmx512m", "-cp", installation.libraries()));
         command.addAll(List.of(options));
-        Process java = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(Redirect.DISCARD)
-                .start();
-        return java.waitFor() == 0;
+        return succeeds(new ProcessBuilder(command));
+    }
+
+    private static boolean succeeds(ProcessBuilder command) throws IOException, InterruptedException {
+        return command.redirectErrorStream(true)
+                        .redirectOutput(Redirect.DISCARD)
+                        .start()
+                        .waitFor()
+                == 0;
     }
 
     private Path file() {
