@@ -39,6 +39,12 @@ final class EncodingTrial {
     /** A value that occurs so often in one place, as a frequent key does, is worth a dictionary's entry too. */
     private static final int MANY_OCCURRENCES = 16;
 
+    /**
+     * If a larger part of a buffer's rows is distinct, a dictionary saves nothing. It might still seem smaller, since long values
+     * are measured in a larger sample there.
+     */
+    private static final double MAX_DISTINCT = 0.99;
+
     /** A look-up in a larger dictionary misses the CPU's cache. */
     private static final int CACHED_ENTRIES = 16 << 10;
 
@@ -228,6 +234,11 @@ final class EncodingTrial {
     private void attemptDictionary() {
         HashDictionary dictionary = new HashDictionary(values.type());
         double[] valuesIn = countByWindows(dictionary, encoder.definedEntries(leaf), leaf.definedCount());
+        if (leaf.definedCount() >= MIN_SAMPLE_ROWS
+                && dictionary.entries().count()
+                        > MAX_DISTINCT * leaf.definedCount() * rows.expandedSize() / leaf.rows()) {
+            return;
+        }
         // The values seen once and twice tell how many were not seen (Chao's estimator), and how soon those will come.
         double unseen = 1 + valuesIn[1] * valuesIn[1] / (2 * valuesIn[2] + 0.1);
         double entries = dictionary.entries().count() - unseen * Math.expm1(-valuesIn[1] * (buffers - 1) / unseen);
