@@ -50,7 +50,7 @@ final class PageCompressor implements AutoCloseable {
     private static final int MIN_MATCH_BYTES = 7;
 
     /** A page up to this size gets a hash table that fits in the first-level cache. */
-    private static final int SMALL_PAGE_BYTES = 256 << 10;
+    private static final int SMALL_PAGE_BYTES = 512 << 10;
 
     private static final int SMALL_HASH_BITS = 12;
 
