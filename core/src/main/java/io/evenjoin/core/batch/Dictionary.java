@@ -1,6 +1,7 @@
 package io.evenjoin.core.batch;
 
 import java.io.Serializable;
+import java.nio.ByteBuffer;
 
 /**
  * The frequent values of one column of bytes, numbered from zero. It is fixed before any row moves and is the same in
@@ -43,6 +44,20 @@ public final class Dictionary implements Serializable {
         }
     }
 
+    private Dictionary(ByteBuffer from) {
+        size = from.getInt();
+        maxLength = from.getInt();
+        offsets = new int[from.getInt()];
+        lengths = new char[offsets.length];
+        cells = new char[from.getInt()];
+        bytes = new byte[from.getInt()];
+        from.get(bytes).asIntBuffer().get(offsets);
+        from.position(from.position() + Integer.BYTES * offsets.length)
+                .asCharBuffer()
+                .get(lengths)
+                .get(cells);
+    }
+
     public int size() {
         return size;
     }
@@ -72,6 +87,30 @@ public final class Dictionary implements Serializable {
     public int idOf(byte[] source, int from, int length) {
         int cell = length > maxLength ? ABSENT : cellOf(source, from, length);
         return cell == ABSENT ? ABSENT : cells[cell] - 1;
+    }
+
+    /** Every task deserialises the dictionaries, and Java would read each int and char of their arrays by itself. */
+    private Object writeReplace() {
+        ByteBuffer to = ByteBuffer.allocate(Integer.BYTES * (5 + offsets.length)
+                + bytes.length
+                + Character.BYTES * (lengths.length + cells.length));
+        to.putInt(size)
+                .putInt(maxLength)
+                .putInt(offsets.length)
+                .putInt(cells.length)
+                .putInt(bytes.length);
+        to.put(bytes).asIntBuffer().put(offsets);
+        to.position(to.position() + Integer.BYTES * offsets.length)
+                .asCharBuffer()
+                .put(lengths)
+                .put(cells);
+        return new Serialized(to.array());
+    }
+
+    private record Serialized(byte[] bytes) implements Serializable {
+        private Object readResolve() {
+            return new Dictionary(ByteBuffer.wrap(bytes));
+        }
     }
 
     private void add(byte[] source, int from, int length) {

@@ -19,7 +19,10 @@ final class UnpairedRows implements OutputBatches {
     private final Side side;
     private final SpillableBuffer buffer;
     private final SpillableBuffer.Slice slice;
-    private final BitSet wanted;
+
+    /** A bit for each of the slice's rows. */
+    private final long[] wanted;
+
     private final int[] order;
     private final Batch noRows;
     private final int[] positions;
@@ -38,12 +41,13 @@ final class UnpairedRows implements OutputBatches {
         this.buffer = buffer;
         this.slice = slice;
         this.order = order;
-        wanted = matched.get(slice.firstRow(), slice.firstRow() + slice.rows());
+        BitSet rows = matched.get(slice.firstRow(), slice.firstRow() + slice.rows());
         if (spec.type().unpaired(side) == Unpaired.UNMATCHED) {
-            wanted.flip(0, slice.rows());
+            rows.flip(0, slice.rows());
         }
+        wanted = Arrays.copyOf(rows.toLongArray(), slice.rows() / Long.SIZE + 1);
         noRows = Batch.ofNulls(spec.columnTypes().on(side.other()), 0);
-        positions = new int[Math.min(spec.tuning().batchRows(), wanted.cardinality())];
+        positions = new int[Math.min(spec.tuning().batchRows(), rows.cardinality())];
         padding = new int[positions.length];
         Arrays.fill(padding, RowPairs.PADDING);
     }
@@ -54,9 +58,8 @@ final class UnpairedRows implements OutputBatches {
         int index = next;
         for (; index < slice.rows() && count < positions.length; index++) {
             int position = order == null ? index : order[index];
-            if (wanted.get(position)) {
-                positions[count++] = position;
-            }
+            positions[count] = position;
+            count += (int) (wanted[position >>> 6] >>> position) & 1;
         }
         next = index;
         if (count == 0) {

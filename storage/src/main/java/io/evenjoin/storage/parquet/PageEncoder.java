@@ -278,6 +278,12 @@ final class PageEncoder implements AutoCloseable {
         }
 
         void cut(IndexList rows) {
+            if (rows.spans() == 1
+                    && rows.times(0) == 1
+                    && bytesOf(leaf, choice.encoding(), rows.indexes().array(), 0, rows.to(0)) <= 2L * pageBytes) {
+                pages.accept(encodePage(leaf, rows, choice, memory));
+                return;
+            }
             page.clear();
             for (int span = 0; span < rows.spans(); span++) {
                 add(rows.indexes().array(), rows.from(span), rows.to(span), rows.times(span));

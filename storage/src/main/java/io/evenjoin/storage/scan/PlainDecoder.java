@@ -90,7 +90,15 @@ final class PlainDecoder implements Decoder {
         byte[] bytes = page.bytes();
         int at = page.position();
         int lengthBits = 0;
-        for (int i = 0; i < count; i++) {
+        int i = 0;
+        if (count > 0) {
+            // Ids have one length. Guessing it spares each value the wait for the one before it.
+            int length = Math.max(0, Math.min((int) Words.get(bytes, at), page.remaining()));
+            for (; i < count && (int) Words.get(bytes, at) == length; i++, at += Integer.BYTES + length) {
+                values[i] = ByteRange.of(at + Integer.BYTES, length);
+            }
+        }
+        for (; i < count; i++) {
             int length = (int) Words.get(bytes, at);
             at += Integer.BYTES;
             values[i] = ByteRange.of(at, length);
