@@ -35,12 +35,20 @@ four ways on paper, and built the last.
    and counts each split's partners. Units then have known costs and need no budget. The two stages run only if the footers make a broadcast look promising.
 
 `BroadcastPlanner` then demands that no unit has over twice the mean load, and that there are four for each worker. Under a condition,
-the output is known only to lie between two counts, and these may differ by a quarter of the unit's load. So an inner join with a
+the output is known only to lie between two counts, and these may differ by a sixth of the unit's load. So an inner join with a
 condition is broadcast only if few keys match.
 
-**What the counts do not tell** is how wide the matching rows are. We plan with the mean width, and refuse if a unit's bytes could be more than twice
-its plan. A worker's load in bytes could still pass the bound if it were much faster than the others, and if, in its splits alone, a few matching
-rows held nearly all the bytes. `BroadcastTest` draws such tables: of 600 joins, 212 were broadcast, and the worst load ratio was 1.60. On 500 new seeds it was 1.75.
+**The keys do not tell** how wide the matching rows are. We first planned with the mean width, and let a unit's bytes be up to twice its plan. Random tables stayed under
+1.75, and we took that for enough. A table that was made for it, in which the matching rows are the wide ones in a fifth of the splits, gave fast workers 2.14 times the average.
+
+| | why not, or why |
+| --- | --- |
+| Shuffle whenever the widths matter | That is every selective join of a table with text, and a shuffle costs more than a second scan. |
+| Cap a worker by the bytes of its finished units | A worker with many cores runs all its units at once. |
+| A lower cap for such joins | A unit may be off by a factor of two, so the cap would have to be 1. |
+| **Probe again, with whole rows** | Chosen. It runs only if the first probe favours a broadcast, the side has text, and its rows are not all emitted equally often. A left join with unique keys, such as `long-text`, needs none. |
+
+The room for a condition was also too large: a quarter, where the last cap of 1.7 leaves a sixth.
 
 ## Fewer bytes, counting the result's
 

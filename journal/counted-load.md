@@ -53,4 +53,5 @@ halved by rows and pairs but not by bytes, so 75 rows of which 53 were wide stay
 ## What is left
 
 If other jobs hold more than about 40% of the workers, the rest cannot finish under the cap. The join then waits once for `placementWaitSeconds`, gives up the
-bound, and says so in its report. Map tasks that run again after a loss are placed by Spark alone.
+bound, and says so in its report. We looked at that again, and kept it. The only way to keep the bound is to wait for those workers, for as long as another job likes, with our own cores
+idle; two jobs that each hold half of the workers could wait for each other. The bound is there to save time, and the workers that we do get still share the tasks as Spark offers them. Map tasks that run again after a loss are placed by Spark alone.

@@ -15,11 +15,7 @@ import java.util.List;
  * @param sliceBytes how much of its split a unit joins at a time
  */
 public record BroadcastPlan(Side large, List<SplitLoad> splits, long sliceBytes) {
-    /**
-     * A split, and the load that it brings. Only a condition makes the least and the most output differ.
-     *
-     * @param scanned the rows are exact, and the bytes those of as many rows of the split's mean width
-     */
+    /** A split, and the load that it brings. Only a condition makes the least and the most output differ. */
     public record SplitLoad(Split split, Volume scanned, Volume leastOutput, Volume mostOutput) {
         Volume least(Volume fetched) {
             return fetched.plus(scanned).plus(leastOutput);

@@ -1,20 +1,24 @@
 package io.evenjoin.core.broadcast;
 
+import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.broadcast.BroadcastPlan.SplitLoad;
+import io.evenjoin.core.broadcast.Scans.Columns;
+import io.evenjoin.core.placement.LoadCap;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Split;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
  * Decides whether to broadcast the smaller side, so that the larger is never shuffled. A unit of such a join cannot pass rows on, as a
- * bucket does with a heavy key. So the decision rests on exact counts, which two short stages take once the estimates look promising.
+ * bucket does with a heavy key. So the decision rests on exact counts, which short stages take once the estimates look promising.
  * Any "no" means the ordinary shuffle, which copes with every skew.
  *
  * <pre>
@@ -24,6 +28,8 @@ import java.util.stream.IntStream;
  *              |
  *   look up the large side's keys      Is each split's output known well enough, and are they even enough?
  *              |                       Does the result stay as small as if equal keys had been brought together?
+ *   again, with whole rows             The same questions, if the answers depend on which rows are wide.
+ *              |
  *   broadcast
  * </pre>
  */
@@ -57,10 +63,10 @@ public final class BroadcastPlanner {
     /** The most bytes of all the bitmaps in which units tell the driver their matches. */
     private static final double MAX_BITMAP_BYTES = 128 << 20;
 
-    /** Placement lets a worker have 1.6 times the average of the planned loads, and the promise is 2 times that of the real ones. */
-    private static final double MAX_UNCERTAINTY = 1.25;
-
     private static final int TOLERATED_OVERLOAD = 2;
+
+    /** Placement caps a worker's planned load, and the promise is of the real one. */
+    private static final double MAX_UNCERTAINTY = TOLERATED_OVERLOAD / LoadCap.LAST_CAP;
 
     private final JoinSpec spec;
     private final Scans scans;
@@ -102,12 +108,20 @@ public final class BroadcastPlanner {
         if (!movesFewerBytes(smallSide, largeSide, splits.size()) || !canServe(mappers, largeSide, splits.size())) {
             return Optional.empty();
         }
-        List<Partners.Counts> counts = scans.countPartners(large, fewestSplits, Partners.of(spec.hash(), mappers));
-        List<SplitLoad> loads = IntStream.range(0, splits.size())
-                .mapToObj(split -> load(splits.get(split), counts.get(split)))
-                .toList();
-        if (!movesFewerBytes(smallSide, sum(loads, SplitLoad::scanned), loads.size())
-                || !isEven(loads, counts, smallSide)) {
+        Partners partners = Partners.of(spec.hash(), mappers);
+        List<Partners.Counts> ofKeys = scans.countPartners(large, fewestSplits, partners, Columns.KEYS);
+        List<Partners.Counts> estimated =
+                bySplit(splits, ofKeys, (split, counts) -> counts.withWidth(meanWidth(split)));
+        Optional<BroadcastPlan> plan = plan(splits, estimated, smallSide);
+        return plan.isPresent()
+                        && bySplit(splits, ofKeys, this::dependsOnWidths).contains(true)
+                ? plan(splits, scans.countPartners(large, fewestSplits, partners, Columns.ALL), smallSide)
+                : plan;
+    }
+
+    private Optional<BroadcastPlan> plan(List<Split> splits, List<Partners.Counts> counts, Volume smallSide) {
+        List<SplitLoad> loads = bySplit(splits, counts, this::load);
+        if (!movesFewerBytes(smallSide, sum(loads, SplitLoad::scanned), loads.size()) || !isEven(loads, smallSide)) {
             return Optional.empty();
         }
         return SLICES_IN_SMALL_SIDES.stream()
@@ -133,41 +147,47 @@ public final class BroadcastPlanner {
     }
 
     private SplitLoad load(Split split, Partners.Counts counts) {
-        Volume row =
-                new Volume(1, split.size().bytes() / Math.max(1, split.size().rows()));
-        // A semi or anti join emits no pairs, but under a filter it may have to try them all.
-        Volume pairs = spec.visitsPairs()
-                ? row.times(counts.partners().rows())
-                        .plus(new Volume(0, counts.partners().bytes()))
-                : Volume.NONE;
-        Volume ifAllPass = pairs.plus(row.times((double) unpairedRows(counts.rows(), counts.matchedRows())));
-        Volume ifNonePass = spec.conditional() ? row.times((double) unpairedRows(counts.rows(), 0)) : ifAllPass;
-        return new SplitLoad(
-                split, row.times((double) counts.rows()), ifAllPass.atMost(ifNonePass), ifAllPass.atLeast(ifNonePass));
+        Volume ifAllPass = output(counts);
+        Volume ifNonePass = spec.conditional() ? unpaired(counts.scanned(), Volume.NONE) : ifAllPass;
+        return new SplitLoad(split, counts.scanned(), ifAllPass.atMost(ifNonePass), ifAllPass.atLeast(ifNonePass));
     }
 
-    private long unpairedRows(long rows, long matchedRows) {
+    /** A semi or anti join emits no pairs, but under a filter it may have to try them all. */
+    private Volume output(Partners.Counts counts) {
+        Volume pairs = spec.visitsPairs() ? counts.paired().plus(new Volume(0, counts.partnerBytes())) : Volume.NONE;
+        return pairs.plus(unpaired(counts.scanned(), counts.matched()));
+    }
+
+    private Volume unpaired(Volume rows, Volume matched) {
         return switch (spec.type().unpaired(large)) {
-            case NONE -> 0;
-            case MATCHED -> matchedRows;
-            case UNMATCHED -> rows - matchedRows;
+            case NONE -> Volume.NONE;
+            case MATCHED -> matched;
+            case UNMATCHED -> rows.minus(matched);
         };
     }
 
-    /**
-     * Whether the units can be placed evenly: none is large, and none can differ much from its plan. The counts do not tell how wide
-     * the matching rows are, so the last test lets the rows with the most partners have all of a split's bytes.
-     */
-    private boolean isEven(List<SplitLoad> loads, List<Partners.Counts> counts, Volume smallSide) {
+    /** The mean width of a split's rows gives its bytes only if all are equally wide, or all are scanned and emitted equally often. */
+    private boolean dependsOnWidths(Split split, Partners.Counts counts) {
+        double rows = counts.scanned().rows();
+        double mostCopies =
+                Math.max(copies(counts.mostPartners()), counts.matched().rows() < rows ? copies(0) : 0);
+        return spec.columnTypes().on(large).contains(ColumnType.BYTES)
+                && (rows < split.size().rows() || output(counts).rows() < rows * mostCopies);
+    }
+
+    /** How often a row with so many partners is emitted. */
+    private double copies(int partners) {
+        Volume row = new Volume(1, 0);
+        return output(new Partners.Counts(row, row.times(Math.min(1, partners)), row.times(partners), 0, partners))
+                .rows();
+    }
+
+    /** Whether the units can be placed evenly: none is large, and none can differ much from its plan. */
+    private static boolean isEven(List<SplitLoad> loads, Volume smallSide) {
         Volume mean = sum(loads, load -> load.least(smallSide)).times(1.0 / loads.size());
-        return IntStream.range(0, loads.size()).allMatch(split -> {
-            SplitLoad load = loads.get(split);
-            Volume most = load.most(smallSide);
-            int copies = spec.type().emitsPairs() ? counts.get(split).mostPartners() : 1;
-            return most.over(mean) <= TOLERATED_OVERLOAD
-                    && most.over(load.least(smallSide)) <= MAX_UNCERTAINTY
-                    && (1 + copies) * load.scanned().bytes() <= TOLERATED_OVERLOAD * most.bytes();
-        });
+        return loads.stream()
+                .allMatch(load -> load.most(smallSide).over(mean) <= TOLERATED_OVERLOAD
+                        && load.most(smallSide).over(load.least(smallSide)) <= MAX_UNCERTAINTY);
     }
 
     /**
@@ -177,7 +197,8 @@ public final class BroadcastPlanner {
     private boolean keepsResultSmall(BroadcastPlan plan, List<Partners.Counts> counts, Volume smallSide) {
         double largeBytes = sum(plan.splits(), SplitLoad::scanned).bytes();
         double slices = Math.max(plan.splits().size(), largeBytes / (double) plan.sliceBytes());
-        double storedBytes = Math.min(sum(counts, Partners.Counts::partners).bytes(), slices * smallSide.bytes());
+        double storedBytes = Math.min(
+                counts.stream().mapToDouble(Partners.Counts::partnerBytes).sum(), slices * smallSide.bytes());
         return !spec.type().emitsPairs() || storedBytes <= MAX_COPIES_SHARE * largeBytes;
     }
 
@@ -188,6 +209,17 @@ public final class BroadcastPlanner {
 
     private static double workingBytes(Volume smallSide) {
         return smallSide.bytes() + ROW_OVERHEAD_BYTES * smallSide.rows();
+    }
+
+    private static double meanWidth(Split split) {
+        return split.size().bytes() / Math.max(1, split.size().rows());
+    }
+
+    private static <T> List<T> bySplit(
+            List<Split> splits, List<Partners.Counts> counts, BiFunction<Split, Partners.Counts, T> of) {
+        return IntStream.range(0, splits.size())
+                .mapToObj(split -> of.apply(splits.get(split), counts.get(split)))
+                .toList();
     }
 
     private static <T> Volume sum(List<T> items, Function<T, Volume> volume) {

@@ -47,14 +47,27 @@ public record Partners(KeyHash hash, long[] cells) {
     }
 
     /**
-     * The partners of some rows of the large side, where a partner is any row with the same key.
+     * The partners of some rows of the large side, where a partner is any row with the same key. The rows' bytes are those of the
+     * columns that were read.
      *
-     * @param rows all that were scanned
-     * @param matchedRows those that have a partner
-     * @param partners summed over the rows
+     * @param matched the scanned rows that have a partner
+     * @param paired those rows, once for each partner
+     * @param partnerBytes of the partners, summed over the rows
      * @param mostPartners of any one row
      */
-    public record Counts(long rows, long matchedRows, Volume partners, int mostPartners) implements Serializable {}
+    public record Counts(Volume scanned, Volume matched, Volume paired, double partnerBytes, int mostPartners)
+            implements Serializable {
+        /** Returns the same counts for rows that all have this many bytes. */
+        Counts withWidth(double bytes) {
+            Volume row = new Volume(1, bytes);
+            return new Counts(
+                    row.times(scanned.rows()),
+                    row.times(matched.rows()),
+                    row.times(paired.rows()),
+                    partnerBytes,
+                    mostPartners);
+        }
+    }
 
     static Partners of(KeyHash hash, List<Rows> parts) {
         int allRows = parts.stream().mapToInt(part -> part.hashes().length).sum();
@@ -70,30 +83,45 @@ public record Partners(KeyHash hash, long[] cells) {
     }
 
     public Counts count(Key key, Iterator<Batch> batches) {
-        long scanned = 0;
-        long matched = 0;
-        long partners = 0;
-        double partnerBytes = 0;
-        int most = 0;
-        long[] ofBatch = new long[0];
+        Counts counts = new Counts(Volume.NONE, Volume.NONE, Volume.NONE, 0, 0);
+        long[] hashes = new long[0];
+        long[] widths = new long[0];
         while (batches.hasNext()) {
             Batch batch = batches.next();
-            ofBatch = ofBatch.length < batch.rows() ? new long[batch.rows()] : ofBatch;
-            hash.hash(key, batch, ofBatch);
-            boolean[] unmatchable = key.unmatchable(batch);
-            for (int row = 0; row < batch.rows(); row++) {
-                if (unmatchable == null || !unmatchable[row]) {
-                    long sizes = cells[cellOf(ofBatch[row]) + 1];
-                    int rows = (int) (sizes >>> BYTES_BITS);
-                    matched += Integer.signum(rows);
-                    partners += rows;
-                    partnerBytes += (double) (sizes & ((1L << BYTES_BITS) - 1));
-                    most = Math.max(most, rows);
-                }
+            if (hashes.length < batch.rows()) {
+                hashes = new long[batch.rows()];
+                widths = new long[batch.rows()];
             }
-            scanned += batch.rows();
+            hash.hash(key, batch, hashes);
+            batch.sizeOfEachRow(widths);
+            counts = add(counts, batch, key.unmatchable(batch), hashes, widths);
         }
-        return new Counts(scanned, matched, new Volume((double) partners, partnerBytes), most);
+        return counts;
+    }
+
+    private Counts add(Counts before, Batch batch, boolean[] unmatchable, long[] hashes, long[] widths) {
+        long matched = 0;
+        long matchedBytes = 0;
+        long pairs = 0;
+        long pairedBytes = 0;
+        long partnerBytes = 0;
+        int most = before.mostPartners();
+        for (int row = 0; row < batch.rows(); row++) {
+            long sizes = unmatchable != null && unmatchable[row] ? 0 : cells[cellOf(hashes[row]) + 1];
+            int partners = (int) (sizes >>> BYTES_BITS);
+            matched += Integer.signum(partners);
+            matchedBytes += Integer.signum(partners) * widths[row];
+            pairs += partners;
+            pairedBytes += partners * widths[row];
+            partnerBytes += sizes & ((1L << BYTES_BITS) - 1);
+            most = Math.max(most, partners);
+        }
+        return new Counts(
+                before.scanned().plus(new Volume(batch.rows(), (double) batch.sizeBytes(0, batch.rows()))),
+                before.matched().plus(new Volume((double) matched, (double) matchedBytes)),
+                before.paired().plus(new Volume((double) pairs, (double) pairedBytes)),
+                before.partnerBytes() + (double) partnerBytes,
+                most);
     }
 
     /** Returns the index of the hash's cell, or of the empty one where it would be. */

@@ -12,6 +12,11 @@ public interface Scans {
     /** Lists a side's rows, with one result for each of the mappers that would route it. */
     List<Partners.Rows> listRows(Side side);
 
-    /** Scans the keys of the splits that {@link #splits} gives, and counts the partners of each split's rows. */
-    List<Partners.Counts> countPartners(Side side, int atLeast, Partners partners);
+    /** Scans the splits that {@link #splits} gives, and counts the partners of each split's rows. */
+    List<Partners.Counts> countPartners(Side side, int atLeast, Partners partners, Columns read);
+
+    enum Columns {
+        KEYS,
+        ALL
+    }
 }

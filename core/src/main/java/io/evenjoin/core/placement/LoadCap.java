@@ -36,7 +36,7 @@ public record LoadCap(Volume input, Volume stage, Volume job, Map<String, Volume
     private static final int WORKERS_PER_STEP = 32;
 
     /** Room for a speculative attempt of a large task on a worker of one core. The rest, up to 2, is for the errors of the estimates. */
-    private static final double LAST_CAP = 1.7;
+    public static final double LAST_CAP = 1.7;
 
     private static final double ROUNDING = 1e-9;
 

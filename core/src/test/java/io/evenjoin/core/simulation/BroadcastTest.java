@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +119,34 @@ class BroadcastTest {
         if (Seeds.runsAllCases()) {
             assertThat(ratios).hasSizeGreaterThan(100);
         }
+    }
+
+    /** Each split has a few wide rows, with most of its bytes, and as many rows that match. In some splits, these are the same rows. */
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "SEMI"})
+    void matchingRowsThatAreWideInSomeSplitsKeepTheBound(JoinType type) {
+        double[] speeds = IntStream.range(0, 32)
+                .mapToDouble(worker -> worker < 14 ? 1000 : 1)
+                .toArray();
+        int splits = 4 * speeds.length;
+        Seeds.check(40, random -> {
+            List<Row> large = new ArrayList<>();
+            for (int split = 0; split < splits; split++) {
+                int matching = pick(random, 1, 2, 2, 2, 2);
+                for (int row = 0; row < 200; row++) {
+                    large.add(new Row(
+                            row % 50 == matching ? 1L : 2L, 0, large.size(), 0, 0, 0, row % 50 == 1 ? 40_000 : 0));
+                }
+            }
+            Both<Table> tables = new Both<>(
+                    Table.evenlySplit(large, splits), Table.evenlySplit(List.of(new Row(1L, 0, 0, 0, 0, 0, 0)), 1));
+            Job job = new Job(type, Condition.NONE, false, new Tuning(speeds.length, 64 << 20, 16, 64, 64, 4), tables);
+            MemoryCluster cluster = new MemoryCluster(job, speeds, random, spills, output -> {});
+
+            cluster.run(cluster.planBroadcast(job.profile()).orElseThrow());
+
+            return assertThat(cluster.byteLoadRatio()).isLessThanOrEqualTo(2.0);
+        });
     }
 
     /** Draws a large side, whose keys lie together or are mixed, beside a few small key sets. Returns zero if it is shuffled. */

@@ -144,7 +144,7 @@ final class MemoryCluster implements Stages, Scans {
     }
 
     @Override
-    public List<Partners.Counts> countPartners(Side side, int atLeast, Partners partners) {
+    public List<Partners.Counts> countPartners(Side side, int atLeast, Partners partners, Columns read) {
         return splits(side, atLeast).stream()
                 .map(split -> partners.count(spec.keys().on(side), scan(split)))
                 .toList();

@@ -82,17 +82,19 @@ final class SparkScans implements Scans {
     }
 
     @Override
-    public List<Partners.Counts> countPartners(Side side, int atLeast, Partners partners) {
-        SideLayout keys = operands.layouts().on(side).keysOnly();
-        Key key = keys.key();
-        JoinSpec withoutIds = withSplits(atLeast).with(Both.of(any -> Map.of()));
+    public List<Partners.Counts> countPartners(Side side, int atLeast, Partners partners, Columns read) {
+        SideLayout whole = operands.layouts().on(side);
+        SideLayout layout = read == Columns.ALL ? whole : whole.keysOnly();
+        Key key = layout.key();
+        JoinSpec finer =
+                read == Columns.ALL ? withSplits(atLeast) : withSplits(atLeast).with(Both.of(any -> Map.of()));
         KeyHash hash = partners.hash();
         // Only the array is broadcast, because Kryo cannot serialise a record.
         Broadcast<long[]> shared = JavaSparkContext.fromSparkContext(spark).broadcast(partners.cells());
         try {
             return run(
                     "probe",
-                    InputScan.of(side, inputs.on(side), keys, withoutIds),
+                    InputScan.of(side, inputs.on(side), layout, finer),
                     batches -> new Partners(hash, shared.value()).count(key, batches));
         } finally {
             shared.destroy();
