@@ -37,6 +37,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ExactnessTest {
     private static final int CASES_PER_TYPE = 1000;
 
+    /** The rarest path is taken by one case in 400. If a series of cases has missed one, the next seeds are tried too. */
+    private static final int MAX_SERIES = 8;
+
     @TempDir
     Path spills;
 
@@ -44,7 +47,13 @@ class ExactnessTest {
     @EnumSource
     void everyPathGivesTheTrueResult(JoinType type) {
         Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
-        Seeds.check(CASES_PER_TYPE, random -> check(type, false, random)).forEach(paths::addAll);
+        int series = 0;
+        do {
+            Seeds.check(CASES_PER_TYPE, series, random -> check(type, false, random))
+                    .forEach(paths::addAll);
+        } while (Seeds.runsAllCases()
+                && paths.size() + pathsItLacks(type).size() < CodePath.values().length
+                && ++series < MAX_SERIES);
 
         if (Seeds.runsAllCases()) {
             assertThat(EnumSet.complementOf(EnumSet.copyOf(paths)))
@@ -56,7 +65,7 @@ class ExactnessTest {
     @ParameterizedTest
     @EnumSource
     void aLazyJoinGivesTheTrueResult(JoinType type) {
-        Seeds.check(CASES_PER_TYPE / 2, random -> check(type, true, random));
+        Seeds.check(CASES_PER_TYPE, random -> check(type, true, random));
     }
 
     @ParameterizedTest

@@ -15,11 +15,15 @@ final class Seeds {
 
     /** Returns the result of each case. A failure says how to replay it. */
     static <T> List<T> check(int cases, Function<Random, T> property) {
+        return check(cases, 0, property);
+    }
+
+    /** The same for a later series of as many seeds. */
+    static <T> List<T> check(int cases, int series, Function<Random, T> property) {
         Long only = Long.getLong("seed");
-        long first = Long.getLong("firstSeed", 0);
-        return (only == null
-                        ? LongStream.range(first, first + Integer.getInteger("cases", cases / ONE_CASE_IN))
-                        : LongStream.of(only))
+        long count = Integer.getInteger("cases", cases / ONE_CASE_IN);
+        long first = Long.getLong("firstSeed", 0) + series * count;
+        return (only == null ? LongStream.range(first, first + count) : LongStream.of(only))
                 .parallel()
                 .mapToObj(seed -> check(seed, property))
                 .toList();
