@@ -68,8 +68,22 @@ in `NOT_REPEATABLE`, where stock Spark finished all four exactly. That is allowe
 | Compare all columns but the sums of doubles | Rows that differ only in those could swap unnoticed, and a sum of a random UDF would be mixed. |
 | **Order the map tasks' partial results by their content** | Chosen, in `OrderPartialResults`. On a cluster their order is chance anyway. It covers sums of doubles, `first`, `max_by` and `row_number() = 1`. |
 
-Other window functions have no partial results, so `lag` over ties can still fail. So can an aggregate that spills at another row in its rerun, and a side
-that Spark had already shuffled when we took its join over. With both additions, the same eight statements under the same faults all finished exactly.
+Other window functions have no partial results, so `lag` over ties can still fail. So can an aggregate that spills at another row in its rerun.
+With both additions, the same eight statements under the same faults all finished exactly.
+
+### A side that Spark has already shuffled
+
+Under `auto`, a side with a union is known to be skewed only once Spark has shuffled it, and Spark has by then combined its partial results in no order. In
+[an audit](runs/audits-0.2.md#a-join-that-is-taken-after-sparks-shuffle), 7 of 14 such joins failed after a kill. `LostExecutorsTest` has four of the shapes, and all four failed.
+
+| | why not, or why |
+| --- | --- |
+| Order the partial results under every shuffled join, in case we take it | It would change, and slow down, plans that stay Spark's. |
+| Keep a second copy of Spark's shuffle | It survives one loss, and every calm run pays for it. |
+| **Leave that shuffle unread, and run its map tasks' plan again in order** | Chosen. That reads the earlier shuffle in place of the later, and costs the side's last aggregate once more. Other sides are read from the shuffle as before. |
+| **Let our write take such a join too** | Chosen as well. Adaptive execution plans the write again together with the join, and only our own rule had refused. It starts over for `lag`, and brings the tile writer and the commit. |
+
+The second does not reach Iceberg and Delta, whose writes are planned once, outside adaptive execution.
 
 ## A query that is evaluated twice
 

@@ -85,6 +85,7 @@ class LostExecutorsTest {
     @BeforeEach
     void declareFaults() throws InterruptedException {
         cluster.awaitExecutors(WORKERS);
+        spark.conf().set(Setting.MODE.key(), "always");
         File died = folder.resolve("died").toFile();
         UDF1<Object, Boolean> dying = any -> {
             if (TaskContext.getPartitionId() >= TaskContext.get().numPartitions() / 4 && died.createNewFile()) {
@@ -186,6 +187,49 @@ class LostExecutorsTest {
         assertThat(folder.resolve("died")).exists();
         assertThat(digest(spark.read().orc(path("out"))))
                 .isEqualTo(digestBySpark(query.formatted("", side.formatted(groups))));
+    }
+
+    /** A union cannot be sampled, so only Spark's shuffle shows the skew. The rows of a group tie, and differ in their id. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "orc | SELECT g, first(k) k, first(id) id FROM %s GROUP BY g",
+                "orc | SELECT g, max(k) k, bigint(max_by(string(id), g)) id FROM %s GROUP BY g",
+                "orc | SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY g ORDER BY k) n FROM %s) WHERE n = 1",
+                "parquet | SELECT * FROM (SELECT *, lag(k) OVER (PARTITION BY g ORDER BY k) n FROM %s) WHERE n IS NULL"
+            })
+    void aSideWithTiesThatSparkHasAlreadyShuffledSurvivesALoss(String format, String side) {
+        String groups =
+                "(SELECT id, id % 400 g, least(id % 400 % 3, 1) * (id % 400) k FROM (TABLE l UNION ALL SELECT * FROM l WHERE id < 99))";
+        String query = "SELECT l.id %% 400 a, r.id b %s FROM (%s) l FULL JOIN r ON l.k = r.k";
+        spark.conf().set(Setting.MODE.key(), "auto");
+        spark.conf().set(Setting.MIN_PAIRS.key(), 1000);
+        Dataset<Row> joined = spark.sql(query.formatted(", dies_once(l.id + r.id) alive", side.formatted(groups)));
+        assertThat(plan(joined)).doesNotContain("EvenJoin FULL");
+
+        joined.write().format(format).save(path("out"));
+
+        assertThat(folder.resolve("died")).exists();
+        assertThat(digest(spark.read().format(format).load(path("out"))))
+                .isEqualTo(digestBySpark(query.formatted("", side.formatted(groups))));
+        assertThat(folder.resolve("out/_manifest.json").toFile().exists()).isEqualTo(format.equals("parquet"));
+    }
+
+    /** Spark shuffles it once for both sides. */
+    @Test
+    void suchASideThatIsJoinedWithItselfKeepsTheSameRowsOnBothSides() {
+        spark.conf().set(Setting.MODE.key(), "auto");
+        spark.conf().set(Setting.MIN_PAIRS.key(), 1000);
+        Dataset<Row> pairs = spark.sql("""
+                WITH picked AS (
+                  SELECT id % 400 g, first(least(id % 400 % 3, 1) * (id % 400)) k, first(id) id FROM (TABLE l UNION ALL TABLE l) GROUP BY g)
+                SELECT a.g = b.g, a.id = b.id FROM picked a FULL JOIN picked b ON a.k = b.k""");
+
+        assertThat(pairs.collectAsList())
+                .hasSize(134 * 134 + 266)
+                .allMatch(pair -> pair.getBoolean(0) == pair.getBoolean(1));
+        assertThat(plan(pairs)).contains("EvenJoin FULL");
     }
 
     @Test

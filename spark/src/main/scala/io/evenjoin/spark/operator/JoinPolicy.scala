@@ -54,8 +54,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   }
 
   /** For a join that would feed our write, whatever kind of write that is. */
-  def underOurWrite(join: Join): Decision = decidedByUser(join).orElse(alreadyExchanged(join).map(Left(_))).getOrElse {
-    tooSmallToWrite(join).toLeft("it feeds evenjoin's write and is large").left.flatMap { small =>
+  def underOurWrite(join: Join): Decision = decidedByUser(join).getOrElse {
+    alreadyExchanged(join).orElse(tooSmallToWrite(join)).toLeft("it feeds evenjoin's write and is large").left.flatMap { small =>
       evidence(join)(found => heavyKey(join, found).orElse(largeProduct(join, found))).toRight(small)
     }
   }

@@ -2,8 +2,8 @@ package io.evenjoin.spark.operator
 
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.execution.{PartialMapperPartitionSpec, ShufflePartitionSpec, SparkPlan, UnaryExecNode}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute}
+import org.apache.spark.sql.execution.{InputAdapter, PartialMapperPartitionSpec, ProjectExec, ShufflePartitionSpec, SparkPlan, UnaryExecNode, WholeStageCodegenExec}
 import org.apache.spark.sql.execution.adaptive.ShuffleQueryStageExec
 import org.apache.spark.sql.internal.SQLConf
 
@@ -18,8 +18,19 @@ final case class MapOutputsExec(child: SparkPlan) extends UnaryExecNode {
     // Sites turn local reads off where a remote shuffle service makes them slow.
     if (conf.getConf(SQLConf.LOCAL_SHUFFLE_READER_ENABLED)) byMapTask else child.execute()
 
+  /** The plan of the shuffle's map tasks, as it was before code was generated for it. A reused shuffle's columns have other ids. */
+  lazy val mapTasks: SparkPlan = {
+    val plain = shuffle.child.transformUp {
+      case generated: WholeStageCodegenExec => generated.child
+      case input: InputAdapter => input.child
+    }
+    if (plain.output == output) plain
+    else ProjectExec(plain.output.zip(output).map { case (own, wanted) => Alias(own, wanted.name)(wanted.exprId) }, plain)
+  }
+
+  private def shuffle = child.collectFirst { case stage: ShuffleQueryStageExec => stage.shuffle }.get
+
   private def byMapTask: RDD[InternalRow] = {
-    val shuffle = child.collectFirst { case stage: ShuffleQueryStageExec => stage.shuffle }.get
     val tasks = Array.tabulate[ShufflePartitionSpec](shuffle.numMappers)(PartialMapperPartitionSpec(_, 0, shuffle.numPartitions))
     shuffle.getShuffleRDD(tasks).asInstanceOf[RDD[InternalRow]]
   }

@@ -3,7 +3,7 @@ package io.evenjoin.spark.operator
 import org.apache.spark.sql.catalyst.expressions.{Ascending, Attribute, RowNumber, RowOrdering, SortOrder, XxHash64}
 import org.apache.spark.sql.catalyst.expressions.aggregate.{DeclarativeAggregate, Final, First, Last, MaxMinBy}
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.{ColumnarRule, FilterExec, ProjectExec, SortExec, SparkPlan}
+import org.apache.spark.sql.execution.{ColumnarRule, FilterExec, ProjectExec, SortExec, SparkPlan, UnionExec}
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.aggregate.{BaseAggregateExec, HashAggregateExec, SortAggregateExec}
 import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
@@ -20,6 +20,9 @@ import org.apache.spark.sql.types.DoubleType
  *   shuffle --> sort by a hash of the partial results --> hash aggregate ----------------------+--> join
  *   shuffle --> Spark's sort, with its ties broken -----> sort aggregate, or row_number() = 1 -+
  * }}}
+ *
+ * If Spark has already shuffled such a side for the join, it combined the partial results in no order. We leave that shuffle unread,
+ * and combine them again.
  */
 object OrderPartialResults extends ColumnarRule with AdaptiveSparkPlanHelper {
 
@@ -30,7 +33,8 @@ object OrderPartialResults extends ColumnarRule with AdaptiveSparkPlanHelper {
   }
 
   private def ordered(side: SparkPlan): SparkPlan = side match {
-    case _: ProjectExec | _: WindowExec => side.mapChildren(ordered)
+    case _: ProjectExec | _: WindowExec | _: UnionExec => side.mapChildren(ordered)
+    case shuffled: MapOutputsExec => Some(ordered(shuffled.mapTasks)).filterNot(_.fastEquals(shuffled.mapTasks)).getOrElse(side)
     case filter: FilterExec if !filter.references.exists(isDouble) => side.mapChildren(ordered)
     case aggregate: HashAggregateExec if gains(aggregate) =>
       side.mapChildren(SortExec(Seq(SortOrder(new XxHash64(partialResults(aggregate)), Ascending)), global = false, _))
