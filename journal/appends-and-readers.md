@@ -1,7 +1,7 @@
 # Appends, and what readers see
 
-**Decision.** An append to an existing folder stays ours. Its last move is its commit. The rows of one that stops earlier are removed
-by a rerun of the very same job, which so adds its rows once, and by nothing else. Only a write that creates a folder, or commits to a table, is called
+**Decision.** An append to an existing folder stays ours. Its last move is its commit. One that stops earlier is completed
+by a rerun of the very same job, which so adds its rows once, and nothing else touches its rows. Only a write that creates a folder, or commits to a table, is called
 all or nothing. For every other write the plan says what a reader may see.
 
 ## An append whose driver dies
@@ -15,21 +15,28 @@ the user had to move the rest by hand.
 | The next job finishes the dead append | The next job is usually the same statement, run again by a scheduler, and would add every row twice. The text of a statement cannot tell a repeat from a second append. |
 | Copy the old files into a new result, and swap | It costs the whole table each night. HDFS has no hard links. |
 | The next job rolls the dead append back | Built first, and wrong. It assumes that the next append repeats the dead one. A user repaired the table with an anti join of what was missing, and the next night's append then deleted 36,000 to 64,000 rows. |
-| A rerun of the same job finishes the dead append | It never deletes a row, and saves the join. But it adds too few rows if the user has deleted those that had arrived, so it needs the next option as well. |
-| **A rerun of the same job rolls the dead append back** | Chosen. |
+| A rerun of the same job rolls the dead append back | Built second. It is safe only if the rerun gives the same rows, so a statement with a UDF, `rand()` or `now()` had its rows doubled. Kept for object stores, and for when the user has deleted some of the files that had arrived. |
+| **A rerun of the same job finishes the dead append** | Chosen. All its files were on disk before the first move. It never deletes a row, and saves the join. |
 
 An append now writes into an ordinary staging directory, inside the folder that it adds to, with the same lease and the same fence as any commit.
 Whoever finds that directory dead fences it. If some of its data files have moved and some have not, the append is *interrupted*, and the directory stays
 as the record of that. There is no separate commit record, so an append that is one new partition is still one rename. A later append reads the record's manifest. If it is
-the same job, it deletes the files that had moved, which have the dead job's id in their names. Otherwise it warns. A live job does not take its own files back either:
+the same job, it takes the directory over by one rename, and moves the other files. Otherwise it warns. A live job does not take its own files back either:
 it tries a failed move three times, and then reports an unknown outcome.
 
-*The same job* is a digest of the optimized plan and of the name and version of every file that it scans, subqueries included (`StatementDigest`). A mistake is cheap in one direction
-only: a rerun that is not recognised adds rows twice, with a warning, where a stranger that is taken for a rerun deletes rows in silence. So the digest walks the plan's fields and gives up at
-anything that is not plain data. That includes every UDF, since a loader's UDF may well hold the ids that the table has already.
+*The same job* is a digest of the optimized plan and of the name and version of every file that it scans, subqueries included (`StatementDigest`). A rerun that is not recognised
+adds rows twice, and a stranger that is taken for a rerun does not add its own; both log a warning. The digest walks the plan's fields, and gives up at anything that it does not know.
+
+- **A UDF** counts by its serialised code and state. A loader whose UDF holds the ids that the table has already is thus another statement, and adds just what is missing.
+- **A seed** counts only if it is small. Spark and PySpark draw 64 bits where the user gives none, and a loop over the seeds 1 to 10 makes ten statements.
+- **The current instant** does not count, but a date or text that is made of it does. So tomorrow's `WHERE day = current_date()` is another statement, and so is a rerun after midnight.
+  No rule can tell a rerun from the next scheduled run if both filter by `now()` and no input has changed between them. We take it for a rerun, which is by far the likelier.
+
+We also thought of joining again and comparing the row counts with the dead run's. But a sample or a time window rightly gives other counts. **A wrong guess:** that Spark's canonical
+plan is the same in every run. It orders the operands of `AND` by their hashes, and a UDF's hash is its address, so the UDFs must be replaced first.
 
 On HDFS, a driver's lease outlives it by a minute. A rerun that ignored this would finish first, and leave the dead job's rows in place. So an append
-waits, after its join, for other runs of the same job that are moving files, and fences any that takes over 75 s.
+waits, before its join and after it, for other runs of the same job that are moving files, and fences any that takes over 75 s.
 
 A test crashes an append, fails a call, loses its answer, loses contact or delays it, at every call, and then runs it again. By
 hand, once each on a local disk: a join of 30,000 rows was appended to 300 partitions, appended again with the driver killed as

@@ -37,6 +37,20 @@ Rolling back instead would need a second plan, and a second join. A statement wi
 An overwrite of the whole table that dies between its two renames leaves no folder at all. At first an append then made a new one, and the old rows stayed aside for good, without
 a word; a test that killed drivers at random found that. Now every write into the folder first puts it back.
 
+## A folder that another program fills
+
+At first only our own writes put the folder back. A write of Spark's made a new one, and the old rows stayed beside it without a word.
+
+| option | |
+| --- | --- |
+| Never let the folder be missing, and move its content instead | A crash would leave old and new rows mixed, where now a reader gets one version or none. |
+| Swap the folders in one step | HDFS cannot, and Java 17 cannot call Linux's `renameat2`. |
+| Move the old files back among the new | Right if the other program appended, and wrong if it overwrote. Nothing in the folder tells which. |
+| **Put the folder back before every write that the session plans** | Chosen: `RestoreOutput`, for any format and for Hive's command. It costs each write two listings of its folder. |
+| **Fail our next write that would build on the folder** | Chosen, for programs without the jar. A warning in a log is as good as silence. An overwrite of the whole folder goes on, unless it reads the folder. |
+
+The same holds for one partition. The second case also hid a real loss: an overwrite that read the refilled folder would have committed, and the old rows would then have been deleted as replaced.
+
 ## When the catalog is told
 
 Before the moves, a scheduler that waits for the partition would start on an empty folder. After the commit, a crash in between leaves an append whose files are all

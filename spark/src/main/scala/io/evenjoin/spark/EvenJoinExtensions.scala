@@ -4,7 +4,7 @@ import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrat
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs}
 import io.evenjoin.spark.operator.{ColumnarOutput, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
-import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ResolveHints}
+import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ResolveHints, RestoreOutput}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
@@ -14,6 +14,7 @@ import org.apache.spark.sql.SparkSessionExtensions
 class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolveHints)
+    extensions.injectPreCBORule(new RestoreOutput(_))
     extensions.injectPreCBORule(_ => TagRandomSplits)
     extensions.injectPreCBORule(_ => TagLimitedPlans)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)

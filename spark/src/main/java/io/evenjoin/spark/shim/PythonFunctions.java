@@ -34,6 +34,11 @@ public final class PythonFunctions implements Serializable {
         return PythonEvalType.toString(udf.evalType()).endsWith("_ITER_UDF");
     }
 
+    /** The function's code and the values that it holds, as the text of their bytes. */
+    public static String pickled(PythonUDF udf) {
+        return udf.func().command().mkString(" ");
+    }
+
     /** The arguments that the JVM computes. */
     public static Seq<Expression> argumentsOf(PythonUDF udf) {
         return chain(udf).get(0).children().toList();

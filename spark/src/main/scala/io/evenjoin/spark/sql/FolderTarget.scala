@@ -1,6 +1,5 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
@@ -44,8 +43,6 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
 
   /** Looked up only if the write lies over one of our joins, since it lists the folder. */
   private lazy val effect: Effect = {
-    // An append must not take the folder for new, if it is missing only because a dead job has set it aside.
-    if (!isOnObjectStore && (write.mode == SaveMode.Append || command.overwritesDynamically)) FolderOutput.of(hadoop, root.toString).recover()
     val entries =
       try Some(root.getFileSystem(hadoop).listStatus(root))
       catch { case _: FileNotFoundException => None }
@@ -63,8 +60,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
     }
   }
 
-  /** The listings through which the query reads the folder itself. */
-  private lazy val ownInputs: Seq[FileIndex] = ScannedFiles.indexes(query).filter(_.rootPaths.exists(path => isIn(path, root) || isIn(root, path)))
+  private lazy val ownInputs: Seq[FileIndex] = listingsOf(root, query)
 
   override def query: LogicalPlan = command.query
 
@@ -88,8 +84,10 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
     s"${write.outputPath}$constant$varying, $promise"
   }
 
-  override def finishInterrupted(): Option[Committed] =
-    if (effect.isInPlace && effect.overwrites && ownInputs.nonEmpty) inPlace.finishInterrupted().toScala else None
+  override def finishInterrupted(): Option[Committed] = {
+    if (!isOnObjectStore && (effect.isInPlace || ownInputs.nonEmpty)) inPlace.requireNothingDisplaced()
+    if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
+  }
 
   override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = {
     if (!effect.isInPlace && !isOnObjectStore) updateCatalog(manifest.files)
@@ -100,16 +98,6 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =
     if (effect == Append) InPlaceOutput.unknown(root, failure) else failure
-
-  /**
-   * A job that died between two renames has left a folder or partition missing. A query that reads
-   * it would take it for empty, and then overwrite it for good. So it is put back, and listed again.
-   */
-  def recoverOwnInput(): Unit = if (write.mode == SaveMode.Overwrite && ownInputs.nonEmpty && !isOnObjectStore) {
-    // Where we may not look, such as in the folder's parent, no job of ours has set anything aside.
-    def recover(output: => Output) = try output.recover() catch { case refusal: EvenJoinException if refusal.code.kind == USER => false }
-    if (recover(FolderOutput.of(hadoop, root.toString)) | recover(inPlace)) ownInputs.foreach(_.refresh())
-  }
 
   private def inPlace = InPlaceOutput.of(hadoop, root.toString, statement)
 
@@ -133,7 +121,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
   }
 
   /** An overwrite that does not read its own folder can simply be done again. */
-  private def digest(replaced: Seq[String]): Option[String] =
+  private def digest(replaced: Seq[String]): Option[InPlaceOutput.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
     else StatementDigest.of(spark, query, Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder"))))
 
@@ -219,6 +207,10 @@ object FolderTarget extends SQLConfHelper {
   def unsupportedSettings: Option[String] =
     if (mayBeEncrypted) Some("it may be encrypted")
     else OurFormat.collectFirst { case (key, ours) if conf.getAllConfs.get(key).exists(!_.equalsIgnoreCase(ours)) => s"it has its own $key" }
+
+  /** The listings through which a query reads the folder that it writes. */
+  private[sql] def listingsOf(root: Path, query: LogicalPlan): Seq[FileIndex] =
+    ScannedFiles.indexes(query).filter(_.rootPaths.exists(path => isIn(path, root) || isIn(root, path)))
 
   /** A site can encrypt all that Spark writes by Hadoop's settings alone. */
   private def mayBeEncrypted: Boolean =

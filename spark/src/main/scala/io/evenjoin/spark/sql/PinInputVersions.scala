@@ -3,18 +3,12 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
 /**
  * Pins the versions of our write's input files before planning, since adaptive execution reads some
  * before the write starts.
  */
 object PinInputVersions extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan = {
-    plan match {
-      case write: InsertIntoHadoopFsRelationCommand => FolderTarget.of(write).foreach(_.recoverOwnInput())
-      case _ =>
-    }
+  override def apply(plan: LogicalPlan): LogicalPlan =
     if (WritePolicy.plan(plan).exists(_.isRight)) ScannedFiles.withVersions(plan) else plan
-  }
 }

@@ -3,7 +3,6 @@ package io.evenjoin.spark.sql
 import io.evenjoin.storage.version.FileVersion
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
-import org.apache.spark.sql.execution.SQLExecution
 import scala.util.control.NonFatal
 
 /**
@@ -17,13 +16,13 @@ private object StartOver extends Logging {
     val context = spark.sparkContext
     val restarts = Option(context.getLocalProperty(Restarts))
     val count = restarts.fold(0)(_.toInt)
-    val statement = Option(context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)).flatMap(id => Option(SQLExecution.getQueryExecution(id.toLong)))
+    val statement = RunningStatement.analyzed(spark)
     try write
     catch {
       case NonFatal(failure) if FileVersion.mayBeOnlyTouched(failure) && statement.nonEmpty && count < FileVersion.MAX_RESTARTS =>
         logWarning(s"Starting the write over: ${failure.getMessage}")
         context.setLocalProperty(Restarts, (count + 1).toString)
-        try spark.sessionState.executePlan(statement.get.analyzed).assertCommandExecuted()
+        try spark.sessionState.executePlan(statement.get).assertCommandExecuted()
         finally context.setLocalProperty(Restarts, restarts.orNull)
     }
   }

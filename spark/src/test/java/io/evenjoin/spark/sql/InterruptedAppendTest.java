@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.hadoop.fs.FileUtil;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An append stops after it has moved two of its three partitions in, because a file has the third one's name. */
@@ -30,6 +32,8 @@ class InterruptedAppendTest {
 
     @TempDir
     private Path folder;
+
+    private long runs;
 
     @BeforeAll
     static void start(@TempDir Path tables) {
@@ -88,14 +92,68 @@ class InterruptedAppendTest {
 
     /** A function may look at anything, such as the rows that the table has already. */
     @Test
-    void aStatementWithAUsersFunctionLeavesTheRows() throws IOException {
+    void aRerunWhoseFunctionNowGivesNoRowsCompletesTheFirstRun() throws IOException {
         String query = JOIN + " WHERE is_wanted(a)";
         List<String> seen = interrupt(query);
         Files.createFile(folder.resolve("nothing is wanted"));
 
         append(query);
 
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(table().where("day < 2"))).isEqualTo(seen);
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rand() c, day FROM l JOIN r USING (k)",
+                "uuid() c, day FROM l JOIN r USING (k)",
+                "now() c, day FROM l JOIN r USING (k)",
+                "0 c, day FROM l JOIN r USING (k) WHERE timestamp_seconds(a) < now() - INTERVAL 1 DAY",
+                "is_wanted(a) c, day FROM l JOIN r USING (k)",
+                "0 c, day FROM l JOIN r USING (k) WHERE is_wanted(a) AND a < 9999 AND is_wanted(day) = (a >= 0)",
+                "c, day FROM (SELECT *, monotonically_increasing_id() c FROM l) JOIN r USING (k)"
+            })
+    void aRerunThatMayGiveOtherRowsKeepsThoseThatHadArrivedAndAddsTheRest(String rest) throws IOException {
+        List<String> seen = interrupt("SELECT a, b, " + rest);
+
+        append("SELECT a, b, " + rest);
+
+        assertThat(sorted(table().where("day < 2"))).isEqualTo(seen);
+        assertThat(sorted(table().drop("c"))).isEqualTo(sessions.sparksRows(JOIN));
+        assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
+    }
+
+    /** Each pair differs in a seed, in a time that the user wrote, in what is made of the clock, or in a function's state. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "rand(1) | rand(2)",
+                "least(now(), timestamp('2001-01-01 00:00:00.123')) | least(now(), timestamp('2001-01-01 00:00:00.456'))",
+                "now() - INTERVAL 1 DAY | now() + INTERVAL 1 DAY",
+                "day_of_run(a) | day_of_run(a)"
+            })
+    void anotherStatementIsNotTakenForARerun(String first, String second) throws IOException {
+        String query = "SELECT a, b, %s c, day FROM l JOIN r USING (k)";
+        List<String> seen = interrupt(query.formatted(first));
+
+        append(query.formatted(second));
+
+        assertThat(table().count())
+                .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
+    }
+
+    /** The rest of the first run would not make a whole result. */
+    @Test
+    void aRerunJoinsAgainIfSomeOfTheRowsThatHadArrivedWereDeleted() throws IOException {
+        interrupt(JOIN);
+        FileUtil.fullyDelete(out().resolve("day=0").toFile());
+
+        append(JOIN);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
     }
 
     /** Returns the rows that have arrived. */
@@ -118,6 +176,8 @@ class InterruptedAppendTest {
         String flag = folder.resolve("nothing is wanted").toString();
         UDF1<Long, Boolean> isWanted = a -> !Files.exists(Path.of(flag));
         spark.udf().register("is_wanted", isWanted, DataTypes.BooleanType);
+        long run = ++runs;
+        spark.udf().register("day_of_run", (UDF1<Long, Long>) a -> run, DataTypes.LongType);
         return spark;
     }
 

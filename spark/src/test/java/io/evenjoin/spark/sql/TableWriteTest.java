@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -149,19 +150,69 @@ class TableWriteTest {
         both(statement);
     }
 
-    /** The files are as a driver leaves them that dies between a partition's two renames. */
     @Test
     void aPartitionThatADeadJobHasSetAsideIsPutBackBeforeItIsRead() throws Exception {
         createPartitioned();
         set("spark.sql.sources.partitionOverwriteMode", "dynamic");
-        Path dead = folder.resolve(ours + "/._append.evenjoin-0123456789abcdef.staging");
-        Files.createDirectories(dead.resolve("result/dt=mon/day=1"));
-        Files.move(
-                folder.resolve(ours + "/dt=mon/day=1"),
-                Files.createDirectory(dead.resolve("aside")).resolve("0"));
-        Files.writeString(dead.resolve("moves.json"), "{\"statement\": \"\", \"replaced\": [\"dt=mon/day=1\"]}");
+        setAside(true);
 
         both(update());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"parquet, false", "parquet, true", "orc, false"})
+    void aWriteOfSparksOwnFirstPutsBackWhatADeadJobHasSetAside(String format, boolean onePartition) throws Exception {
+        createPartitioned();
+        setAside(onePartition);
+
+        spark.sql("SELECT 1L a, 1D b, 'mon' dt, 1 day")
+                .write()
+                .mode("append")
+                .format(format)
+                .partitionBy("dt", "day")
+                .save(folder.resolve(ours).toString());
+
+        assertThat(spark.read()
+                        .option("pathGlobFilter", "*.parquet")
+                        .parquet(folder.resolve(ours).toString())
+                        .count())
+                .isEqualTo(format.equals("parquet") ? 41 : 40);
+    }
+
+    /** Nothing tells whether that program has added to the old rows or replaced them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldRowsWhosePlaceAnotherProgramHasFilledAreKeptAndNamed(boolean onePartition) throws Exception {
+        createPartitioned();
+        set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        Path old = setAside(onePartition);
+        FileUtils.copyDirectory(
+                folder.resolve(sparks + "/dt=mon/day=5").toFile(),
+                folder.resolve(ours + "/dt=mon/day=1").toFile());
+        spark.catalog().refreshTable(ours);
+        String whereNow = old.toString().replace(".staging", ".fenced");
+
+        for (String statement : List.of("INSERT INTO %1$s SELECT a, b, 'mon', day" + FROM, update())) {
+            assertThatThrownBy(() -> spark.sql(statement.formatted(ours)))
+                    .hasMessageContainingAll("[OUTPUT_EXISTS]", whereNow);
+        }
+
+        assertThat(Path.of(whereNow)).isNotEmptyDirectory();
+        FileUtils.deleteDirectory(Path.of(whereNow).toFile());
+        spark.sql(update().formatted(ours));
+    }
+
+    /** Leaves the files as a driver does that dies between two renames, and returns where the old ones are. */
+    private Path setAside(boolean onePartition) throws IOException {
+        Path dead =
+                folder.resolve((onePartition ? ours + "/._append" : "." + ours) + ".evenjoin-0123456789abcdef.staging");
+        Files.createDirectories(dead.resolve("result/dt=mon/day=1"));
+        Path aside = Files.createDirectory(dead.resolve("aside"));
+        if (!onePartition) {
+            return Files.move(folder.resolve(ours), aside.resolve("previous"));
+        }
+        Files.writeString(dead.resolve("moves.json"), "{\"statement\": \"\", \"replaced\": [\"dt=mon/day=1\"]}");
+        return Files.move(folder.resolve(ours + "/dt=mon/day=1"), aside.resolve("0"));
     }
 
     @Test

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.commit.CommitterStaging.Task;
+import io.evenjoin.storage.commit.InPlaceOutput.Digest;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.store.Uninterrupted;
@@ -41,8 +42,8 @@ import org.slf4j.LoggerFactory;
  * commits them.
  *
  * <p>A rerun of an interrupted overwrite takes all that it finds for old files. An append first writes a record of its
- * files, and deletes it last; as in an {@link InPlaceCommit}, only a rerun of the same statement deletes the files of a
- * record that has stayed.
+ * files, and deletes it last. Only a rerun of the same statement, if it is sure to give the same rows, deletes the files
+ * of a record that has stayed.
  */
 final class CommitterCommit implements PendingCommit {
     private static final Logger LOG = LoggerFactory.getLogger(CommitterCommit.class);
@@ -128,7 +129,11 @@ final class CommitterCommit implements PendingCommit {
 
     /** Settles the interrupted appends, and returns this one's record. */
     private Path beginAppend(List<DataFile> written) throws IOException {
-        Optional<String> statement = output.statement().digest().apply(List.of());
+        Optional<String> statement = output.statement()
+                .digest()
+                .apply(List.of())
+                .filter(Digest::repeatable)
+                .map(Digest::text);
         for (Path earlier : earlierRecords) {
             if (statement.isPresent() && earlier.getName().startsWith(RECORD + statement.get())) {
                 undo(earlier);

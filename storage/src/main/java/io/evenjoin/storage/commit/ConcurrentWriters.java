@@ -88,6 +88,18 @@ record ConcurrentWriters(JobFolder own) {
         return filter(all(), JobFolder::isInterrupted);
     }
 
+    /** The old files of a dead job, if they cannot go back to their place; see {@link JobFolder#displaced}. */
+    Optional<String> displaced() throws IOException {
+        try {
+            new DeadJobCleaner(own.store()).cleanUp();
+            List<JobFolder> found = filter(all(), job -> job.displaced().isPresent());
+            return found.isEmpty() ? Optional.empty() : found.get(0).displaced();
+        } catch (AccessDeniedException | AccessControlException denied) {
+            // No job of this user's has set anything aside where it may not look.
+            return Optional.empty();
+        }
+    }
+
     private List<JobFolder> all() throws IOException {
         return new DeadJobCleaner(own.store())
                 .folders().stream()

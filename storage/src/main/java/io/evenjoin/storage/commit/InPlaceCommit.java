@@ -1,6 +1,7 @@
 package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.storage.commit.InPlaceOutput.Digest;
 import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
@@ -24,9 +25,10 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  *   interrupted                           the rerun
- *   append                                deletes the files that had moved in, just before it moves its own
- *   overwrite                             replaces the same partitions again, and needs no record
- *   overwrite of what the query reads     makes the remaining moves in place of a join, since its input has changed
+ *   append                                makes the remaining moves in place of a join, which might give other rows
+ *   overwrite of what the query reads     does the same, since its input has changed
+ *   other overwrite                       replaces the same partitions again, and needs no record
+ *   append that has lost files since      joins again; if that gives the same rows, it first deletes the other files
  * </pre>
  *
  * <p>Any other write only warns. Staging, fencing and the three outcomes are those of {@link FolderCommit}; the outcome
@@ -39,22 +41,22 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     private static final int MOVE_ATTEMPTS = 3;
 
     /**
-     * Completes an interrupted overwrite by the same statement, and returns its result. That is sound only if nothing
-     * else has written to its partitions, or to its other inputs.
+     * Completes an interrupted commit of the same statement, and returns its result. Its files were on disk before its
+     * first move, so it can be completed unless something else has removed some, or written to the partitions that it replaces.
      */
     static Optional<Committed> finishInterrupted(InPlaceOutput output, Statement statement, FolderOutput staging)
             throws IOException {
-        for (JobFolder dead :
-                new ConcurrentWriters(JobFolder.forNewJob(staging.store(), staging.name())).interrupted()) {
-            Optional<Moves> moves = dead.moves().filter(Moves::replacesPartitions);
+        ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(staging.store(), staging.name()));
+        new DeadJobCleaner(staging.store()).cleanUp();
+        writers.remove(writers.awaitMoves(statement::hasBegun));
+        for (JobFolder dead : writers.interrupted()) {
+            Optional<Moves> moves = dead.moves().filter(statement::hasBegun);
             Optional<Manifest> manifest = dead.manifest();
-            if (moves.isPresent()
-                    && manifest.isPresent()
-                    && statement
-                            .digest()
-                            .apply(moves.get().replaced())
-                            .equals(Optional.of(moves.get().statement()))
-                    && dead.isAsItWasLeft(moves.get(), manifest.get())) {
+            if (moves.isPresent() && manifest.isPresent() && dead.isAsItWasLeft(moves.get(), manifest.get())) {
+                LOG.warn(
+                        "Completing the write to {} that the same statement began at {}, instead of joining again",
+                        output,
+                        manifest.get().committedAt());
                 try (InPlaceCommit commit = new InPlaceCommit(
                         output,
                         statement,
@@ -96,12 +98,15 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     /** Settles the earlier jobs whose moves this one depends on, and plans its own. */
     private Moves prepare(List<DataFile> files) throws IOException {
         List<String> replaced = statement.replaced().apply(files);
-        String digest = statement.digest().apply(replaced).orElse("");
+        Optional<Digest> found = statement.digest().apply(replaced);
+        String digest = found.map(Digest::text).orElse("");
         Moves moves = new Moves(digest, replaced, "", statement.catalog().isPresent());
         ConcurrentWriters writers = new ConcurrentWriters(staged.folder());
         writers.remove(writers.awaitMoves(other -> other.isOfSameStatementAs(moves) || other.overlaps(moves, files)));
         if (!moves.replacesPartitions()) {
-            undoInterruptedAppends(writers, moves);
+            if (found.filter(Digest::repeatable).isPresent()) {
+                undoInterruptedAppends(writers, moves);
+            }
             return moves;
         }
         ReplacedPartitions partitions = partitions(moves);
@@ -116,7 +121,8 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
                     && dead.moves()
                             .filter(moves -> !moves.replacesPartitions() && moves.isOfSameStatementAs(own))
                             .isPresent()) {
-                new AppendedFiles(dead.store(), manifest.get().files()).delete(dead.jobId());
+                new AppendedFiles(dead.store(), manifest.get().files())
+                        .delete(manifest.get().jobId());
                 dead.remove();
             }
         }

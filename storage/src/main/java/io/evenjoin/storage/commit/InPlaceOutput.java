@@ -27,8 +27,19 @@ public final class InPlaceOutput implements Output {
      */
     public record Statement(
             Function<List<DataFile>, List<String>> replaced,
-            Function<List<String>, Optional<String>> digest,
-            Optional<Consumer<List<DataFile>>> catalog) {}
+            Function<List<String>, Optional<Digest>> digest,
+            Optional<Consumer<List<DataFile>>> catalog) {
+        boolean hasBegun(Moves moves) {
+            return digest.apply(moves.replaced()).map(Digest::text).equals(Optional.of(moves.statement()));
+        }
+    }
+
+    /**
+     * Equal for all runs of one statement on the same versions of its inputs.
+     *
+     * @param repeatable whether they all give the same rows, so that one run may replace the files of another
+     */
+    public record Digest(String text, boolean repeatable) {}
 
     private final FolderOutput folder;
     private final FolderOutput stagingOutput;
@@ -42,6 +53,12 @@ public final class InPlaceOutput implements Output {
 
     public static InPlaceOutput of(Configuration hadoop, String out, Statement statement) {
         return new InPlaceOutput(FolderOutput.of(hadoop, out), FolderOutput.of(hadoop, out + "/" + NAME), statement);
+    }
+
+    /** {@link #recover}, for a write that may not be ours. */
+    public static boolean recover(Configuration hadoop, String out) {
+        return of(hadoop, out, new Statement(files -> List.of(), folders -> Optional.empty(), Optional.empty()))
+                .recover();
     }
 
     /** The error for a commit that may have stopped halfway. Running a complete append again would add its rows twice. */
@@ -76,6 +93,10 @@ public final class InPlaceOutput implements Output {
 
     @Override
     public boolean recover() {
+        return folder.recover() | recoverPartitions();
+    }
+
+    private boolean recoverPartitions() {
         try {
             ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(stagingOutput.store(), NAME));
             boolean found = !writers.replacingPartitions().isEmpty();
@@ -85,6 +106,32 @@ public final class InPlaceOutput implements Output {
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }
+    }
+
+    /**
+     * Throws if another program has filled the folder, or a partition, while a dead overwrite had it set aside. Nothing
+     * tells whether that program meant to add to the old rows or to replace them.
+     */
+    public void requireNothingDisplaced() {
+        try {
+            for (FolderOutput output : List.of(folder, stagingOutput)) {
+                Optional<String> old =
+                        new ConcurrentWriters(JobFolder.forNewJob(output.store(), output.name())).displaced();
+                if (old.isPresent()) {
+                    throw displaced(new Path(new Path(output.store().root()), old.get()));
+                }
+            }
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
+    }
+
+    private EvenJoinException displaced(Path old) {
+        return new EvenJoinException(
+                ErrorCode.OUTPUT_EXISTS,
+                "%s lacks the files in %s. An overwrite set them aside and died, and another program has written in their place."
+                        .formatted(folder, old),
+                "If that program appended, move them back beside its files. Then delete that folder, and run the statement again.");
     }
 
     /** See {@link InPlaceCommit#finishInterrupted}. */

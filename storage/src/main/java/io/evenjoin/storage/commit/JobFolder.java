@@ -118,6 +118,26 @@ record JobFolder(Store store, String out, String jobId) {
         return store.exists(previous()) || store.exists(fenced() + PREVIOUS);
     }
 
+    /**
+     * Where the job holds an old result or partition whose place a stranger has filled. On HDFS a dead job is not fenced
+     * for a minute. The last look at each is at the old files, which a live job may have put back meanwhile.
+     */
+    Optional<String> displaced() throws IOException {
+        for (String job : List.of(staging(), fenced())) {
+            if (store.exists(job + PREVIOUS)
+                    && !store.list(out).orElse(List.of()).isEmpty()
+                    && !store.exists(out + "/" + Manifest.FILE_NAME)
+                    && store.exists(job + RESULT)
+                    && store.exists(job + PREVIOUS)) {
+                return Optional.of(job + PREVIOUS);
+            }
+        }
+        Optional<Moves> moves = Moves.read(store, fenced() + MOVES);
+        return moves.isEmpty()
+                ? Optional.empty()
+                : new ReplacedPartitions(store, fenced(), moves.get().replaced()).displaced();
+    }
+
     String movesFile() {
         return staging() + MOVES;
     }
@@ -150,7 +170,7 @@ record JobFolder(Store store, String out, String jobId) {
                 && new AppendedFiles(store, manifest.get().files()).anyIsInPlace();
     }
 
-    /** Whether nothing has changed the partitions of this interrupted overwrite, neither the old nor the new. */
+    /** Whether the files that this interrupted commit has moved in are there, and those that it replaces are unchanged. */
     boolean isAsItWasLeft(Moves moves, Manifest manifest) throws IOException {
         Set<String> staged = stagedFiles();
         for (DataFile file : manifest.files()) {
@@ -158,9 +178,10 @@ record JobFolder(Store store, String out, String jobId) {
                 return false;
             }
         }
-        return new ReplacedPartitions(store, fenced(), moves.replaced())
-                .oldContent()
-                .equals(moves.replacedContent());
+        return !moves.replacesPartitions()
+                || new ReplacedPartitions(store, fenced(), moves.replaced())
+                        .oldContent()
+                        .equals(moves.replacedContent());
     }
 
     private Set<String> stagedFiles() throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -60,6 +61,18 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
         }
         force();
         return done;
+    }
+
+    /** Where an old partition lies that {@link #putBack} cannot put back. */
+    Optional<String> displaced() throws IOException {
+        for (int i = 0; i < folders.size(); i++) {
+            if (store.exists(staged(i))
+                    && !store.list(folders.get(i)).orElse(List.of()).isEmpty()
+                    && store.exists(aside(i))) {
+                return Optional.of(aside(i));
+            }
+        }
+        return Optional.empty();
     }
 
     /** Whether any partition is set aside or replaced. */

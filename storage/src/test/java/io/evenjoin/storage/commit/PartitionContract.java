@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.FaultInjector.Fault;
+import io.evenjoin.storage.commit.InPlaceOutput.Digest;
 import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
@@ -161,6 +162,33 @@ abstract class PartitionContract extends CommitFaultContract {
         }
     }
 
+    /** The rerun would give other rows, and may crash too. */
+    @Test
+    void aRerunThatIsNotRepeatableCompletesAnInterruptedAppend() throws IOException {
+        Statement statement = new Statement(
+                files -> List.of(), folders -> Optional.of(new Digest(NEW.toString(), false)), Optional.empty());
+        for (int call = 0; ; call += callsBetweenCrashesOfARerun()) {
+            CommitFixture fixture = fixtureWithOld();
+            dieHalfwayThroughAnAppend(fixture).dropLeases();
+            FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
+            Throwable unused =
+                    catchThrowable(() -> inPlace(fixture, injector, statement).finishInterrupted());
+            injector.dropLeases();
+            assertThat(visible(fixture, "out")).as("%s", injector.calls()).containsAll(NEW.subList(1, 3));
+            if (!visible(fixture, "out").equals(ALL)) {
+                assertThat(inPlace(fixture, FaultInjector.none(), statement).finishInterrupted())
+                        .as("%s", injector.calls())
+                        .isPresent();
+            }
+
+            assertThat(visible(fixture, "out")).as("%s", injector.calls()).isEqualTo(ALL);
+            if (!injector.triggered()) {
+                assertThat(hidden(fixture)).isEmpty();
+                break;
+            }
+        }
+    }
+
     /** On HDFS, a lease outlives a driver on another machine by a minute. */
     @Test
     void aRerunWaitsUntilItsPredecessorIsKnownToBeDead() throws IOException {
@@ -258,11 +286,12 @@ abstract class PartitionContract extends CommitFaultContract {
     void anAppendIsInterruptedUntilTheCatalogKnowsOfIt() throws IOException {
         CommitFixture fixture = fixtureWithOld();
         AtomicInteger calls = new AtomicInteger();
-        Statement statement = new Statement(files -> List.of(), folders -> Optional.of("append"), Optional.of(files -> {
-            if (calls.incrementAndGet() == 1) {
-                throw new IllegalStateException("The metastore is down");
-            }
-        }));
+        Statement statement = new Statement(
+                files -> List.of(), folders -> Optional.of(new Digest("append", true)), Optional.of(files -> {
+                    if (calls.incrementAndGet() == 1) {
+                        throw new IllegalStateException("The metastore is down");
+                    }
+                }));
 
         assertThatThrownBy(() -> commit(inPlace(fixture, FaultInjector.none(), statement), KEEP, NEW))
                 .hasMessageContainingAll("[COMMIT_UNKNOWN]", "The metastore is down");
@@ -353,12 +382,15 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     private static Statement appending(List<String> contents) {
-        return new Statement(files -> List.of(), folders -> Optional.of(contents.toString()), Optional.empty());
+        return new Statement(
+                files -> List.of(), folders -> Optional.of(new Digest(contents.toString(), true)), Optional.empty());
     }
 
     private static Statement replacingWritten(Optional<String> digest, Optional<Consumer<List<DataFile>>> catalog) {
         return new Statement(
-                files -> files.stream().map(DataFile::folder).distinct().toList(), folders -> digest, catalog);
+                files -> files.stream().map(DataFile::folder).distinct().toList(),
+                folders -> digest.map(text -> new Digest(text, true)),
+                catalog);
     }
 
     private static InPlaceOutput inPlace(CommitFixture fixture, FaultInjector injector, Statement statement) {
