@@ -10,6 +10,7 @@ import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.schedule.Episode;
 import io.evenjoin.harness.faults.schedule.Scenario;
 import io.evenjoin.harness.faults.schedule.Schedule;
+import io.evenjoin.harness.faults.schedule.Tables;
 import io.evenjoin.harness.faults.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,6 +46,11 @@ final class ScheduleRunner {
     @Option(names = "--scale", description = "1 is 400,000 clicks and 150,000 impressions.")
     private int scale = 1;
 
+    @Option(
+            names = "--tables",
+            description = "PLAIN; TEXT, which gets dictionaries; or SMALL, which gets broadcast joins too.")
+    private Tables tables = Tables.PLAIN;
+
     @Option(names = "--launcher", description = "The evenjoin to test.")
     private Path launcher = Path.of(System.getProperty("evenjoin.home", "."), "cli/target/evenjoin/bin/evenjoin");
 
@@ -62,7 +68,7 @@ final class ScheduleRunner {
 
     void play(Cluster cluster, List<Scenario> deck) throws IOException, InterruptedException, SQLException {
         long startMillis = System.currentTimeMillis();
-        Reference reference = new Reference(folder().resolve("tables"), seed, scale);
+        Reference reference = new Reference(folder().resolve("tables"), seed, scale, tables);
         cluster.load(folder().resolve("tables"));
         Schedule schedule = new Schedule(cluster.setup(), clientNames(), deck);
 
@@ -89,6 +95,10 @@ final class ScheduleRunner {
         return scale;
     }
 
+    Tables tables() {
+        return tables;
+    }
+
     List<String> clientNames() {
         return numbered("client", clients);
     }
@@ -101,7 +111,8 @@ final class ScheduleRunner {
                 testbed.client(name),
                 testbed.secretFile(),
                 catalogFile(),
-                nameNodes);
+                nameNodes,
+                tables.settings());
     }
 
     Path folder() {

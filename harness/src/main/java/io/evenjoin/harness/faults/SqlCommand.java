@@ -5,8 +5,10 @@ import io.evenjoin.harness.faults.client.SqlClient;
 import io.evenjoin.harness.faults.client.SqlReference;
 import io.evenjoin.harness.faults.client.StockSpark;
 import io.evenjoin.harness.faults.client.Store;
+import io.evenjoin.harness.faults.history.Execution;
 import io.evenjoin.harness.faults.history.Setup;
 import io.evenjoin.harness.faults.history.Sink;
+import io.evenjoin.harness.faults.history.SqlRequest;
 import io.evenjoin.harness.faults.schedule.Sides;
 import io.evenjoin.harness.faults.schedule.SqlScenario;
 import io.evenjoin.harness.faults.schedule.SqlSchedule;
@@ -14,8 +16,9 @@ import io.evenjoin.harness.faults.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -27,22 +30,34 @@ import picocli.CommandLine.Option;
         description =
                 "Like run, for statements of `evenjoin sql` and of a stock Spark with the jar. Spark without the jar meets the same faults, as the control.")
 final class SqlCommand implements Callable<Integer> {
-    private static final String CLIENT = "client-0";
-
     @Mixin
     private ScheduleRunner runner;
 
     @Option(names = "--workers", description = "Of evenjoin's cluster, and as many of the stock Spark.")
     private int workers = 3;
 
-    @Option(names = "--scenarios", split = ",")
-    private List<SqlScenario> scenarios = List.of(SqlScenario.values());
+    @Option(names = "--scenarios", split = ",", description = "By default, all but KILLED_DRIVER.")
+    private List<SqlScenario> scenarios = SqlScenario.usual();
 
     @Option(names = "--sides", split = ",")
     private List<Sides> sides = List.of(Sides.values());
 
-    @Option(names = "--sinks", split = ",", description = "By default, all but DELTA_TABLE.")
-    private List<Sink> sinks = List.copyOf(EnumSet.complementOf(EnumSet.of(Sink.DELTA_TABLE)));
+    @Option(
+            names = "--sinks",
+            split = ",",
+            description = "By default, all but DELTA_TABLE, APPEND, REPLACE_TABLE, REPLACE_PARTITIONS and UPDATE.")
+    private List<Sink> sinks = Sink.usual();
+
+    @Option(
+            names = "--computed",
+            description = "Put computed columns, a lookup and a filter between the join and its sink.")
+    private boolean computed;
+
+    @Option(names = "--auto", description = "Let evenjoin choose its joins, as it does by default.")
+    private boolean auto;
+
+    @Option(names = "--no-control", description = "Halves the time. No failure is then excused by the control's.")
+    private boolean noControl;
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
@@ -51,20 +66,22 @@ final class SqlCommand implements Callable<Integer> {
         Path evenjoin = runner.launcher().getParent().getParent();
         List<String> stockMachines =
                 setup.workers().stream().map(SqlSchedule::stockMachine).toList();
-        StockSpark stock = new StockSpark(
-                runner.folder().resolve("spark"),
-                evenjoin,
-                stockMachines,
-                setup.coordinators().get(0));
-        List<String> otherMachines = Stream.concat(Stream.of(CLIENT, StockSpark.MASTER), stockMachines.stream())
+        List<String> otherMachines = Stream.concat(
+                        Stream.of(Execution.CLIENT, StockSpark.MASTER), stockMachines.stream())
                 .toList();
         try (Testbed testbed = new Testbed(setup, otherMachines, runner.launcher(), runner.folder());
                 Store store = new Store(setup.coordinators(), runner.catalogFile())) {
+            StockSpark stock = new StockSpark(
+                    runner.folder().resolve("spark"),
+                    evenjoin,
+                    stockMachines,
+                    setup.coordinators().get(0) + ":" + Store.NAME_NODE_PORT,
+                    testbed.proxiedNameNodes().get(0));
             stock.install();
             testbed.startDaemon(StockSpark.MASTER, stock::master);
             stockMachines.forEach(
                     stockMachine -> testbed.startDaemon(stockMachine, disk -> stock.worker(stockMachine, disk)));
-            Client client = runner.client(testbed, CLIENT, List.of());
+            Client client = runner.client(testbed, Execution.CLIENT, List.of());
             play(new Cluster(setup, testbed, List.of(client), store, testbed.secret()), new SqlClient(client, stock));
         }
         return FaultsCommand.check(List.of(runner.recorder().file()));
@@ -73,16 +90,28 @@ final class SqlCommand implements Callable<Integer> {
     private void play(Cluster cluster, SqlClient client) throws IOException, InterruptedException, SQLException {
         long startMillis = System.currentTimeMillis();
         SqlReference reference = new SqlReference(runner.folder().resolve("tables"));
-        reference.makeTables(cluster.setup().seed(), runner.scale());
+        reference.makeTables(cluster.setup().seed(), runner.scale(), runner.tables());
         cluster.awaitStart();
         cluster.store().put(reference.folderOf(SqlReference.Clicks.USUAL), Store.CLICKS, workers);
         cluster.store().put(reference.impressions(), Store.IMPRESSIONS, workers);
 
-        SqlSchedule schedule = new SqlSchedule(cluster.setup(), new SqlSchedule.Choices(scenarios, sides, sinks));
+        Map<String, String> settings = new TreeMap<>(runner.tables().settings());
+        if (auto) {
+            settings.putAll(Map.of(SqlRequest.MODE, "auto", "spark.evenjoin.minPairs", "100000"));
+        }
+        SqlSchedule schedule =
+                new SqlSchedule(cluster.setup(), new SqlSchedule.Choices(scenarios, sides, sinks, computed, settings));
         Path logs = runner.folder().resolve("jobs");
         boolean whole = true;
         for (int i = 0; whole && runner.mayBegin(i, startMillis); i++) {
-            whole = new SqlEpisodeRunner(cluster, client, reference, runner.recorder(), logs, schedule.next()).play();
+            whole = new SqlEpisodeRunner(
+                            cluster,
+                            client,
+                            reference,
+                            runner.recorder(),
+                            logs,
+                            noControl ? schedule.next().withoutControl() : schedule.next())
+                    .play();
         }
     }
 }

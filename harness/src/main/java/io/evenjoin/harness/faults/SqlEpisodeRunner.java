@@ -13,12 +13,16 @@ import io.evenjoin.harness.faults.history.Fault;
 import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.history.LoggedLoads;
+import io.evenjoin.harness.faults.history.Read;
 import io.evenjoin.harness.faults.history.Recorder;
 import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import io.evenjoin.harness.faults.schedule.InjectionPoint;
 import io.evenjoin.harness.faults.schedule.PlannedFault;
+import io.evenjoin.harness.faults.schedule.Sql;
 import io.evenjoin.harness.faults.schedule.SqlEpisode;
+import io.evenjoin.harness.faults.schedule.SqlEpisode.Crash;
 import io.evenjoin.harness.faults.schedule.SqlEpisode.Run;
 import io.evenjoin.harness.faults.schedule.SqlScenario;
 import java.io.IOException;
@@ -27,6 +31,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -58,17 +63,22 @@ record SqlEpisodeRunner(
         for (Run run : episode.runs()) {
             String out =
                     "result-%d-%d".formatted(episode.number(), episode.runs().indexOf(run));
-            play(
-                    run,
-                    new SqlRequest(
-                            run.frontend(),
-                            episode.sql().sink(),
-                            clicks,
-                            episode.sql().sink().writesOwnPartition() ? out + "/" + Store.PARTITION : out,
-                            episode.sql().queries(),
-                            episode.sql().mayDiffer(),
-                            episode.settings(),
-                            expected));
+            SqlRequest request = request(run, episode.sql(), clicks, out, expected);
+            if (request.sink().hasOldRows()) {
+                cluster.store()
+                        .put(
+                                reference.oldRows(),
+                                Store.RESULTS + "/" + out,
+                                cluster.setup().workers().size());
+            }
+            if (episode.crash().isPresent()) {
+                playCrash(run, request, episode.crash().get());
+            } else {
+                play(run, request, "");
+            }
+            if (request.sink().stores()) {
+                cluster.store().discard(request.out());
+            }
             if (run.frontend() == Frontend.SQL_COMMAND
                     && !recorder.record(cluster.awaitWhole(0)).found().isEmpty()) {
                 return false;
@@ -77,19 +87,59 @@ record SqlEpisodeRunner(
         return true;
     }
 
-    private void play(Run run, SqlRequest request) throws IOException, InterruptedException {
+    private SqlRequest request(Run run, Sql sql, String clicks, String out, List<Fingerprint> expected) {
+        String folder = sql.sink().writesOwnPartition() ? out + "/" + Store.PARTITION : out;
+        return new SqlRequest(
+                run.frontend(),
+                sql.sink(),
+                clicks,
+                folder,
+                sql.queries(),
+                sql.mayDiffer(),
+                episode.settings(),
+                expected);
+    }
+
+    /** As the docs say, a statement is run again unless all its rows are there. */
+    private void playCrash(Run run, SqlRequest request, Crash crash)
+            throws IOException, InterruptedException, SQLException {
+        Runnable cancel = cluster.machines().insteadOfRename(crash.rename(), this::killDriver);
+        Optional<Read> left = play(run, request, "");
+        cancel.run();
+        if (!left.map(Read::rows).equals(Optional.of(request.expected().get(0)))) {
+            play(
+                    run,
+                    request(
+                            run,
+                            crash.next(),
+                            request.clicks(),
+                            request.out(),
+                            reference.answers(crash.next(), Clicks.USUAL)),
+                    "-next");
+        }
+    }
+
+    private void killDriver() {
+        List<String> driver = List.of(Execution.CLIENT);
+        recorder.record(new Fault(FaultKind.KILL, driver, Span.since(System.currentTimeMillis())));
+        cluster.machines().inject(FaultKind.KILL, driver).run();
+    }
+
+    /** Returns the audit of what the statement has stored. */
+    private Optional<Read> play(Run run, SqlRequest request, String logSuffix)
+            throws IOException, InterruptedException {
         client.stock().awaitIdle();
         ResultReader reader = new ResultReader(cluster.store(), request.out(), recorder, SLOW_LISTING);
-        RunningCommand command =
-                client.submit(request, logFolder.resolve(request.out().replace('/', '-') + "-" + run.frontend()));
+        Path log = logFolder.resolve(request.out().replace('/', '-') + "-" + run.frontend() + logSuffix);
+        RunningCommand command = client.submit(request, log);
         List<CompletableFuture<?>> beside = new ArrayList<>();
         run.plannedFaults().forEach(planned -> beside.add(Background.start(() -> inject(planned, command))));
-        if (request.sink().ourWrite() && run.frontend() != Frontend.CONTROL) {
+        if (request.sink().ourWrite() && !request.sink().hasOldRows() && run.frontend() != Frontend.CONTROL) {
             beside.add(Background.start(() -> reader.pollUntil(command.outcome()::isDone)));
         }
 
         Execution execution =
-                recorder.record(execution(request, command.outcome().join()));
+                recorder.record(execution(request, command.outcome().join(), log));
         System.err.printf(
                 "  %s %s: exit code %d after %.0f s%n",
                 run.frontend(),
@@ -97,13 +147,10 @@ record SqlEpisodeRunner(
                 execution.reply().exitCode(),
                 execution.span().seconds());
         beside.forEach(CompletableFuture::join);
-        if (request.sink().stores()) {
-            reader.audit();
-            cluster.store().discard(request.out());
-        }
+        return request.sink().stores() ? Optional.of(reader.audit()) : Optional.empty();
     }
 
-    private Execution execution(SqlRequest request, Outcome outcome) {
+    private Execution execution(SqlRequest request, Outcome outcome, Path log) {
         List<String> stdout = outcome.stdout();
         List<String> rows = stdout.size() < 2 ? List.of() : stdout.subList(1, stdout.size() - 1);
         return new Execution(
@@ -113,7 +160,8 @@ record SqlEpisodeRunner(
                 outcome.span(),
                 outcome.stages(),
                 outcome.reply(),
-                Fingerprint.ofReport(rows));
+                Fingerprint.ofReport(rows),
+                outcome.reply().committed() ? SqlClient.eventLog(log).loads() : LoggedLoads.NONE);
     }
 
     private Fault inject(PlannedFault planned, RunningCommand command) throws IOException, InterruptedException {

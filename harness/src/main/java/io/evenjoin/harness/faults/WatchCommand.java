@@ -49,7 +49,8 @@ final class WatchCommand implements Callable<Void> {
                         clusterFolder.toAbsolutePath(),
                         secretFile.toAbsolutePath(),
                         runner.catalogFile(),
-                        List.of()))
+                        List.of(),
+                        runner.tables().settings()))
                 .toList();
         try (Store store = new Store(coordinators, runner.catalogFile())) {
             Cluster cluster = new Cluster(

@@ -67,6 +67,8 @@ public final class CheckReport {
         out.printf(
                 "%d jobs, %d of them faulted; %d reads%n",
                 history.jobs().count(), faulted.size(), history.all(Read.class).count());
+        out.println("broadcast joins: "
+                + history.jobs().filter(job -> job.loggedLoads().broadcast()).count());
         out.println("faulted jobs by exit code: "
                 + countEach(faulted.stream().map(tested -> tested.job().reply().exitCode())));
         out.println("by way: "
@@ -99,6 +101,19 @@ public final class CheckReport {
                 ours.size(),
                 ours.stream().filter(tested -> !tested.faults().isEmpty()).count(),
                 history.all(Read.class).count());
+        out.printf(
+                "%d on our operator, %d with our write, %d of those broadcast; highest load ratio %.2f%n",
+                ours.stream().filter(tested -> tested.execution().joinedByUs()).count(),
+                ours.stream().filter(tested -> tested.execution().writtenByUs()).count(),
+                ours.stream()
+                        .filter(tested -> tested.execution().writtenByUs()
+                                && tested.execution().loggedLoads().broadcast())
+                        .count(),
+                ours.stream()
+                        .mapToDouble(tested -> LoadChecks.ratio(
+                                tested, history.setup().workers().size()))
+                        .max()
+                        .orElse(0));
         out.println("by outcome: " + countEach(StatementUnderFaults.all(history).map(CheckReport::outcome)));
         out.println("by sink: "
                 + countEach(
@@ -115,7 +130,9 @@ public final class CheckReport {
 
     private static String outcome(StatementUnderFaults tested) {
         return tested.execution().frontend()
-                + (!tested.execution().finished() ? " failed" : tested.exact() ? " exact" : " wrong");
+                + (tested.driverKilled()
+                        ? " killed"
+                        : !tested.execution().finished() ? " failed" : tested.exact() ? " exact" : " wrong");
     }
 
     private static Stream<String> stagesHit(JobUnderFaults tested) {

@@ -1,11 +1,15 @@
 package io.evenjoin.harness.faults.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenjoin.harness.faults.history.Execution;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
+import io.evenjoin.harness.faults.history.LoggedLoads;
 import java.util.Comparator;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -19,6 +23,31 @@ final class LoadChecks {
     static Stream<String> uneven(History history) {
         return reports(history)
                 .flatMap(tested -> miscount(tested).or(() -> excess(tested)).map(flaw -> tested + " " + flaw).stream());
+    }
+
+    /** A statement reports nothing, so there is only the event log. */
+    static Stream<String> unevenStatements(History history) {
+        int workers = history.setup().workers().size();
+        return StatementUnderFaults.ours(history)
+                .filter(tested -> each(tested.execution().loggedLoads().rows()).sum() >= MIN_AVERAGE_ROWS * workers
+                        && ratio(tested, workers) > MAX_RATIO)
+                .map(tested -> "%s has a load ratio of %.2f: %s"
+                        .formatted(
+                                tested,
+                                ratio(tested, workers),
+                                tested.execution().loggedLoads()));
+    }
+
+    /** The bound is promised for our write. Under dynamic allocation, no worker is sure to be up throughout. */
+    static double ratio(StatementUnderFaults tested, int workers) {
+        Execution execution = tested.execution();
+        long struck = tested.faults().stream()
+                .flatMap(fault -> fault.machines().stream())
+                .distinct()
+                .count();
+        return execution.writtenByUs() && !execution.request().allocatesDynamically()
+                ? ratio(workers - struck, execution.loggedLoads())
+                : 0;
     }
 
     /** Each job that reports loads, with the faults under which they arose. */
@@ -50,23 +79,39 @@ final class LoadChecks {
     }
 
     /**
-     * The highest of the job's figure and our two. The average is over the workers that were up throughout, idle ones
+     * The highest of the job's figures and ours, in rows and in bytes. The average is over the workers that were up throughout, idle ones
      * included. Those include every worker that no fault took down, so the total divided by their number is never below
      * it, and equals it in a calm job.
      */
     static double ratio(JobUnderFaults tested) {
-        return Math.max(
-                tested.job().reply().summary().path("load_ratio").asDouble(),
-                Math.max(ratio(tested, workers(tested).mapToLong(LoadChecks::load)), ratio(tested, logged(tested))));
+        JsonNode summary = tested.job().reply().summary();
+        long up = tested.workersUpThroughout();
+        return DoubleStream.of(
+                        summary.path("load_ratio").asDouble(),
+                        summary.path("byte_load_ratio").asDouble(),
+                        ratio(up, workers(tested).mapToLong(LoadChecks::load)),
+                        ratio(
+                                up,
+                                workers(tested)
+                                        .mapToLong(worker -> worker.path("bytes_in")
+                                                        .asLong()
+                                                + worker.path("bytes_out").asLong())),
+                        ratio(up, tested.job().loggedLoads()))
+                .max()
+                .orElseThrow();
     }
 
-    private static double ratio(JobUnderFaults tested, LongStream loads) {
+    private static double ratio(long workersUp, LoggedLoads logged) {
+        return Math.max(ratio(workersUp, each(logged.rows())), ratio(workersUp, each(logged.bytes())));
+    }
+
+    private static double ratio(long workersUp, LongStream loads) {
         LongSummaryStatistics all = loads.summaryStatistics();
-        return all.getSum() == 0 ? 0 : (double) all.getMax() * tested.workersUpThroughout() / all.getSum();
+        return all.getSum() == 0 ? 0 : (double) all.getMax() * workersUp / all.getSum();
     }
 
-    private static LongStream logged(JobUnderFaults tested) {
-        return tested.job().loggedLoads().values().stream().mapToLong(Long::longValue);
+    private static LongStream each(Map<String, Long> loads) {
+        return loads.values().stream().mapToLong(Long::longValue);
     }
 
     private static Optional<String> miscount(JobUnderFaults tested) {
@@ -90,7 +135,9 @@ final class LoadChecks {
     /** A batch gives no counts, so its jobs are taken to be large enough. */
     private static Optional<String> excess(JobUnderFaults tested) {
         boolean promised = !tested.job().mode().detailed()
-                || Math.max(total(tested), logged(tested).sum())
+                || Math.max(
+                                total(tested),
+                                each(tested.job().loggedLoads().rows()).sum())
                         >= MIN_AVERAGE_ROWS * tested.setup().workers().size();
         return promised && ratio(tested) > MAX_RATIO
                 ? Optional.of("has a load ratio of %.2f: %s; in Spark's event log, %s"

@@ -8,9 +8,13 @@ import java.util.stream.Stream;
 /** Each promise that a history is checked against. harness/README.md has their sources. */
 public enum Promise {
     EXACT("a committed job holds exactly the true result", ResultChecks::wrongAfterCommit, StatementChecks::wrong),
-    ALL_OR_NOTHING("readers see nothing or a whole result", ResultChecks::partlyVisible, ReaderChecks::broken),
+    ALL_OR_NOTHING(
+            "readers see nothing or a whole result",
+            ResultChecks::partlyVisible,
+            ReaderChecks::broken,
+            RerunChecks::broken),
     ONE_WINNER("a result never changes unless it is overwritten", ResultChecks::changed, RaceChecks::wonTwice),
-    DURABLE("a committed result survives", ResultChecks::lost),
+    DURABLE("a committed result survives", ResultChecks::lost, RerunChecks::withdrawn),
     SURVIVES_MINORITY(
             "a minority never fails a job, and running it again settles it",
             OutcomeChecks::failedWithoutCause,
@@ -22,7 +26,7 @@ public enum Promise {
             "too few machines is exit code 4 within two minutes, never a hang",
             OutcomeChecks::unclear,
             StatementChecks::hung),
-    EVEN_LOAD("no worker has more than twice the average load", LoadChecks::uneven),
+    EVEN_LOAD("no worker has more than twice the average load", LoadChecks::uneven, LoadChecks::unevenStatements),
     REJOINS("a machine that comes back serves again", found(Inspection.Subject.MACHINES_STILL_DOWN)),
     TIDY("abandoned staging files are removed", found(Inspection.Subject.ABANDONED_FILES)),
     DISCREET("the secret shows in no process list, log or manifest", found(Inspection.Subject.EXPOSED_SECRETS)),
@@ -31,7 +35,10 @@ public enum Promise {
     NO_WORSE(
             "with the jar, Spark finishes whatever it finishes without, unless a rerun breaks a side's ties otherwise",
             StatementChecks::worseThanControl),
-    TAKEN_OVER("every join, and a write directly over it, are evenjoin's", StatementChecks::notOurs);
+    TAKEN_OVER(
+            "every join, and a write directly over it, are evenjoin's",
+            StatementChecks::notOurs,
+            StatementChecks::noneChosen);
 
     private interface Check {
         Stream<String> violations(History history);

@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 record ReaderChecks(StatementUnderFaults tested, Execution execution) {
     static Stream<String> broken(History history) {
         return StatementUnderFaults.ours(history)
-                .filter(tested -> tested.execution().request().sink().ourWrite())
+                .filter(tested -> tested.mustBeOurWrite()
+                        && !tested.execution().request().sink().hasOldRows())
                 .flatMap(tested -> tested.reads().stream()
                         .filter(read -> !new ReaderChecks(tested, tested.execution()).allow(read))
                         .map(read -> "%s showed %s %s".formatted(tested, read.rows(), read.error())));

@@ -4,14 +4,11 @@ import io.evenjoin.harness.faults.history.Execution;
 import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Reply;
-import java.util.regex.Pattern;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Checks each execution of a statement against DuckDB's answer and against its control. */
 final class StatementChecks {
-    private static final Pattern OUR_JOIN = Pattern.compile("\\(\\d+\\) EvenJoin.*");
-    private static final Pattern OUR_WRITE = Pattern.compile("\\(\\d+\\) EvenJoinWrite.*");
-
     private StatementChecks() {}
 
     static Stream<String> wrong(History history) {
@@ -30,12 +27,13 @@ final class StatementChecks {
 
     /**
      * Whether a rerun differs is chance, for the control as for us. So {@code NOT_REPEATABLE} is judged by the statement, and the control
-     * cannot excuse it. Any other failure is excused only by a control that failed too.
+     * cannot excuse it. Any other failure is excused only by a control that failed too, or if it is that same chance in a join that stayed Spark's.
      */
     static Stream<String> worseThanControl(History history) {
         return failed(history)
                 .filter(tested ->
                         tested.execution().frontend() == Frontend.SPARK_WITH_JAR && !tested.failedRightlyOnTies())
+                .filter(tested -> !(tested.stayedSparksRightly() && tested.blames("indeterminate")))
                 .filter(tested -> tested.blames("NOT_REPEATABLE")
                         || tested.beside(history, Frontend.CONTROL)
                                 .allMatch(control -> control.execution().finished()))
@@ -72,15 +70,27 @@ final class StatementChecks {
         return StatementUnderFaults.ours(history)
                 .filter(tested ->
                         tested.execution().finished() && tested.execution().frontend() != Frontend.JOIN_COMMAND)
-                .filter(tested -> tested.execution().lines(Execution.PLAN).stream()
-                        .noneMatch((tested.execution().request().sink().ourWrite() ? OUR_WRITE : OUR_JOIN)
-                                .asMatchPredicate()))
+                .filter(tested -> !tested.stayedSparksRightly())
+                .filter(tested -> !(tested.mustBeOurWrite()
+                        ? tested.execution().writtenByUs()
+                        : tested.execution().joinedByUs()))
                 .map(tested -> tested + " has a plan without our operator or our write");
+    }
+
+    /** Under {@code auto} any one join may stay Spark's, but the tables are skewed enough for most to be ours. */
+    static Stream<String> noneChosen(History history) {
+        List<Execution> auto = StatementUnderFaults.ours(history)
+                .map(StatementUnderFaults::execution)
+                .filter(each -> each.request().auto())
+                .toList();
+        return auto.isEmpty() || auto.stream().anyMatch(Execution::joinedByUs)
+                ? Stream.empty()
+                : Stream.of("No join was ours under auto");
     }
 
     private static Stream<StatementUnderFaults> failed(History history) {
         return StatementUnderFaults.ours(history)
-                .filter(tested -> !tested.execution().finished() && !tested.inputChanged());
+                .filter(tested -> !tested.execution().finished() && !tested.inputChanged() && !tested.driverKilled());
     }
 
     private static String failure(StatementUnderFaults tested) {

@@ -8,6 +8,8 @@ import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.Read;
+import io.evenjoin.harness.faults.history.Sink;
+import io.evenjoin.harness.faults.history.SqlRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,6 +43,22 @@ record StatementUnderFaults(Execution execution, List<Fault> faults, List<Read> 
                 .anyMatch(fault -> fault.kind() == FaultKind.REPLACE_INPUT || fault.kind() == FaultKind.SHORTEN_INPUT);
     }
 
+    boolean driverKilled() {
+        return faults.stream().anyMatch(fault -> fault.machines().contains(Execution.CLIENT));
+    }
+
+    /** Under {@code auto}, a join may be taken so late that Delta has planned its own write, or not at all. */
+    boolean mustBeOurWrite() {
+        SqlRequest request = execution.request();
+        return request.sink().ourWrite()
+                && (!request.auto() || (execution.joinedByUs() && request.sink() != Sink.DELTA_TABLE));
+    }
+
+    boolean stayedSparksRightly() {
+        return execution.request().sink() == Sink.SPARKS_APPEND
+                || (execution.request().auto() && !execution.joinedByUs());
+    }
+
     boolean blames(String errorCode) {
         return execution.reply().summary().path("error").asText().contains(errorCode);
     }
@@ -49,19 +67,21 @@ record StatementUnderFaults(Execution execution, List<Fault> faults, List<Read> 
     boolean failedRightlyOnTies() {
         return blames("NOT_REPEATABLE")
                 && execution.request().mayDiffer()
-                && !execution.request().sink().ourWrite()
+                && !mustBeOurWrite()
                 && !faults.isEmpty()
                 && execution.lines(Execution.REACTION).contains(Execution.RERUN);
     }
 
     /** What it printed, or what its folder held afterwards. */
     Optional<Fingerprint> result() {
-        return execution.request().sink().stores()
-                ? reads.stream()
-                        .filter(read -> read.purpose() == Read.Purpose.AUDIT)
-                        .findFirst()
-                        .map(Read::rows)
-                : Optional.of(execution.answer());
+        return execution.request().sink().stores() ? audit().map(Read::rows) : Optional.of(execution.answer());
+    }
+
+    Optional<Read> audit() {
+        return reads.stream()
+                .filter(read ->
+                        read.purpose() == Read.Purpose.AUDIT && !read.span().endsBefore(execution.span()))
+                .findFirst();
     }
 
     /** The last overwrite must stand. Of an input that was replaced meanwhile, either version will do. */

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
  *
  * @param commandPrefix what to put before a command to run it on that machine
  * @param nameNodes their addresses, for embedded jobs
+ * @param settings Spark's, for every join
  */
 public record Client(
         String name,
@@ -29,7 +31,8 @@ public record Client(
         Path clusterFolder,
         Path secretFile,
         Path catalogFile,
-        List<String> nameNodes) {
+        List<String> nameNodes,
+        Map<String, String> settings) {
     private static final int STATUS_TIMEOUT_SECONDS = 60;
 
     public ClusterStatus status() throws IOException {
@@ -56,6 +59,7 @@ public record Client(
         ProcessBuilder join =
                 command("join", Store.CLICKS, Store.IMPRESSIONS, "--out", Store.PACKED, "--conf=spark.logConf=true");
         join.command().addAll(Query.FULL_PACKED.options(0));
+        join.command().addAll(options(settings));
         join.environment().put("EVENJOIN_LOG", "info");
         join.redirectErrorStream(true).redirectOutput(settingsLog().toFile());
         if (join.start().onExit().join().exitValue() != 0) {
@@ -65,7 +69,7 @@ public record Client(
 
     ProcessBuilder submit(List<Request> requests, Path batchFile) throws IOException {
         Request request = requests.get(0);
-        return switch (request.mode()) {
+        ProcessBuilder submit = switch (request.mode()) {
             case FOLDER, TABLE ->
                 command(Stream.concat(Stream.of("join"), arguments(request)).toArray(String[]::new));
             case EMBEDDED -> embedded(request);
@@ -76,6 +80,15 @@ public record Client(
                                 .toString());
             case SQL_WRITE, SQL_PARTITIONED_WRITE, REPORT -> sqlProgram(request);
         };
+        // The program has them from the log of the packed input.
+        if (request.mode().commandLine()) {
+            submit.command().addAll(options(settings));
+        }
+        return submit;
+    }
+
+    static List<String> options(Map<String, String> settings) {
+        return settings.entrySet().stream().map(setting -> "--conf=" + setting).toList();
     }
 
     private String line(Request request) {

@@ -1,93 +1,122 @@
 package io.evenjoin.harness.faults.client;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.evenjoin.harness.faults.history.LoggedLoads;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The folder of Spark's event log for one command, from which the workers' loads are counted without asking the product. */
-record EventLog(Path folder) {
+public record EventLog(Path folder) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** A stage that is submitted again has a new id, but computes the same RDD. */
     private record Task(int rdd, int partition) {}
 
-    private record Attempt(String host, long rows) {}
+    private record Attempt(String host, long rows, long bytes, boolean scannedAndWrote) {}
 
-    List<String> options() throws IOException {
+    /** Makes the folder, and returns Spark's settings that fill it. */
+    Map<String, String> settings() throws IOException {
         Files.createDirectories(folder);
-        return Stream.of("enabled=true", "compress=false", "rolling.enabled=false", "dir=" + folder.toUri())
-                .map(setting -> "--conf=spark.eventLog." + setting)
-                .toList();
+        return Map.of(
+                "spark.eventLog.enabled", "true",
+                "spark.eventLog.compress", "false",
+                "spark.eventLog.rolling.enabled", "false",
+                "spark.eventLog.dir", folder.toUri().toString());
     }
 
-    /** The loads in the command's last application, by host. Read them only after it has ended by itself. */
-    Map<String, Long> loads() {
+    /** The loads in the command's last application. Read them only after it has ended by itself. */
+    public LoggedLoads loads() {
         try (Stream<Path> files = Files.list(folder)) {
-            Path last = files.filter(file -> !file.getFileName().toString().startsWith("."))
-                    .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
-                    .orElse(null);
-            return last == null
-                    ? Map.of()
-                    : loads(JSON.readerFor(JsonNode.class)
-                            .<JsonNode>readValues(Files.readString(last))
-                            .readAll());
+            Optional<Path> last = files.filter(
+                            file -> !file.getFileName().toString().startsWith("."))
+                    .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
+            return last.isEmpty() ? LoggedLoads.NONE : loads(last.get());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     /**
-     * Adds up the rows that each host scanned, received and wrote, in the last successful attempt of each task. Stages that only sample
-     * the input do not count, and nor does anything before the job last started over.
+     * Adds up what each host scanned, received and wrote, in the last successful attempt of each task. Stages that only sample
+     * the input do not count, and nor does anything before the job last started over. The file is streamed, since it may be huge.
      */
-    static Map<String, Long> loads(List<JsonNode> events) {
+    public static LoggedLoads loads(Path log) throws IOException {
         Map<Integer, Integer> rddByStage = new HashMap<>();
         Map<Task, Attempt> attempts = new HashMap<>();
         String run = "";
-        for (JsonNode event : events) {
-            String ofEvent = event.at("/Properties/evenjoin.run").asText();
-            if (event.path("Event").asText().equals("SparkListenerStageSubmitted") && !ofEvent.isEmpty()) {
-                if (!ofEvent.equals(run)) {
-                    rddByStage.clear();
-                    attempts.clear();
+        try (BufferedReader lines = Files.newBufferedReader(log)) {
+            // A program that halts may leave half a line.
+            for (String line; (line = lines.readLine()) != null && line.endsWith("}"); ) {
+                JsonNode event = JSON.readTree(line);
+                String ofEvent = event.at("/Properties/evenjoin.run").asText();
+                if (event.path("Event").asText().equals("SparkListenerStageSubmitted") && !ofEvent.isEmpty()) {
+                    if (!ofEvent.equals(run)) {
+                        rddByStage.clear();
+                        attempts.clear();
+                    }
+                    run = ofEvent;
+                    rddByStage.put(event.at("/Stage Info/Stage ID").asInt(), lastRdd(event));
                 }
-                run = ofEvent;
-                rddByStage.put(
-                        event.at("/Stage Info/Stage ID").asInt(),
-                        event.at("/Stage Info/RDD Info")
-                                .valueStream()
-                                .mapToInt(rdd -> rdd.path("RDD ID").asInt())
-                                .max()
-                                .orElseThrow());
-            }
-            Integer rdd = rddByStage.get(event.path("Stage ID").asInt(-1));
-            if (rdd != null && event.at("/Task End Reason/Reason").asText().equals("Success")) {
-                attempts.put(
-                        new Task(rdd, event.at("/Task Info/Partition ID").asInt()),
-                        new Attempt(event.at("/Task Info/Host").asText(), rows(event.path("Task Metrics"))));
+                Integer rdd = rddByStage.get(event.path("Stage ID").asInt(-1));
+                if (rdd != null && event.at("/Task End Reason/Reason").asText().equals("Success")) {
+                    attempts.put(
+                            new Task(rdd, event.at("/Task Info/Partition ID").asInt()), attempt(event));
+                }
             }
         }
-        Map<String, Long> loads = new TreeMap<>();
-        attempts.values().forEach(attempt -> loads.merge(attempt.host(), attempt.rows(), Long::sum));
-        return loads;
+        Collection<Attempt> all = attempts.values();
+        return new LoggedLoads(
+                byHost(all, Attempt::rows),
+                byHost(all, Attempt::bytes),
+                all.stream().anyMatch(Attempt::scannedAndWrote));
     }
 
-    /** A mapper that reads a cached bucket shows only the rows that it passes on. */
-    private static long rows(JsonNode metrics) {
-        long scanned = metrics.at("/Input Metrics/Records Read").asLong();
-        long received = metrics.at("/Shuffle Read Metrics/Total Records Read").asLong();
-        long shuffled =
-                metrics.at("/Shuffle Write Metrics/Shuffle Records Written").asLong();
-        long written = metrics.at("/Output Metrics/Records Written").asLong();
-        return received + shuffled + written == 0 ? 0 : Math.max(scanned + received, shuffled) + written;
+    private static int lastRdd(JsonNode stageSubmitted) {
+        return stageSubmitted
+                .at("/Stage Info/RDD Info")
+                .valueStream()
+                .mapToInt(rdd -> rdd.path("RDD ID").asInt())
+                .max()
+                .orElseThrow();
+    }
+
+    private static Attempt attempt(JsonNode taskEnd) {
+        JsonNode input = taskEnd.at("/Task Metrics/Input Metrics");
+        JsonNode fetched = taskEnd.at("/Task Metrics/Shuffle Read Metrics");
+        JsonNode output = taskEnd.at("/Task Metrics/Output Metrics");
+        long scanned = input.path("Records Read").asLong();
+        long received = fetched.path("Total Records Read").asLong();
+        long shuffled = taskEnd.at("/Task Metrics/Shuffle Write Metrics/Shuffle Records Written")
+                .asLong();
+        long written = output.path("Records Written").asLong();
+        long bytes = input.path("Bytes Read").asLong()
+                + fetched.path("Remote Bytes Read").asLong()
+                + fetched.path("Local Bytes Read").asLong()
+                + output.path("Bytes Written").asLong();
+        String host = taskEnd.at("/Task Info/Host").asText();
+        // A mapper that reads a cached bucket shows only the rows that it passes on.
+        return received + shuffled + written == 0
+                ? new Attempt(host, 0, 0, false)
+                : new Attempt(
+                        host, Math.max(scanned + received, shuffled) + written, bytes, scanned > 0 && written > 0);
+    }
+
+    private static Map<String, Long> byHost(Collection<Attempt> attempts, ToLongFunction<Attempt> measure) {
+        return attempts.stream().collect(groupingBy(Attempt::host, TreeMap::new, summingLong(measure)));
     }
 }

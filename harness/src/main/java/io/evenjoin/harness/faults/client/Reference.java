@@ -8,6 +8,7 @@ import io.evenjoin.harness.faults.history.SubmitMode;
 import io.evenjoin.harness.faults.schedule.Query;
 import io.evenjoin.harness.faults.schedule.Sql;
 import io.evenjoin.harness.faults.schedule.Submission;
+import io.evenjoin.harness.faults.schedule.Tables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -39,10 +40,10 @@ public final class Reference {
     private final Map<Query, Fingerprint> reports = new EnumMap<>(Query.class);
 
     /** Writes the tables to {@code folder/clicks} and {@code folder/impressions}. */
-    public Reference(Path folder, long seed, int scale) throws IOException, SQLException {
+    public Reference(Path folder, long seed, int scale, Tables tables) throws IOException, SQLException {
         try (Connection duckDb = connect();
                 Statement statement = duckDb.createStatement()) {
-            makeTables(statement, folder, seed, scale);
+            makeTables(statement, folder, seed, scale, tables);
             for (Query query : Query.values()) {
                 answers.put(query, fingerprint(statement, query.referenceSql()));
                 if (query.suits(SubmitMode.REPORT)) {
@@ -77,8 +78,9 @@ public final class Reference {
         }
     }
 
-    static void makeTables(Statement statement, Path folder, long seed, int scale) throws IOException, SQLException {
-        statement.execute(script().replace("${SEED}", "" + seed).replace("${SCALE}", "" + scale));
+    static void makeTables(Statement statement, Path folder, long seed, int scale, Tables tables)
+            throws IOException, SQLException {
+        statement.execute(script().replace("${SEED}", "" + seed).replace("${SCALE}", "" + scale) + tables.change());
         export(statement, folder.resolve("clicks"), FILES_PER_SCALE * scale);
         export(statement, folder.resolve("impressions"), FILES_PER_SCALE * scale);
     }

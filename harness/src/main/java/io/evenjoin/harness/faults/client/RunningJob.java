@@ -1,12 +1,12 @@
 package io.evenjoin.harness.faults.client;
 
 import io.evenjoin.harness.faults.history.Job;
+import io.evenjoin.harness.faults.history.LoggedLoads;
 import io.evenjoin.harness.faults.history.Request;
 import io.evenjoin.harness.faults.schedule.InjectionPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -24,7 +24,7 @@ public final class RunningJob {
         EventLog events = new EventLog(logFolder.resolve(name + ".events").toAbsolutePath());
         boolean logged = requests.get(0).mode().detailed();
         if (logged) {
-            submit.command().addAll(events.options());
+            submit.command().addAll(Client.options(events.settings()));
         }
         command = new RunningCommand(submit, RunningCommand.PROGRESS, logFolder.resolve(name));
         jobs = command.outcome()
@@ -37,7 +37,7 @@ public final class RunningJob {
                                 outcome.span(),
                                 outcome.stages(),
                                 outcome.reply().ofLine(i + 1),
-                                logged && outcome.reply().committed() ? events.loads() : Map.of()))
+                                logged && outcome.reply().committed() ? events.loads() : LoggedLoads.NONE))
                         .toList());
     }
 

@@ -2,6 +2,7 @@ package io.evenjoin.harness.faults.client;
 
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.schedule.Sql;
+import io.evenjoin.harness.faults.schedule.Tables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,10 +25,12 @@ public record SqlReference(Path folder) {
 
     private static final int FILES = 12;
 
-    public void makeTables(long seed, int scale) throws IOException, SQLException {
+    public void makeTables(long seed, int scale, Tables tables) throws IOException, SQLException {
         try (Connection duckDb = Reference.connect();
                 Statement statement = duckDb.createStatement()) {
-            Reference.makeTables(statement, folder, seed, scale);
+            Reference.makeTables(statement, folder, seed, scale, tables);
+            statement.execute(
+                    "COPY (%s) TO '%s' (FORMAT parquet, PARTITION_BY day)".formatted(Sql.OLD_ROWS, oldRows()));
             String renumbered = "SELECT * REPLACE (click_id + 1000000000 AS click_id) FROM clicks WHERE ";
             export(statement, Clicks.ORIGINAL, "FROM clicks WHERE ");
             export(statement, Clicks.SAME_LENGTH, renumbered);
@@ -44,7 +47,11 @@ public record SqlReference(Path folder) {
         return folder.resolve("impressions");
     }
 
-    /** One for each of the statement's queries. */
+    public Path oldRows() {
+        return folder.resolve("target");
+    }
+
+    /** One for each of the statement's queries; or the rows of its table afterwards, and those before. */
     public List<Fingerprint> answers(Sql sql, Clicks version) throws SQLException {
         try (Connection duckDb = Reference.connect();
                 Statement statement = duckDb.createStatement()) {
@@ -52,6 +59,12 @@ public record SqlReference(Path folder) {
                     CREATE VIEW clicks AS FROM '%s/*.parquet';
                     CREATE VIEW impressions AS FROM '%s/*.parquet';
                     CREATE MACRO monotonically_increasing_id() AS row_number() OVER ()""".formatted(folderOf(version), impressions()));
+            if (sql.sink().hasOldRows()) {
+                statement.execute("CREATE VIEW target AS " + Sql.OLD_ROWS);
+                return List.of(
+                        Reference.fingerprint(statement, sql.target()),
+                        Reference.fingerprint(statement, "FROM target"));
+            }
             List<Fingerprint> answers = new ArrayList<>();
             for (String query : sql.queries()) {
                 answers.add(

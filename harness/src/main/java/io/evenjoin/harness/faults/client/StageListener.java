@@ -9,6 +9,7 @@ import java.io.PrintStream;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerExecutorExcluded;
@@ -18,6 +19,7 @@ import org.apache.spark.scheduler.SparkListenerStageCompleted;
 import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.StageInfo;
+import org.apache.spark.sql.execution.ui.SparkListenerSQLAdaptiveExecutionUpdate;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionStart;
 import org.apache.spark.storage.RDDInfo;
 import scala.jdk.javaapi.CollectionConverters;
@@ -38,6 +40,8 @@ import scala.jdk.javaapi.CollectionConverters;
 public final class StageListener extends SparkListener {
     /** A constant, since the harness itself has no Spark and cannot load this class. */
     static final String NAME = "io.evenjoin.harness.faults.client.StageListener";
+
+    private static final Pattern OUR_OPERATOR = Pattern.compile("\\(\\d+\\) EvenJoin.*");
 
     /** The command line silences {@code System.err}. */
     private final PrintStream stderr = new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8);
@@ -96,6 +100,10 @@ public final class StageListener extends SparkListener {
         if (event instanceof SparkListenerSQLExecutionStart start) {
             plan = start.physicalPlanDescription();
             plan.lines().filter(line -> !line.isBlank()).forEach(line -> stderr.println(Execution.PLAN + line));
+        } else if (event instanceof SparkListenerSQLAdaptiveExecutionUpdate update
+                && !OUR_OPERATOR.matcher(plan).find()) {
+            plan = update.physicalPlanDescription();
+            plan.lines().filter(OUR_OPERATOR.asMatchPredicate()).forEach(line -> stderr.println(Execution.PLAN + line));
         }
     }
 

@@ -2,9 +2,12 @@ package io.evenjoin.harness.faults.client;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Reply;
+import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -18,7 +21,7 @@ public final class StockProgram {
     private StockProgram() {}
 
     /** Takes the request, and the number of executors to wait for. */
-    public static void main(String[] arguments) throws IOException, InterruptedException {
+    public static void main(String[] arguments) throws IOException, InterruptedException, TimeoutException {
         SqlRequest request = new ObjectMapper().readValue(arguments[0], SqlRequest.class);
         SparkSession spark = SparkSession.builder().getOrCreate();
         spark.read().parquet(request.clicks()).createOrReplaceTempView("clicks");
@@ -28,10 +31,15 @@ public final class StockProgram {
             Thread.sleep(100);
         }
         try {
+            if (request.sink().hasOldRows()) {
+                declareTarget(spark, request);
+            }
             request.queries().forEach(query -> execute(spark.sql(query), request));
+            awaitListeners(spark);
             SqlProgram.exit(Reply.COMMITTED, Map.of("status", "finished"));
         } catch (Exception failure) { // Scala throws checked exceptions unannounced.
             failure.printStackTrace();
+            awaitListeners(spark);
             SqlProgram.exit(
                     Reply.UNKNOWN,
                     Map.of("error", failure.toString().lines().findFirst().orElseThrow()));
@@ -50,9 +58,26 @@ public final class StockProgram {
             case OVERWRITES -> rows.write().mode("overwrite").parquet(out);
             case PARTITIONED_OVERWRITES ->
                 rows.write().mode("overwrite").partitionBy("day").parquet(out);
+            case APPEND, SPARKS_APPEND -> rows.write().insertInto("target");
+            case REPLACE_TABLE, REPLACE_PARTITIONS, UPDATE ->
+                rows.write().mode("overwrite").insertInto("target");
             case INSERT_OVERWRITE -> replacePartition(rows, out);
             case NEW_PARTITION, INSERT_OVERWRITES -> insertOverwrite(rows, out.replace("/" + Store.PARTITION, ""));
         }
+    }
+
+    /** The plans and the event log must be out before the program halts. */
+    private static void awaitListeners(SparkSession spark) throws TimeoutException {
+        spark.sparkContext().listenerBus().waitUntilEmpty(TimeUnit.MINUTES.toMillis(1));
+    }
+
+    /** The catalog dies with the driver, and knows no old partition. So a statement that reads them finds them by listing. */
+    private static void declareTarget(SparkSession spark, SqlRequest request) {
+        spark.conf().set("spark.sql.hive.manageFilesourcePartitions", request.sink() != Sink.UPDATE);
+        spark.conf().set(OVERWRITE_MODE, request.sink() == Sink.REPLACE_TABLE ? "static" : "dynamic");
+        spark.sql("""
+                CREATE TABLE target (click_id BIGINT, impression_id BIGINT, cost DECIMAL(9, 2), day BIGINT)
+                USING parquet PARTITIONED BY (day) LOCATION '%s/%s'""".formatted(Store.RESULTS, request.out()));
     }
 
     private static void insertOverwrite(Dataset<Row> rows, String table) {

@@ -22,13 +22,14 @@ import java.util.stream.Stream;
  *
  * @param home a new folder, to be Spark's
  * @param evenjoin the folder of the evenjoin under test, which has Spark's jars
+ * @param nameNodeProxy another address of the name node, at which the harness sees each rename
  */
-public record StockSpark(Path home, Path evenjoin, List<String> workers, String nameNode) {
+public record StockSpark(Path home, Path evenjoin, List<String> workers, String nameNode, String nameNodeProxy) {
     public static final String MASTER = "stock-master";
 
     /** The tables are small. These make each engine choose the join that it would for large ones, and do nothing else. */
     static final Map<String, String> AS_IF_LARGE =
-            Map.of("spark.sql.autoBroadcastJoinThreshold", "-1", "spark.evenjoin.mode", "always");
+            Map.of("spark.sql.autoBroadcastJoinThreshold", "-1", SqlRequest.MODE, "always");
 
     private static final String URL = "spark://" + MASTER + ":7077";
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
@@ -66,15 +67,14 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
     }
 
     /** What the script spark-submit starts. */
-    List<String> submit(SqlRequest request) throws IOException {
+    List<String> submit(SqlRequest request, Map<String, String> given) throws IOException {
         List<String> command =
                 java(home.resolve("driver"), "-Xmx1g", "org.apache.spark.deploy.SparkSubmit", "--master", URL);
         command.set(command.indexOf("-cp") + 1, home.resolve("jars/*") + ":" + harnessJar());
-        Map<String, String> settings = new TreeMap<>(request.settings());
-        settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + nameNode + ":" + Store.NAME_NODE_PORT);
+        Map<String, String> settings = new TreeMap<>(given);
+        settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + (request.sink().hasOldRows() ? nameNodeProxy : nameNode));
         settings.put("spark.extraListeners", StageListener.NAME);
         settings.put("spark.log.level", "WARN");
-        settings.putAll(AS_IF_LARGE);
         List<String> jars = new ArrayList<>();
         List<String> extensions = new ArrayList<>();
         if (request.sink() == Sink.DELTA_TABLE) {
@@ -92,7 +92,7 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
         }
         settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
         command.addAll(List.of("--class", StockProgram.NAME, "spark-internal"));
-        int executors = settings.containsKey("spark.dynamicAllocation.enabled") ? 0 : workers.size();
+        int executors = request.allocatesDynamically() ? 0 : workers.size();
         command.addAll(List.of(new ObjectMapper().writeValueAsString(request), "" + executors));
         return command;
     }

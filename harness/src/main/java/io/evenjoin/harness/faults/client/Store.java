@@ -33,7 +33,7 @@ public final class Store implements AutoCloseable {
 
     public static final int NAME_NODE_PORT = 7002;
     static final String PACKED = "/faults/packed";
-    static final String RESULTS = "/faults/results";
+    public static final String RESULTS = "/faults/results";
 
     private static final String DELTA_LOG = "_delta_log";
     private static final int SECONDS_TO_DROP_COPIES = 120;
@@ -114,10 +114,10 @@ public final class Store implements AutoCloseable {
     /** Copies a local table to {@code path}, with a copy of each block on every worker. */
     public void put(java.nio.file.Path table, String path, int workers) throws IOException {
         hdfs.mkdirs(new Path(path));
-        try (Stream<java.nio.file.Path> files = Files.list(table)) {
-            for (java.nio.file.Path file : files.toList()) {
+        try (Stream<java.nio.file.Path> files = Files.walk(table)) {
+            for (java.nio.file.Path file : files.filter(Files::isRegularFile).toList()) {
                 try (OutputStream copy =
-                        hdfs.create(new Path(path, file.getFileName().toString()), (short) workers)) {
+                        hdfs.create(new Path(path, table.relativize(file).toString()), (short) workers)) {
                     Files.copy(file, copy);
                 }
             }

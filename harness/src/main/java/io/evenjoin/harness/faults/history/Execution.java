@@ -14,8 +14,12 @@ public record Execution(
         Span span,
         List<Job.Stage> stages,
         Reply reply,
-        Fingerprint answer)
+        Fingerprint answer,
+        LoggedLoads loggedLoads)
         implements Event {
+    /** The machine of every statement's driver. */
+    public static final String CLIENT = "client-0";
+
     /** Begins each line of a physical plan in the reply's message. */
     public static final String PLAN = "plan: ";
 
@@ -35,6 +39,15 @@ public record Execution(
 
     public boolean finished() {
         return reply.committed();
+    }
+
+    /** Whether its plan had our join in the end. */
+    public boolean joinedByUs() {
+        return lines(PLAN).stream().anyMatch(line -> line.matches("\\(\\d+\\) EvenJoin.*"));
+    }
+
+    public boolean writtenByUs() {
+        return lines(PLAN).stream().anyMatch(line -> line.matches("\\(\\d+\\) EvenJoinWrite.*"));
     }
 
     /** The lines of the reply's message that begin with {@code prefix}, without it. */

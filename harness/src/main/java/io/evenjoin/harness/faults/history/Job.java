@@ -1,13 +1,12 @@
 package io.evenjoin.harness.faults.history;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
  * One run of {@code evenjoin join}, from submit to exit.
  *
- * @param loggedLoads by host, from Spark's event log; empty for a batch, whose jobs share one
+ * @param loggedLoads none for a batch, whose jobs share an event log
  */
 public record Job(
         String name,
@@ -17,10 +16,10 @@ public record Job(
         Span span,
         List<Stage> stages,
         Reply reply,
-        Map<String, Long> loggedLoads)
+        LoggedLoads loggedLoads)
         implements Event {
     public Job {
-        loggedLoads = loggedLoads == null ? Map.of() : loggedLoads;
+        loggedLoads = loggedLoads == null ? LoggedLoads.NONE : loggedLoads;
     }
 
     /** A stage that the job announced on stderr. */

@@ -1,5 +1,8 @@
 package io.evenjoin.harness.faults.history;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** Where the rows of a statement's join go. */
 public enum Sink {
     /** Counts and sums, which are in the reply. */
@@ -19,7 +22,26 @@ public enum Sink {
     /** One such statement after another, static and dynamic in turn, each replacing the last. */
     INSERT_OVERWRITES,
     /** A new, partitioned Delta table. */
-    DELTA_TABLE;
+    DELTA_TABLE,
+    /** {@code INSERT INTO} a partitioned table that has rows, as have all that follow. */
+    APPEND,
+    /** {@code INSERT OVERWRITE} of the whole table. */
+    REPLACE_TABLE,
+    /** A dynamic overwrite of some of its partitions. */
+    REPLACE_PARTITIONS,
+    /** A dynamic overwrite by a join of the table itself, which must change each row once. */
+    UPDATE,
+    /** An append without a join, which is Spark's own. It only follows a killed driver. */
+    SPARKS_APPEND;
+
+    /** Those that a run has unless it names others. */
+    public static List<Sink> usual() {
+        return List.copyOf(EnumSet.range(AGGREGATE, INSERT_OVERWRITES));
+    }
+
+    public boolean hasOldRows() {
+        return compareTo(APPEND) >= 0;
+    }
 
     public boolean stores() {
         return this != AGGREGATE && this != SLOW_EXPRESSION;
@@ -27,7 +49,7 @@ public enum Sink {
 
     /** Whether docs/spark.md says that the write is evenjoin's. */
     public boolean ourWrite() {
-        return stores() && this != INSERT_OVERWRITE;
+        return stores() && this != INSERT_OVERWRITE && this != SPARKS_APPEND;
     }
 
     public boolean overwrites() {

@@ -9,8 +9,9 @@ import java.util.Map;
  * @param clicks the folder of that table
  * @param queries one, or one for each overwrite
  * @param mayDiffer whether a side breaks ties by chance, so that a task that runs again may have other rows
- * @param settings Spark's own, which a fault such as decommissioning needs
- * @param expected the true result of each query, or of the one query on each version of an input that is replaced
+ * @param settings those of the run, and those that a fault such as decommissioning needs
+ * @param expected the true result of each query, or of the one query on each version of an input that is replaced. For a table with
+ *     old rows, what it must hold afterwards, and what it held
  */
 public record SqlRequest(
         Frontend frontend,
@@ -20,4 +21,14 @@ public record SqlRequest(
         List<String> queries,
         boolean mayDiffer,
         Map<String, String> settings,
-        List<Fingerprint> expected) {}
+        List<Fingerprint> expected) {
+    public static final String MODE = "spark.evenjoin.mode";
+
+    public boolean auto() {
+        return "auto".equals(settings.get(MODE));
+    }
+
+    public boolean allocatesDynamically() {
+        return settings.containsKey("spark.dynamicAllocation.enabled");
+    }
+}

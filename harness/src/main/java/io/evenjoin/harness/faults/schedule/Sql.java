@@ -4,8 +4,16 @@ import io.evenjoin.harness.faults.history.Sink;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A planned statement, in words that Spark and DuckDB share. */
-public record Sql(Sides sides, String how, Condition condition, Sink sink) {
+/**
+ * A planned statement, in words that Spark and DuckDB share.
+ *
+ * @param computed whether expressions stand between the join and its sink
+ */
+public record Sql(Sides sides, String how, Condition condition, Sink sink, boolean computed) {
+    /** The rows that the table {@code target} has beforehand, in the days 0 to 2. */
+    public static final String OLD_ROWS =
+            "SELECT click_id, CAST(-1 AS BIGINT) AS impression_id, cost, click_id % 3 AS day FROM clicks WHERE click_id < 50000";
+
     public enum Condition {
         NONE("true"),
         WINDOW("l.clicked_at BETWEEN r.shown_at AND r.shown_at + INTERVAL 20 MINUTE"),
@@ -24,6 +32,21 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
     private static final String JOIN = """
             SELECT l.*, impression_id, r.device_id AS device_id_right, shown_at, bid, slot
             FROM %s l %s JOIN %s r ON l.device_id = r.device_id AND %s""";
+
+    /** Columns of one side, of both and of chance, a lookup in a broadcast table, and a filter on both sides. */
+    private static final String COMPUTED = """
+            SELECT /*+ BROADCAST(places) */ coalesce(click_id, -1) %% 24 AS hour_of_click, click_id - impression_id AS gap,
+              random() < 2 AS drawn, place, pairs.*
+            FROM (%s) pairs LEFT JOIN (VALUES (0, 'top'), (1, 'side')) AS places(number, place) ON slot = number
+            WHERE coalesce(click_id + impression_id, 1) %% 7 <> 0""";
+
+    /** In the days 1 to 4, so that some partitions are new and one is left alone. */
+    private static final String NEW_ROWS =
+            "SELECT click_id, impression_id, cost, coalesce(slot, 3) + 1 AS day FROM joined WHERE %s";
+
+    private static final String UPDATED_ROWS = """
+            SELECT click_id, t.impression_id + coalesce(slot, 3) + 1 AS impression_id, cost, day
+            FROM target t LEFT JOIN impressions r ON click_id = r.impression_id WHERE %s""";
 
     private static final String SLOW_SUM = """
             SELECT concat_ws(' ', count(*), sum(ascii(md5(repeat(
@@ -46,9 +69,14 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
     }
 
     public List<String> queries() {
-        String join = JOIN.formatted(sides.left, how, sides.right, condition.sql);
+        String plain = JOIN.formatted(sides.left, how, sides.right, condition.sql);
+        String join = computed ? COMPUTED.formatted(plain) : plain;
+        String always = computed ? "random() < 2" : "true";
         return switch (sink) {
             case WRITE, INSERT_OVERWRITE, NEW_PARTITION, DELTA_TABLE -> List.of(join);
+            case APPEND, REPLACE_TABLE, REPLACE_PARTITIONS -> List.of(over(join, NEW_ROWS.formatted(always)));
+            case UPDATE -> List.of(UPDATED_ROWS.formatted(always));
+            case SPARKS_APPEND -> List.of(OLD_ROWS + " AND click_id < 100");
             case AGGREGATE -> List.of(over(join, report(how)));
             case SLOW_EXPRESSION -> List.of(over(join, SLOW_SUM.formatted(sides.number)));
             case OVERWRITES, PARTITIONED_OVERWRITES, INSERT_OVERWRITES ->
@@ -56,6 +84,21 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
                         .mapToObj(days -> VERSION.formatted(days))
                         .toList();
         };
+    }
+
+    /** The rows of {@code target} after the statement, in DuckDB's words. */
+    public String target() {
+        String kept = switch (sink) {
+            case REPLACE_TABLE -> "false";
+            case APPEND, SPARKS_APPEND -> "true";
+            default -> "day NOT IN (SELECT day FROM written)";
+        };
+        return "WITH written AS (%s) FROM written UNION ALL FROM target WHERE %s"
+                .formatted(queries().get(0), kept);
+    }
+
+    Sql into(Sink other) {
+        return new Sql(sides, how, condition, other, computed);
     }
 
     /**
@@ -68,7 +111,8 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink) {
 
     @Override
     public String toString() {
-        return "%s of a %s join of %s, condition %s".formatted(sink, how, sides, condition);
+        return "%s of a %s join of %s, condition %s%s"
+                .formatted(sink, how, sides, condition, computed ? ", computed" : "");
     }
 
     private static String over(String join, String query) {

@@ -1,6 +1,9 @@
 package io.evenjoin.harness.faults.schedule;
 
-/** The kinds of episode of {@code faults sql}. All but the first and the last run on a stock Spark. */
+import java.util.EnumSet;
+import java.util.List;
+
+/** The kinds of episode of {@code faults sql}. All but the first and {@link #CHANGING_INPUT} run on a stock Spark. */
 public enum SqlScenario {
     /** {@code evenjoin sql} loses a minority of the workers. */
     SQL_COMMAND,
@@ -22,5 +25,12 @@ public enum SqlScenario {
     /** The same with a partition of a table in the catalog. */
     INSERT_OVERWRITES,
     /** No machine fails. An input is replaced under {@code evenjoin join}, or under our write in a stock Spark. */
-    CHANGING_INPUT
+    CHANGING_INPUT,
+    /** The driver is killed between two renames of its commit. The statement is then run again, or another follows. */
+    KILLED_DRIVER;
+
+    /** Those that a run has unless it names others. */
+    public static List<SqlScenario> usual() {
+        return List.copyOf(EnumSet.range(SQL_COMMAND, CHANGING_INPUT));
+    }
 }

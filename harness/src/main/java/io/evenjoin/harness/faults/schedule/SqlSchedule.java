@@ -7,17 +7,33 @@ import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.Setup;
 import io.evenjoin.harness.faults.history.Sink;
+import io.evenjoin.harness.faults.schedule.SqlEpisode.Crash;
 import io.evenjoin.harness.faults.schedule.SqlEpisode.Run;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The episodes of {@code faults sql}: a pure function of the seed, the machines and the choices. */
 public final class SqlSchedule {
-    /** What an episode is drawn from. A scenario ignores those that it cannot use. */
-    public record Choices(List<SqlScenario> scenarios, List<Sides> sides, List<Sink> sinks) {}
+    private static final List<Sink> WITH_OLD_ROWS = List.copyOf(EnumSet.range(Sink.APPEND, Sink.UPDATE));
+
+    /**
+     * What an episode is drawn from. A scenario ignores those that it cannot use.
+     *
+     * @param settings for every statement
+     */
+    public record Choices(
+            List<SqlScenario> scenarios,
+            List<Sides> sides,
+            List<Sink> sinks,
+            boolean computed,
+            Map<String, String> settings) {}
 
     private final RandomChoices random;
     private final List<String> workers;
@@ -42,26 +58,41 @@ public final class SqlSchedule {
         }
         SqlScenario scenario = undrawn.remove(0);
         Sql sql = sql(scenario);
-        return new SqlEpisode(episodes++, scenario, sql, settings(scenario), runs(scenario, point(sql.sink())));
+        Map<String, String> settings = new TreeMap<>(choices.settings());
+        settings.putAll(settings(scenario));
+        List<Run> runs = runs(scenario, point(sql.sink()));
+        Optional<Crash> crash = scenario == SqlScenario.KILLED_DRIVER ? Optional.of(crash(sql)) : Optional.empty();
+        return new SqlEpisode(episodes++, scenario, sql, settings, runs, crash);
+    }
+
+    /** A whole table is replaced by two renames. A write of Spark's own must find it put back. */
+    private Crash crash(Sql sql) {
+        return sql.sink() == Sink.REPLACE_TABLE
+                ? new Crash(2, random.oneIn(2) ? sql : sql.into(Sink.SPARKS_APPEND))
+                : new Crash(random.between(2, 6), sql);
     }
 
     private Sql sql(SqlScenario scenario) {
         return switch (scenario) {
-            case OVERWRITES -> new Sql(Sides.TABLES, "inner", Sql.Condition.NONE, Sink.OVERWRITES);
+            case OVERWRITES -> new Sql(Sides.TABLES, "inner", Sql.Condition.NONE, Sink.OVERWRITES, false);
             case PARTITIONED_OVERWRITES ->
-                new Sql(Sides.TABLES, "inner", Sql.Condition.NONE, Sink.PARTITIONED_OVERWRITES);
-            case INSERT_OVERWRITES -> new Sql(Sides.TABLES, "inner", Sql.Condition.NONE, Sink.INSERT_OVERWRITES);
-            case CHANGING_INPUT -> new Sql(Sides.TABLES, "full", Sql.Condition.NONE, Sink.WRITE);
+                new Sql(Sides.TABLES, "inner", Sql.Condition.NONE, Sink.PARTITIONED_OVERWRITES, false);
+            case INSERT_OVERWRITES -> new Sql(Sides.TABLES, "inner", Sql.Condition.NONE, Sink.INSERT_OVERWRITES, false);
+            case CHANGING_INPUT -> new Sql(Sides.TABLES, "full", Sql.Condition.NONE, Sink.WRITE, false);
             case SQL_COMMAND -> anySql(List.of(Sink.AGGREGATE, Sink.SLOW_EXPRESSION, Sink.SLOW_EXPRESSION));
+            case KILLED_DRIVER -> anySql(WITH_OLD_ROWS);
             default ->
-                anySql(List.of(
-                        Sink.AGGREGATE,
-                        Sink.SLOW_EXPRESSION,
-                        Sink.WRITE,
-                        Sink.WRITE,
-                        Sink.INSERT_OVERWRITE,
-                        Sink.NEW_PARTITION,
-                        Sink.DELTA_TABLE));
+                anySql(Stream.concat(
+                                Stream.of(
+                                        Sink.AGGREGATE,
+                                        Sink.SLOW_EXPRESSION,
+                                        Sink.WRITE,
+                                        Sink.WRITE,
+                                        Sink.INSERT_OVERWRITE,
+                                        Sink.NEW_PARTITION,
+                                        Sink.DELTA_TABLE),
+                                WITH_OLD_ROWS.stream().filter(choices.sinks()::contains))
+                        .toList());
         };
     }
 
@@ -76,7 +107,8 @@ public final class SqlSchedule {
                 random.oneIn(2)
                         ? Sql.Condition.NONE
                         : random.oneOf(List.of(Sql.Condition.WINDOW, Sql.Condition.MODULO)),
-                sink);
+                sink,
+                choices.computed());
     }
 
     private <T> T preferably(List<T> chosen, List<T> possible) {
@@ -131,7 +163,7 @@ public final class SqlSchedule {
                         random.oneOf(List.of(InjectionPoint.PROFILE, InjectionPoint.ROUTE)),
                         Duration.ZERO,
                         LASTING));
-            case OVERWRITES, PARTITIONED_OVERWRITES, INSERT_OVERWRITES ->
+            case OVERWRITES, PARTITIONED_OVERWRITES, INSERT_OVERWRITES, KILLED_DRIVER ->
                 List.of(new Run(Frontend.SPARK_WITH_JAR, List.of()));
             case CHANGING_INPUT ->
                 List.of(new Run(

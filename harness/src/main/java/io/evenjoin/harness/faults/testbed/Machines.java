@@ -13,6 +13,11 @@ public interface Machines {
     /** Makes the copies that {@link FaultKind#OLD_DISK} goes back to. */
     default void backUp() {}
 
+    /** See {@link NameNodeProxy#insteadOfRename}. */
+    default Runnable insteadOfRename(int number, Runnable action) {
+        throw new IllegalArgumentException("The harness does not see the renames");
+    }
+
     /** Returns what undoes the fault. */
     Runnable inject(FaultKind kind, List<String> machines);
 }

@@ -12,9 +12,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 
 /**
- * A TCP proxy between embedded jobs and the name nodes, which can make their renames late. Left alone, jobs reach their commits
+ * A TCP proxy between embedded jobs and the name nodes, which can make their renames late, or kill a job between two. Left alone, jobs reach their commits
  * seconds apart, and each is through in milliseconds.
  *
  * <pre>
@@ -33,7 +35,12 @@ final class NameNodeProxy {
     private static final int MOST_DELAY_MILLIS = 2000;
     private static final int BUFFER_BYTES = 1 << 16;
 
+    /** An absolute path in a call, with no hidden folder on it. A byte that is no text ends it. */
+    private static final Pattern VISIBLE_PATH = Pattern.compile("/faults(/[\\w=-][\\w=.-]*)+(?![!-~])");
+
     private final Random random;
+    private final AtomicInteger renamesUntilAction = new AtomicInteger();
+    private volatile Runnable action = () -> {};
     private volatile Optional<List<CountDownLatch>> barriers = Optional.empty();
 
     NameNodeProxy(long seed) {
@@ -58,6 +65,13 @@ final class NameNodeProxy {
         return () -> barriers = Optional.empty();
     }
 
+    /** Drops one of the coming renames from or to a path that readers see, and runs the action. Returns what cancels that. */
+    Runnable insteadOfRename(int number, Runnable instead) {
+        action = instead;
+        renamesUntilAction.set(number);
+        return () -> renamesUntilAction.set(0);
+    }
+
     private Void serve(Socket client, String targetHost, int targetPort) throws IOException, InterruptedException {
         try (client;
                 Socket nameNode = new Socket(targetHost, targetPort)) {
@@ -71,7 +85,12 @@ final class NameNodeProxy {
             byte[] call = new byte[BUFFER_BYTES];
             for (int length; (length = client.getInputStream().read(call)) > 0; ) {
                 // HDFS sends each call at once, with its method's name in the clear.
-                if (new String(call, 0, length, ISO_8859_1).contains("rename")) {
+                String text = new String(call, 0, length, ISO_8859_1);
+                if (text.contains("rename")) {
+                    if (VISIBLE_PATH.matcher(text).find() && renamesUntilAction.decrementAndGet() == 0) {
+                        action.run();
+                        return null;
+                    }
                     hold();
                 }
                 nameNode.getOutputStream().write(call, 0, length);

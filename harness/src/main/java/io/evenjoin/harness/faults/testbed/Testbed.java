@@ -154,6 +154,11 @@ public final class Testbed implements Machines, AutoCloseable {
     }
 
     @Override
+    public Runnable insteadOfRename(int number, Runnable action) {
+        return proxy.insteadOfRename(number, action);
+    }
+
+    @Override
     public void backUp() {
         nodes.values().forEach(node -> node.disk().backUp(oldCopy(node)));
     }

@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants a violation of each promise, and expects that promise to be named, and no other. */
 class CheckReportTest {
@@ -269,12 +271,14 @@ class CheckReportTest {
         assertBroken(Promise.EVEN_LOAD);
     }
 
-    @Test
-    void catchesAnOverloadThatOnlySparksEventLogShows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catchesAnOverloadThatOnlySparksEventLogShows(boolean inBytes) {
         builder.job(0, 10, INNER, committed(1.0, 200_000, 200_000, 200_000, 200_000, 200_000))
                 .audit(11, INNER, "a");
         assertBroken();
-        builder.loggedLoads.putAll(Map.of("w1", 500_000L, "w2", 250_000L, "w3", 250_000L));
+        (inBytes ? builder.loggedLoads.bytes() : builder.loggedLoads.rows())
+                .putAll(Map.of("w1", 500_000L, "w2", 250_000L, "w3", 250_000L));
         assertBroken(Promise.EVEN_LOAD);
     }
 

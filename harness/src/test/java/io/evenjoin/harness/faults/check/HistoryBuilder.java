@@ -7,6 +7,7 @@ import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Inspection;
 import io.evenjoin.harness.faults.history.Job;
+import io.evenjoin.harness.faults.history.LoggedLoads;
 import io.evenjoin.harness.faults.history.Read;
 import io.evenjoin.harness.faults.history.Read.Observation;
 import io.evenjoin.harness.faults.history.Read.Purpose;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** Builds a history for a test, with times in seconds. It opens with a fault-free job of 10 s on five workers. */
@@ -32,7 +32,7 @@ final class HistoryBuilder {
     static final Reply REFUSED = failure(Reply.REFUSED, "RESULT_TOO_LARGE");
     static final Reply KILLED = new Reply(128 + 9, "", "");
 
-    final Map<String, Long> loggedLoads = new HashMap<>();
+    final LoggedLoads loggedLoads = new LoggedLoads(new HashMap<>(), new HashMap<>(), false);
     private final List<Event> events = new ArrayList<>();
 
     HistoryBuilder() {
@@ -45,7 +45,7 @@ final class HistoryBuilder {
                 span(-20, -10),
                 List.of(),
                 COMMITTED,
-                Map.of()));
+                LoggedLoads.NONE));
         add(new Read(Purpose.AUDIT, "calm", span(-9, -9), Observation.ROWS, List.of("a"), INNER, ""));
     }
 

@@ -11,9 +11,11 @@ import static io.evenjoin.harness.faults.history.Frontend.SQL_COMMAND;
 import static io.evenjoin.harness.faults.history.Read.Purpose.AUDIT;
 import static io.evenjoin.harness.faults.history.Read.Purpose.POLL;
 import static io.evenjoin.harness.faults.history.Sink.AGGREGATE;
+import static io.evenjoin.harness.faults.history.Sink.APPEND;
 import static io.evenjoin.harness.faults.history.Sink.INSERT_OVERWRITE;
 import static io.evenjoin.harness.faults.history.Sink.OVERWRITES;
 import static io.evenjoin.harness.faults.history.Sink.PARTITIONED_OVERWRITES;
+import static io.evenjoin.harness.faults.history.Sink.REPLACE_TABLE;
 import static io.evenjoin.harness.faults.history.Sink.SLOW_EXPRESSION;
 import static io.evenjoin.harness.faults.history.Sink.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +56,7 @@ class StatementChecksTest {
 
     private final HistoryBuilder builder = new HistoryBuilder();
     private boolean tied;
+    private Map<String, String> settings = Map.of();
 
     @Test
     void acceptsAFailureThatTheControlSharesAndAControlThatIsWrong(@TempDir Path folder) throws IOException {
@@ -260,13 +263,78 @@ class StatementChecksTest {
         assertBroken(Promise.TAKEN_OVER);
     }
 
+    @Test
+    void underAutoAcceptsSomeJoinsThatStayedSparksButNotAll() {
+        settings = Map.of(SqlRequest.MODE, "auto");
+        execute(SPARK_WITH_JAR, AGGREGATE, 0, 10, BY_SPARK, INNER);
+        assertBroken(Promise.TAKEN_OVER);
+        execute(SPARK_WITH_JAR, AGGREGATE, 20, 30, JOINED, INNER);
+        assertBroken();
+    }
+
+    @Test
+    void underAutoCatchesSparksWriteOverOurJoin() {
+        settings = Map.of(SqlRequest.MODE, "auto");
+        execute(SPARK_WITH_JAR, WRITE, 0, 10, JOINED, INNER).audit(11, INNER, "a");
+        assertBroken(Promise.TAKEN_OVER);
+    }
+
+    @Test
+    void catchesAnUnevenWrite() {
+        execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER).audit(11, INNER, "a");
+        builder.loggedLoads.rows().putAll(Map.of("w1", 400_000L, "w2", 400_000L, "w3", 400_000L));
+        assertBroken();
+        builder.loggedLoads.bytes().putAll(Map.of("w1", 5L, "w2", 3L, "w3", 3L));
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void acceptsARerunThatCompletesAnAppend() {
+        kill(APPEND).audit(11, OTHER, "old", "a");
+        execute(SPARK_WITH_JAR, APPEND, 20, 30, WRITTEN, INNER).audit(31, INNER, "old", "a", "b");
+        assertBroken();
+    }
+
+    @Test
+    void catchesARerunThatDoublesRows() {
+        kill(APPEND).audit(11, OTHER, "old", "a");
+        execute(SPARK_WITH_JAR, APPEND, 20, 30, WRITTEN, INNER).audit(31, OTHER, "old", "a", "b", "c");
+        assertBroken(Promise.EXACT);
+    }
+
+    @Test
+    void catchesARerunThatTakesFilesBack() {
+        kill(APPEND).audit(11, OTHER, "old", "a");
+        execute(SPARK_WITH_JAR, APPEND, 20, 30, WRITTEN, INNER).audit(31, INNER, "old", "b", "c");
+        assertBroken(Promise.DURABLE);
+    }
+
+    @Test
+    void catchesARerunThatFails() {
+        kill(REPLACE_TABLE).read(11, AUDIT, Observation.NOTHING);
+        assertBroken();
+        execute(SPARK_WITH_JAR, REPLACE_TABLE, 20, 30, THROWN, INNER);
+        assertBroken(Promise.NO_WORSE);
+    }
+
+    @Test
+    void catchesATableThatIsHalfReplaced() {
+        kill(REPLACE_TABLE).audit(11, OTHER, "a");
+        assertBroken(Promise.ALL_OR_NOTHING);
+    }
+
+    private HistoryBuilder kill(Sink sink) {
+        return execute(SPARK_WITH_JAR, sink, 0, 10, HistoryBuilder.KILLED, OTHER)
+                .fault(9, 9, KILL, Execution.CLIENT);
+    }
+
     private HistoryBuilder execute(Frontend frontend, Sink sink, int from, int until, Reply reply, Fingerprint answer) {
         List<String> queries = sink.overwrites() ? List.of("first", "second") : List.of("only");
         String out = frontend == CONTROL ? "control" : "out";
         SqlRequest request =
-                new SqlRequest(frontend, sink, "clicks", out, queries, tied, Map.of(), List.of(INNER, FULL));
-        return builder.add(
-                new Execution(1, "a join", request, HistoryBuilder.span(from, until), List.of(), reply, answer));
+                new SqlRequest(frontend, sink, "clicks", out, queries, tied, settings, List.of(INNER, FULL));
+        return builder.add(new Execution(
+                1, "a join", request, HistoryBuilder.span(from, until), List.of(), reply, answer, builder.loggedLoads));
     }
 
     private static Reply finished(String plan) {

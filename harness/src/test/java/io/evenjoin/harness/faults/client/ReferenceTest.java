@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.schedule.Query;
+import io.evenjoin.harness.faults.schedule.Tables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ class ReferenceTest {
 
     @Test
     void everyQueryHasAnAnswerOfItsOwn() throws IOException, SQLException {
-        Reference reference = new Reference(folder, 1, 1);
+        Reference reference = new Reference(folder, 1, 1, Tables.PLAIN);
 
         EnumSet<Query> fullByOtherMeans =
                 EnumSet.of(Query.FULL_PACKED, Query.FULL_UNPROFILED, Query.FULL_FAR_TOO_LARGE, Query.FULL_CRAMPED);

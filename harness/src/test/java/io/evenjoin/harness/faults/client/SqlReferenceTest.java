@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.harness.faults.client.SqlReference.Clicks;
 import io.evenjoin.harness.faults.history.Fingerprint;
+import io.evenjoin.harness.faults.schedule.Tables;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,7 +57,7 @@ class SqlReferenceTest {
     @Test
     void aReplacementCannotBeToldByItsLength(@TempDir Path folder) throws IOException, SQLException {
         SqlReference reference = new SqlReference(folder);
-        reference.makeTables(1, 1);
+        reference.makeTables(1, 1, Tables.PLAIN);
 
         assertThat(reference.folderOf(Clicks.ORIGINAL).toFile().listFiles())
                 .isNotEmpty()

@@ -7,6 +7,7 @@ import io.evenjoin.harness.faults.history.Setup;
 import io.evenjoin.harness.faults.history.Sink;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,11 @@ class ScheduleTest {
         SqlSchedule schedule = new SqlSchedule(
                 setup(seed),
                 new SqlSchedule.Choices(
-                        List.of(SqlScenario.values()), List.of(Sides.values()), List.of(Sink.values())));
+                        List.of(SqlScenario.values()),
+                        List.of(Sides.values()),
+                        List.of(Sink.values()),
+                        false,
+                        Map.of()));
         return Stream.generate(schedule::next).limit(100).toList();
     }
 

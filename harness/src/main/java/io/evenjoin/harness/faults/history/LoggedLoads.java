@@ -1,0 +1,13 @@
+package io.evenjoin.harness.faults.history;
+
+import java.util.Map;
+
+/**
+ * Each host's load according to Spark's event log.
+ *
+ * @param bytes as they were read from files, fetched and written, and so after compression
+ * @param broadcast whether a task both scanned input and wrote results, as only those of a broadcast join do
+ */
+public record LoggedLoads(Map<String, Long> rows, Map<String, Long> bytes, boolean broadcast) {
+    public static final LoggedLoads NONE = new LoggedLoads(Map.of(), Map.of(), false);
+}

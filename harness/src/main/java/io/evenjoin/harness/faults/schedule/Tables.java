@@ -1,0 +1,36 @@
+package io.evenjoin.harness.faults.schedule;
+
+import java.util.Map;
+
+/** The tables of a run. They take no part in its schedule. */
+public enum Tables {
+    /** Numbers and times, and no text but the key. */
+    PLAIN(""),
+    /** Both have text that travels as ids in a dictionary, with nulls, empty strings and values too rare for it. */
+    TEXT(Tables.WITH_TEXT),
+    /** The same with one impression in 500, so that many joins are broadcast. */
+    SMALL(Tables.WITH_TEXT + "DELETE FROM impressions WHERE impression_id % 500 <> 7;");
+
+    private static final String WITH_TEXT = """
+            CREATE MACRO words(x, kinds) AS
+              CASE WHEN x < 0.03 THEN NULL WHEN x < 0.06 THEN '' WHEN x < 0.08 THEN 'rare ' || x ELSE 'a usual value, number ' || (x * kinds)::INTEGER END;
+            CREATE OR REPLACE TABLE clicks AS SELECT *, words(u(click_id, 21), 5) AS country, words(u(click_id, 22), 40) AS browser FROM clicks;
+            CREATE OR REPLACE TABLE impressions AS SELECT * REPLACE (words(u(impression_id, 23), 20) AS bid) FROM impressions;
+            """;
+
+    private final String change;
+
+    Tables(String change) {
+        this.change = change;
+    }
+
+    /** DuckDB's statements that make these tables out of the plain ones. */
+    public String change() {
+        return change;
+    }
+
+    /** Tables as small as ours get a dictionary or a broadcast only if batches are small too. */
+    public Map<String, String> settings() {
+        return this == PLAIN ? Map.of() : Map.of("spark.evenjoin.batchRows", "256");
+    }
+}
