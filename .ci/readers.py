@@ -25,7 +25,7 @@ def with_pyarrow(files):
 def with_pyarrow_dictionaries(files):
     """Arrow keeps these columns encoded, which goes wrong if a dictionary holds a string twice.
 
-    It cannot do that with the delta encodings, so only a chunk whose strings hardly recur may have one.
+    It has not implemented that for the delta encodings. So such a chunk must have no dictionary, and strings that hardly recur.
     """
     schema = pyarrow.parquet.read_schema(files[0])
     strings = {field.name for field in schema if field.type == pyarrow.string()}
@@ -34,10 +34,20 @@ def with_pyarrow_dictionaries(files):
         footer = pyarrow.parquet.read_metadata(file)
         for group in range(footer.num_row_groups):
             chunks = map(footer.row_group(group).column, range(footer.num_columns))
-            delta = {chunk.path_in_schema for chunk in chunks if any("DELTA" in name for name in chunk.encodings)}
+            delta = {chunk.path_in_schema for chunk in chunks if chunk.path_in_schema in strings and is_beyond_arrow(file, group, chunk)}
             parts.append(pyarrow.parquet.ParquetFile(file, read_dictionary=strings - delta).read_row_group(group).cast(schema))
-            assert all(len(parts[-1][name].unique()) > 500 for name in strings & delta), (file, group)
+            assert all(len(parts[-1][name].unique()) > 500 for name in delta), (file, group)
     return polars.from_arrow(pyarrow.concat_tables(parts))
+
+
+def is_beyond_arrow(file, group, chunk):
+    column = [chunk.path_in_schema]
+    try:
+        pyarrow.parquet.ParquetFile(file, read_dictionary=column).read_row_group(group, column)
+        return False
+    except OSError as error:
+        assert "Not yet implemented: DecodeArrow of DictAccumulator for Delta" in str(error) and not chunk.has_dictionary_page, error
+        return True
 
 
 def with_polars(files):

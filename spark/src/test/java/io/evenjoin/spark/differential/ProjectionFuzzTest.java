@@ -55,7 +55,7 @@ class ProjectionFuzzTest {
             String description =
                     "%s%n%s%nstock: %s%nours: %s".formatted(query, settings, stock.failure(), ours.failure());
             counts.merge("all", 1, Integer::sum);
-            if (failedUnderTheJoin(stock) && !ours.failed()) {
+            if (failedUnderTheJoin(stock) && !ours.failed() && !failedUnderTheJoin(sessions.ofStockAsWritten(query))) {
                 counts.merge("failed on Spark alone", 1, Integer::sum);
                 sessions.set("spark.sql.ansi.enabled", "false");
                 assertThat(ours.lines().equals(sessions.ofStock(query).lines()))
@@ -74,7 +74,7 @@ class ProjectionFuzzTest {
         }
     }
 
-    /** Any error in computing a side, and not only in its filter: Spark shuffles the join's sides, and nothing after it. */
+    /** Spark shuffles the join's sides, and nothing after it. */
     private static boolean failedUnderTheJoin(Outcome stock) {
         return stock.failedOnData()
                 && Stream.of(stock.failure().getStackTrace())

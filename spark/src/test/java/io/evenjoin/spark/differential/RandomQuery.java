@@ -137,13 +137,17 @@ final class RandomQuery {
                 lateral + "(SELECT " + value + " AS x " + inner + ")",
                 lateral + "(SELECT " + value + " AS x " + inner + " GROUP BY r.kind)",
                 lateral + "(SELECT r.n AS x " + inner + ")");
-        return "SELECT l.id, l.k, " + rest.replace("$", outerSide());
+        return "SELECT l.id, l.k, "
+                + rest.replace(
+                        "$",
+                        rest.matches("\\(SELECT .*|.* WHERE l.n > \\(SELECT .*") ? sideOfScalarSubquery() : side(0));
     }
 
-    /** Spark 4.3 itself loses the ORDER BY of a limit between a scalar subquery and an aggregate, and then has no one answer. */
-    private String outerSide() {
-        String side = side(0);
-        return side.endsWith("LIMIT 25)") ? "t0" : side;
+    /** Spark 4.3 itself loses the ORDER BY of a limit between a scalar subquery and an aggregate. So here a limit gets just its rows. */
+    private String sideOfScalarSubquery() {
+        return side(0).replace(
+                        "(SELECT * FROM t0 ORDER BY s, id LIMIT 25)",
+                        "(SELECT * FROM t0 WHERE id < 25 ORDER BY s, id LIMIT 25)");
     }
 
     private String selfJoin() {

@@ -15,6 +15,9 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.optimizer.InferFiltersFromConstraints;
+import org.apache.spark.sql.catalyst.optimizer.PushDownPredicates;
+import org.apache.spark.sql.catalyst.optimizer.PushExtraPredicateThroughJoin;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.adaptive.AQEPropagateEmptyRelation;
 import org.apache.spark.sql.types.DataTypes;
@@ -86,6 +89,24 @@ final class Sessions {
 
     Outcome ofStock(String query) {
         return attempt(() -> stock.sql(query).collectAsList());
+    }
+
+    /** The same with every filter left where the query has it. */
+    Outcome ofStockAsWritten(String query) {
+        String setting = "spark.sql.optimizer.excludedRules";
+        stock.conf()
+                .set(
+                        setting,
+                        String.join(
+                                ",",
+                                PushDownPredicates.ruleName(),
+                                PushExtraPredicateThroughJoin.ruleName(),
+                                InferFiltersFromConstraints.ruleName()));
+        try {
+            return ofStock(query);
+        } finally {
+            stock.conf().unset(setting);
+        }
     }
 
     /** @param written whether the rows go through a Parquet write, and are read back by the stock session */
