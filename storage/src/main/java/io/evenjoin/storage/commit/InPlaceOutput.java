@@ -93,16 +93,13 @@ public final class InPlaceOutput implements Output {
 
     @Override
     public boolean recover() {
-        return folder.recover() | recoverPartitions();
-    }
-
-    private boolean recoverPartitions() {
+        boolean wasMissing = folder.recover();
         try {
             ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(stagingOutput.store(), NAME));
             boolean found = !writers.replacingPartitions().isEmpty();
             new DeadJobCleaner(stagingOutput.store()).cleanUp();
             writers.awaitMoves(Moves::replacesPartitions);
-            return found;
+            return wasMissing || found;
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }
