@@ -29,6 +29,7 @@ public record Workload(String name, String script) implements Serializable {
             "uniform",
             "three-percent",
             "attribution",
+            "analysts",
             "composite",
             "day-window",
             "long-text",
