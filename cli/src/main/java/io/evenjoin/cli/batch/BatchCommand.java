@@ -9,8 +9,11 @@ import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.RetryPolicy;
+import io.evenjoin.spark.sql.JoinStatement;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.LocalTime;
@@ -32,7 +35,7 @@ import picocli.CommandLine.Spec;
         name = "batch",
         description = {
             "Runs many joins in one Spark application.",
-            "It checks all jobs first. One job's failure does not stop the rest, and a second run redoes only what is not committed. The exit code is the highest of the jobs'."
+            "It checks all jobs first. Jobs on the same tables and key share one join. One job's failure does not stop the rest, and a second run redoes only what is not committed. The exit code is the highest of the jobs'."
         },
         footer = """
                 %nExample:
@@ -59,10 +62,15 @@ public final class BatchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "FILE", description = "A text file with the arguments of one join on each line.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "A text file with the arguments of one join on each line, or SQL statements.")
     private Path file;
 
-    @Option(names = "--jobs", paramLabel = "N", description = "How many run at once. By default, ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--jobs",
+            paramLabel = "N",
+            description = "How many jobs, or groups that share a join, run at once. By default, ${DEFAULT-VALUE}.")
     private int jobsAtOnce = 3;
 
     @Option(
@@ -70,6 +78,14 @@ public final class BatchCommand implements Callable<Integer> {
             paramLabel = "HH:MM",
             description = "Shows the expected finish against this local time.")
     private Optional<LocalTime> deadlineTime = Optional.empty();
+
+    @Option(names = "--no-sharing", description = "Runs each job by itself, even if others join the same tables.")
+    private boolean apart;
+
+    @Option(
+            names = "--explain",
+            description = "Shows which jobs would share a join, and the expected saving. Runs nothing.")
+    private boolean explain;
 
     @Mixin
     private SparkOptions sparkOptions;
@@ -81,7 +97,11 @@ public final class BatchCommand implements Callable<Integer> {
         }
         Console console = Console.of(command);
         Optional<Deadline> deadline = deadlineTime.map(time -> Deadline.next(time, ZonedDateTime.now(clock)));
-        runAll(BatchFile.read(file).lines(), console, deadline);
+        List<Line> lines = BatchFile.read(file).lines();
+        if (explain) {
+            return explain(lines, console);
+        }
+        runAll(lines, console, deadline);
 
         jobsByLine.values().stream()
                 .filter(job -> job.error().isPresent())
@@ -97,6 +117,27 @@ public final class BatchCommand implements Callable<Integer> {
         return exitCode;
     }
 
+    private int explain(List<Line> lines, Console console) throws Exception {
+        try (Session session = newSession()) {
+            List<BatchJob> jobs = session.prepare(() -> BatchValidator.validate(lines, session, !apart));
+            session.awaitWorkers(console::tell);
+            List<BatchPlan.Group> groups = BatchPlan.of(jobs);
+            groups.forEach(group -> console.out().println(group.describe()));
+            double speedup = BatchPlan.expectedSpeedup(groups);
+            console.out()
+                    .println(
+                            "The batch should be %s times as fast as without sharing.".formatted(Units.ratio(speedup)));
+            console.printSummary(JsonSummary.withStatus("explained")
+                    .withRounded("expected_speedup", speedup)
+                    .with("groups", groups.stream().map(BatchPlan.Group::json).toList()));
+            return 0;
+        }
+    }
+
+    private Session newSession() throws IOException {
+        return new Session(sparkOptions.settings().with(FAIR_SHARING).with(JoinStatement.Settings()));
+    }
+
     /**
      * Runs all lines. If the cluster drops the application, as after a coordinator's power loss, a new application runs
      * the unfinished jobs.
@@ -105,7 +146,9 @@ public final class BatchCommand implements Callable<Integer> {
         boolean dropped = runOnce(lines, console, deadline);
         for (int attempt = 2; dropped && attempt <= RetryPolicy.APPLICATION_ATTEMPTS; attempt++) {
             List<Line> rest = lines.stream()
-                    .filter(line -> jobsByLine.get(line.number()).needsResubmitting())
+                    // A line without a job defines a view, which the new application needs too.
+                    .filter(line -> !jobsByLine.containsKey(line.number())
+                            || jobsByLine.get(line.number()).needsResubmitting())
                     .toList();
             console.tell("The cluster has dropped the batch. Submitting " + rest.size() + " of its jobs again.");
             try {
@@ -120,14 +163,14 @@ public final class BatchCommand implements Callable<Integer> {
 
     /** Runs the lines in one application. Returns whether the cluster dropped it before all had finished. */
     private boolean runOnce(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
-        try (Session session = new Session(sparkOptions.settings().with(FAIR_SHARING))) {
+        try (Session session = newSession()) {
             return Interruption.guard(
                     () -> {
                         console.tell("Checking " + lines.size() + " jobs");
-                        List<BatchJob> jobs = session.prepare(() -> BatchValidator.validate(lines, session));
+                        List<BatchJob> jobs = session.prepare(() -> BatchValidator.validate(lines, session, !apart));
                         session.awaitWorkers(console::tell);
                         jobs.forEach(job -> jobsByLine.put(job.line(), job));
-                        new BatchRunner(session.spark().sparkContext(), jobs, console, clock, deadline).run(jobsAtOnce);
+                        new BatchRunner(session, jobs, console, clock, deadline).run(jobsAtOnce, () -> {});
                         return session.isLost() && jobs.stream().anyMatch(BatchJob::needsResubmitting);
                     },
                     session::stop);

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,13 +18,19 @@ import picocli.CommandLine;
 
 /**
  * A parsed batch file. Each line has the arguments of one {@code join}. Quotes, comments and a final backslash work as
- * in a shell.
+ * in a shell. A line that begins like SQL starts a statement instead, which goes on to its semicolon.
  */
 record BatchFile(List<Line> lines) {
     private static final Pattern QUOTED = Pattern.compile("'([^']*)'|\"([^\"]*)\"");
     private static final Pattern WORD = Pattern.compile("#.*|(?:" + QUOTED.pattern() + "|\\S)++");
 
-    record Line(int number, List<String> words) {
+    private static final Pattern SQL_START =
+            Pattern.compile("(?i)\\s*(/\\*|(insert|create|with|select|from|set|use|drop|merge|alter)(\\s|$))");
+    private static final Pattern SQL_TOKEN = Pattern.compile(
+            "'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*`|--.*|(?s:/\\*.*?\\*/)|(?m:;[ \\t]*(?:--.*)?$)");
+
+    /** @param words the arguments of a join; none if it is a statement */
+    record Line(int number, List<String> words, Optional<String> statement) {
         JobOptions options() {
             JobOptions options = new JobOptions();
             try {
@@ -55,17 +62,35 @@ record BatchFile(List<Line> lines) {
 
     static BatchFile parse(List<String> text) {
         List<Line> lines = new ArrayList<>();
-        boolean continued = false;
-        for (int i = 0; i < text.size(); i++) {
-            if (!continued) {
-                lines.add(new Line(i + 1, new ArrayList<>()));
+        for (int next = 0; next < text.size(); ) {
+            int first = next;
+            if (SQL_START.matcher(text.get(first)).lookingAt()) {
+                String statement = statement(String.join("\n", text.subList(first, text.size())));
+                next += statement.split("\n", -1).length;
+                lines.add(new Line(first + 1, List.of(), Optional.of(statement)));
+                continue;
             }
-            List<String> words = words(text.get(i));
-            continued = !words.isEmpty() && words.get(words.size() - 1).equals("\\");
-            lines.get(lines.size() - 1).words().addAll(words.subList(0, words.size() - (continued ? 1 : 0)));
+            List<String> words = new ArrayList<>(words(text.get(next++)));
+            while (!words.isEmpty() && words.get(words.size() - 1).equals("\\")) {
+                words.remove(words.size() - 1);
+                words.addAll(next < text.size() ? words(text.get(next++)) : List.of());
+            }
+            if (!words.isEmpty() && !words.get(0).equals("--")) {
+                lines.add(new Line(first + 1, words, Optional.empty()));
+            }
         }
-        return new BatchFile(
-                lines.stream().filter(line -> !line.words().isEmpty()).toList());
+        return new BatchFile(lines);
+    }
+
+    /** The text up to the first semicolon that ends a line, apart from a comment, and is in no string, name or comment itself. */
+    private static String statement(String rest) {
+        return SQL_TOKEN
+                .matcher(rest)
+                .results()
+                .filter(token -> token.group().startsWith(";"))
+                .findFirst()
+                .map(end -> rest.substring(0, end.start()))
+                .orElse(rest);
     }
 
     private static List<String> words(String line) {

@@ -6,8 +6,17 @@ import io.evenjoin.cli.join.JoinSummary;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.sharing.JoinShape;
+import io.evenjoin.spark.sharing.SharedWrite;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.spark.write.WriteRequest;
+import java.time.Clock;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /** One job of a batch, and its state. One thread runs it, and any thread may read the state. */
 final class BatchJob {
@@ -27,12 +36,66 @@ final class BatchJob {
     private volatile State state = new Waiting();
     private volatile double fractionDone;
 
+    private Optional<SharedWrite.Job> sharing = Optional.empty();
+    private String whyAlone = "no other job joins the same files on the same key";
+    private volatile Attempt attempt;
+
+    /**
+     * The latest attempt at a job.
+     *
+     * @param group the first line of the jobs that ran together
+     * @param share its part of their work, as a multiple of its work by itself
+     */
+    record Attempt(Instant start, Optional<Instant> end, int group, int groupSize, double share) {}
+
     /** A job that is already committed is only confirmed, even if its line says {@code --overwrite}. */
     BatchJob(int line, JoinJob job) {
         Optional<JoinJob> confirmation = job.ifCommitted();
         this.line = line;
         this.job = confirmation.orElse(job);
         wasCommitted = confirmation.isPresent();
+    }
+
+    /** Finds out whether the job could share a join. Call it before the batch starts, or never. */
+    void planSharing() {
+        if (wasCommitted) {
+            whyAlone = "it is already committed";
+            return;
+        }
+        try {
+            CommittedJoin write = job.write();
+            PlannedJoin join = write.asRequested(job.source().planner().get());
+            JoinShape.of(join)
+                    .fold(
+                            reason -> whyAlone = reason,
+                            shape -> sharing = Optional.of(new SharedWrite.Job(write, join, shape)));
+        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+            // The job will meet this error again, and report it.
+            whyAlone = JobFailures.gist(failure);
+        }
+    }
+
+    Optional<SharedWrite.Job> sharing() {
+        return sharing;
+    }
+
+    String whyAlone() {
+        return whyAlone;
+    }
+
+    Optional<Attempt> attempt() {
+        return Optional.ofNullable(attempt);
+    }
+
+    long inputBytes() {
+        return job.source().bytes();
+    }
+
+    /** The folders and tables that it reads. */
+    Stream<String> inputs() {
+        return Stream.concat(
+                Stream.of(request().left(), request().right()).filter(table -> !table.isEmpty()),
+                job.source().files().roots().stream().map(Object::toString));
     }
 
     int line() {
@@ -52,22 +115,39 @@ final class BatchJob {
         return wasCommitted;
     }
 
-    void run() {
+    void start(BatchPlan.Group group, Instant now) {
+        int size = group.jobs().size();
+        attempt = new Attempt(now, Optional.empty(), group.jobs().get(0).line(), size, group.cost() / size);
         state = new Running("start");
+    }
+
+    /** Publishes the files that a shared join has written for the job or, without those, joins by itself. */
+    void run(Optional<StagedJoin> staged, Clock clock) {
+        AtomicReference<StagedJoin> files = new AtomicReference<>(staged.orElse(null));
         try {
-            end(new Done(job.runToTheEnd(this::advance)));
+            end(new Done(job.runToTheEnd(this::advance, files)), clock);
         } catch (Exception | Error failure) {
-            end(new Failed(JobFailures.of(failure)));
+            end(new Failed(JobFailures.of(failure)), clock);
+        } finally {
+            Optional.ofNullable(files.getAndSet(null)).ifPresent(StagedJoin::close);
         }
     }
 
-    private synchronized void end(State outcome) {
+    /** Called if a shared join has no files for the job. */
+    synchronized void waitAgain() {
+        state = new Waiting();
+        fractionDone = 0;
+    }
+
+    private synchronized void end(State outcome, Clock clock) {
         fractionDone = outcome instanceof Done ? 1 : fractionDone;
+        attempt = new Attempt(
+                attempt.start(), Optional.of(clock.instant()), attempt.group(), attempt.groupSize(), attempt.share());
         state = outcome;
     }
 
     /** Records progress. A late update from a thread of a failed job must not mark it as running again. */
-    private synchronized void advance(String stage, double fraction) {
+    synchronized void advance(String stage, double fraction) {
         if (state instanceof Running) {
             state = new Running(stage);
             fractionDone = fraction;
@@ -86,8 +166,10 @@ final class BatchJob {
 
     /** The job's work. A job that was already committed counts for none, and a failed one has none left. */
     WorkEstimate work(int cores) {
-        WorkEstimate work =
-                wasCommitted ? WorkEstimate.NONE : WorkEstimate.ofJob(job.inputBytes(), cores, fractionDone);
+        WorkEstimate work = wasCommitted
+                ? WorkEstimate.NONE
+                : WorkEstimate.ofJob(inputBytes(), cores, fractionDone)
+                        .times(attempt().map(Attempt::share).orElse(1.0));
         return state instanceof Failed ? new WorkEstimate(work.doneBytes(), 0) : work;
     }
 
@@ -103,11 +185,12 @@ final class BatchJob {
         }
         return prefix
                 + (now instanceof Running running
-                        ? "%d%% %s, for %s"
+                        ? "%d%% %s, for %s%s"
                                 .formatted(
                                         (int) (100 * fractionDone),
                                         running.stage(),
-                                        request().out())
+                                        request().out(),
+                                        attempt.groupSize() > 1 ? " and " + (attempt.groupSize() - 1) + " more" : "")
                         : "waiting");
     }
 
@@ -115,6 +198,8 @@ final class BatchJob {
         JsonSummary summary = state instanceof Done done
                 ? done.summary().brief()
                 : error().map(JsonSummary::of).orElseGet(() -> JsonSummary.withStatus("not started"));
-        return summary.with("out", request().out()).with("line", line);
+        return summary.with("out", request().out())
+                .with("line", line)
+                .with("shared_with", attempt().map(last -> last.groupSize() - 1).orElse(0));
     }
 }

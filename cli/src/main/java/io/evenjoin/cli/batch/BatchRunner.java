@@ -1,22 +1,31 @@
 package io.evenjoin.cli.batch;
 
+import io.evenjoin.cli.batch.BatchPlan.Group;
 import io.evenjoin.cli.console.Console;
+import io.evenjoin.cli.session.Session;
+import io.evenjoin.spark.sharing.SharedWrite;
 import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.write.StagedJoin;
+import io.evenjoin.storage.store.Concurrently;
+import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.spark.SparkContext;
 
 /**
- * Runs a batch's jobs in order, a few at a time, and prints their status. Each job has its own pool in Spark's fair
+ * Runs a batch's groups of jobs in order, a few at a time, and prints their status. Each group has its own pool in Spark's fair
  * scheduler, so small jobs overtake a large one. Tasks are not pre-empted: a free core goes to the job with the fewest
  * running tasks. A small job's stage therefore waits for one or two of the large job's tasks, and not for a whole
  * stage.
@@ -26,33 +35,80 @@ import org.apache.spark.SparkContext;
  *   worker 2   GGGG GGGGGGGG s t GGGGGGGG s t GGGGGGGG s GGG         s, t: those of two small jobs
  * </pre>
  */
-record BatchRunner(SparkContext spark, List<BatchJob> jobs, Console console, Clock clock, Optional<Deadline> deadline) {
+record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock clock, Optional<Deadline> deadline) {
     private static final int STATUS_SECONDS = 10;
+    private static final int COMMITS_AT_ONCE = 8;
 
-    void run(int jobsAtOnce) throws InterruptedException {
+    /** @param onStatus is called whenever the status is printed for lack of other news */
+    void run(int groupsAtOnce, Runnable onStatus) throws InterruptedException {
         ZonedDateTime start = ZonedDateTime.now(clock);
-        int cores = spark.isStopped() ? 0 : ExecutorState.cores(spark);
+        int cores = spark().isStopped() ? 0 : ExecutorState.cores(spark());
         Supplier<String> status = () -> status(start, cores);
-        ExecutorService threads = Executors.newFixedThreadPool(jobsAtOnce);
-        // Committed jobs are confirmed first, or they would show as waiting for most of the batch.
-        jobs.stream()
-                .sorted(Comparator.comparing(job -> !job.wasCommitted()))
-                .forEach(job -> threads.execute(() -> run(job, status)));
+        GroupQueue queue = new GroupQueue(spark().isStopped() ? List.of() : BatchPlan.of(jobs));
+        ExecutorService threads = Executors.newFixedThreadPool(groupsAtOnce);
+        for (int thread = 0; thread < groupsAtOnce; thread++) {
+            boolean singlesFirst = thread == 1;
+            threads.execute(() -> work(queue, singlesFirst, status));
+        }
         threads.shutdown();
         while (!threads.awaitTermination(STATUS_SECONDS, TimeUnit.SECONDS)) {
             console.tell(status.get());
+            Set<Integer> shown = new HashSet<>();
             jobs.stream()
-                    .filter(job -> job.state() instanceof BatchJob.Running)
+                    .filter(job -> job.state() instanceof BatchJob.Running
+                            && shown.add(job.attempt().orElseThrow().group()))
                     .forEach(job -> console.tell("  " + job.describe()));
+            onStatus.run();
         }
     }
 
-    private void run(BatchJob job, Supplier<String> status) {
-        if (!spark.isStopped()) {
-            spark.setLocalProperty("spark.scheduler.pool", "line " + job.line());
-            job.run();
-            console.tell(job.describe() + "\n" + status.get());
+    private void work(GroupQueue queue, boolean singlesFirst, Supplier<String> status) {
+        try {
+            for (Optional<Group> next = queue.take(singlesFirst); next.isPresent(); next = queue.take(singlesFirst)) {
+                List<Group> leftOver = List.of();
+                try {
+                    leftOver = spark().isStopped() ? List.of() : run(next.get(), status);
+                } finally {
+                    queue.finish(leftOver);
+                }
+            }
+        } catch (InterruptedException | IOException stopped) {
+            Thread.currentThread().interrupt();
         }
+    }
+
+    /** Returns the groups in which those jobs must run again for which a shared join has made no files. */
+    private List<Group> run(Group group, Supplier<String> status) throws IOException {
+        spark().setLocalProperty(
+                        "spark.scheduler.pool", "line " + group.jobs().get(0).line());
+        group.jobs().forEach(job -> job.start(group, clock.instant()));
+        if (!group.shares()) {
+            finish(group.jobs().get(0), Optional.empty(), status);
+            return List.of();
+        }
+        Map<SharedWrite.Job, StagedJoin> staged = SharedWrite.run(
+                group.writes(),
+                session.monitor(),
+                (stage, done) -> group.jobs().forEach(job -> job.advance(stage, done)));
+        Map<Boolean, List<BatchJob>> hasFiles = group.jobs().stream()
+                .collect(Collectors.partitioningBy(
+                        job -> staged.containsKey(job.sharing().orElseThrow())));
+        hasFiles.get(false).forEach(BatchJob::waitAgain);
+        Concurrently.map(
+                hasFiles.get(true),
+                COMMITS_AT_ONCE,
+                job -> finish(job, job.sharing().map(staged::get), status));
+        return spark().isStopped() ? List.of() : group.forLeftOver(hasFiles.get(false));
+    }
+
+    private BatchJob finish(BatchJob job, Optional<StagedJoin> staged, Supplier<String> status) {
+        job.run(staged, clock);
+        console.tell(job.describe() + "\n" + status.get());
+        return job;
+    }
+
+    private SparkContext spark() {
+        return session.spark().sparkContext();
     }
 
     private String status(ZonedDateTime start, int cores) {

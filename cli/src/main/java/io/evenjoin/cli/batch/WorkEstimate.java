@@ -18,6 +18,10 @@ record WorkEstimate(double doneBytes, double leftBytes) {
         return new WorkEstimate(bytes * fractionDone, bytes * (1 - fractionDone));
     }
 
+    WorkEstimate times(double factor) {
+        return new WorkEstimate(doneBytes * factor, leftBytes * factor);
+    }
+
     WorkEstimate plus(WorkEstimate other) {
         return new WorkEstimate(doneBytes + other.doneBytes, leftBytes + other.leftBytes);
     }

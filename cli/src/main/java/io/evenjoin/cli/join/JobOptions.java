@@ -4,12 +4,19 @@ import io.evenjoin.cli.session.ResultSettings;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.table.IcebergCatalog;
+import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.failure.JobMonitor;
+import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.InputFiles;
 import io.evenjoin.spark.write.Partitioning;
 import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -17,8 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -69,9 +80,17 @@ public final class JobOptions {
 
     /** Opens the inputs and builds the job. It checks all that can be checked without reading a row. */
     public JoinJob prepare(Session session) throws IOException {
+        return prepare(session, location -> InputTable.open(session.hadoop(), location));
+    }
+
+    /** @param tables opens the inputs, except when the job starts over */
+    public JoinJob prepare(Session session, Concurrently.FileTask<String, InputTable> tables) throws IOException {
         Cardinality declared = new Cardinality(cardinality);
         String destination = destination(session);
-        InputTables inputs = InputTables.open(session.hadoop(), definition());
+        InputTables inputs = new InputTables(
+                definition(),
+                tables.apply(definition().left()),
+                tables.apply(definition().right()));
         SparkSession spark = session.spark();
         Map<String, String> options = manifestOptions(spark);
         JoinQuery query = inputs.query(spark);
@@ -86,7 +105,28 @@ public final class JobOptions {
                 options,
                 size.limit(definition()),
                 Partitioning.NONE);
-        return new JoinJob(inputs, query, declared, request, session.monitor(), () -> prepare(session));
+        Dataset<Row> joined = query.joined();
+        JobMonitor monitor = session.monitor();
+        JoinJob.Source source = new JoinJob.Source(
+                spark,
+                InputFiles.of(joined),
+                inputs.left().bytes() + inputs.right().bytes(),
+                () -> PlannedJoin.of(joined),
+                () -> output(joined, request),
+                progress -> declared.uniqueSides().forEach(side -> {
+                    progress.update("validate", 0);
+                    declared.requireUnique(side, query.matchableKeys(side), monitor);
+                }));
+        return new JoinJob(source, request, monitor, () -> prepare(session));
+    }
+
+    private Output output(Dataset<Row> joined, WriteRequest request) {
+        if (!IcebergCatalog.holds(request.out())) {
+            return CommittedJoin.folder(joined.sparkSession(), request);
+        }
+        StructType columns = indicator ? joined.schema().add(INDICATOR_COLUMN, DataTypes.StringType) : joined.schema();
+        return IcebergCatalog.of(joined.sparkSession().sessionState().newHadoopConf())
+                .output(request.out(), columns);
     }
 
     private String destination(Session session) throws IOException {
@@ -123,6 +163,12 @@ public final class JobOptions {
 
     /** A reader takes a partition column from the folder's name, and would hide a column of that name in the files. */
     private void requireNewColumns(List<String> columns) {
+        if (indicator && ColumnNames.find(INDICATOR_COLUMN, columns).isPresent()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--indicator would add a second column '" + INDICATOR_COLUMN + "'.",
+                    "Leave the first out with --select.");
+        }
         for (String name : partition.keySet()) {
             if (name.isEmpty() || ColumnNames.find(name, columns).isPresent()) {
                 throw new EvenJoinException(

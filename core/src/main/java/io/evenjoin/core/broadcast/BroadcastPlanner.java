@@ -136,7 +136,8 @@ public final class BroadcastPlanner {
                 && workingBytes(smallSide) <= (double) spec.tuning().joinMemoryBytes() / PARTS_OF_MEMORY
                 && workingBytes(smallSide) * MIN_SPLIT_IN_SMALL_SIDES <= splitBytes
                 && (double) spec.tuning().cacheBytes() * MIN_SPLIT_IN_CACHES <= splitBytes
-                && (!spec.type().tracksMatches(small) || splits * smallSide.rows() / Byte.SIZE <= MAX_BITMAP_BYTES);
+                && (!spec.type().tracksMatches(small)
+                        || splits * smallSide.rows() * (1 + spec.narrowerJoins()) / Byte.SIZE <= MAX_BITMAP_BYTES);
     }
 
     /** Every unit fetches every mapper's rows. No mapper's worker should have to send much more than it would in a shuffle. */

@@ -9,10 +9,13 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.SpillableBuffer.Slice;
 import io.evenjoin.core.key.KeyGroups;
+import io.evenjoin.core.result.Candidates;
+import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType.Unpaired;
 import io.evenjoin.core.task.TileShare;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -47,7 +50,7 @@ final class BufferJoin {
         this.buffers = buffers;
         this.resources = resources;
         accounting = new PairAccounting(spec, buffers);
-        matches = buffers.map(MatchedRows::new);
+        matches = buffers.map(buffer -> new MatchedRows(spec, buffer));
         smaller = buffers.left().workingBytes() < buffers.right().workingBytes() ? LEFT : RIGHT;
         long workingBytes = resources.workingBytes();
         long forSmaller = Math.min(buffers.on(smaller).workingBytes(), workingBytes / 2);
@@ -103,6 +106,26 @@ final class BufferJoin {
                 slices.on(side),
                 slice -> new UnpairedRows(
                         spec, side, buffers.on(side), slice, matches.on(side).rows(), keyOrder(side)));
+    }
+
+    /** Offers the narrower joins what {@link #pairs} has just returned. */
+    Candidates candidates(OutputBatch pairs) {
+        return new Candidates(
+                pairs,
+                Both.of(side ->
+                        matches.on(side).narrower(grouped.slices().on(side).firstRow())));
+    }
+
+    /** Offers the narrower joins all the side's rows, beside padding. Call it once the pairs are exhausted. */
+    OutputBatches candidates(Side side) {
+        return OutputBatches.ofEach(slices.on(side), slice -> {
+            OutputBatches all = new UnpairedRows(spec, side, buffers.on(side), slice, new BitSet(), keyOrder(side));
+            Both<Candidates.Marks> marks = matches.map(rows -> rows.narrower(slice.firstRow()));
+            return () -> {
+                OutputBatch rows = all.next();
+                return rows == null ? null : new Candidates(rows, marks);
+            };
+        });
     }
 
     /** Returns how many rows {@link #unpaired} leaves out. */

@@ -1,27 +1,55 @@
 package io.evenjoin.core.join;
 
+import io.evenjoin.core.result.Candidates;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.ShuffleBlock;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Which rows of a buffer have found a match. Between tasks a row is identified by its shuffle block and its position
  * there, which are the same in every tile that fetches it.
+ *
+ * <p>The matches of narrower joins are in the same bitmap as a block's own, with the join's number, from 1, in the high bits.
  */
 final class MatchedRows {
-    private final SpillableBuffer buffer;
-    private final BitSet rows;
+    private static final int ROW_BITS = 27;
 
-    MatchedRows(SpillableBuffer buffer) {
+    private final SpillableBuffer buffer;
+
+    /** The join's own, and then those of each narrower join. */
+    private final List<BitSet> byJoin = new ArrayList<>();
+
+    MatchedRows(JoinSpec spec, SpillableBuffer buffer) {
         this.buffer = buffer;
-        rows = new BitSet(Math.toIntExact(buffer.rows()));
+        if (spec.narrowerJoins() > 0
+                && (buffer.rows() >> ROW_BITS > 0 || spec.narrowerJoins() >> (Integer.SIZE - ROW_BITS) > 0)) {
+            throw new IllegalStateException("Cannot keep the matches of " + buffer.rows() + " rows for "
+                    + spec.narrowerJoins() + " narrower joins");
+        }
+        for (int join = 0; join <= spec.narrowerJoins(); join++) {
+            byJoin.add(new BitSet(Math.toIntExact(buffer.rows())));
+        }
     }
 
     BitSet rows() {
-        return rows;
+        return byJoin.get(0);
+    }
+
+    Candidates.Marks narrower(int firstRow) {
+        return new Candidates.Marks(byJoin.subList(1, byJoin.size()), firstRow);
+    }
+
+    /** Adds what another join of the same buffer has found. */
+    void addAll(MatchedRows other) {
+        for (int join = 0; join < byJoin.size(); join++) {
+            byJoin.get(join).or(other.byJoin.get(join));
+        }
     }
 
     /** Returns the positions of the matched rows in each shuffle block, which a tile reports to the driver. */
@@ -29,12 +57,15 @@ final class MatchedRows {
         Map<ShuffleBlock.Id, RoaringBitmap> result = new HashMap<>();
         int start = 0;
         for (Frame.Header frame : buffer.headers()) {
-            BitSet inFrame = rows.get(start, start + frame.rows());
-            for (int from = inFrame.nextSetBit(0); from >= 0; ) {
-                int to = inFrame.nextClearBit(from);
-                result.computeIfAbsent(blockOf(frame), any -> new RoaringBitmap())
-                        .add(frame.firstRow() + from, frame.firstRow() + to);
-                from = inFrame.nextSetBit(to);
+            for (int join = 0; join < byJoin.size(); join++) {
+                BitSet inFrame = byJoin.get(join).get(start, start + frame.rows());
+                long first = ((long) join << ROW_BITS) + frame.firstRow();
+                for (int from = inFrame.nextSetBit(0); from >= 0; ) {
+                    int to = inFrame.nextClearBit(from);
+                    result.computeIfAbsent(blockOf(frame), any -> new RoaringBitmap())
+                            .add(first + from, first + to);
+                    from = inFrame.nextSetBit(to);
+                }
             }
             start += frame.rows();
         }
@@ -52,7 +83,10 @@ final class MatchedRows {
             RoaringBitmap matched = byBlock.get(blockOf(frame));
             if (matched != null && frame.firstRow() == 0) {
                 int blockStart = start;
-                matched.forEach((int row) -> rows.set(blockStart + row));
+                matched.forEach((int bit) -> {
+                    int join = byJoin.size() == 1 ? 0 : bit >>> ROW_BITS;
+                    byJoin.get(join).set(blockStart + bit - (join << ROW_BITS));
+                });
             }
             start += frame.rows();
         }

@@ -47,7 +47,7 @@ final class SplitJoin {
         this.emitter = emitter;
         large = unit.side();
         smallSide = fetched.on(large.other());
-        smallMatches = new MatchedRows(smallSide);
+        smallMatches = new MatchedRows(spec, smallSide);
         slice = spec.newBatch(large, 0);
         nullKeys = spec.newBatch(large, 0);
     }
@@ -91,8 +91,7 @@ final class SplitJoin {
     private OutputBatches joinSlice() {
         BufferJoin join = joinOf(slice, smallSide);
         return emitter.pairsAndPadding(join, large)
-                .thenRun(
-                        () -> smallMatches.rows().or(join.matches(large.other()).rows()))
+                .thenRun(() -> smallMatches.addAll(join.matches(large.other())))
                 .then(() -> emitter.pairsAndPadding(
                         joinOf(nullKeys, new SpillableBuffer(spec, large.other(), resources)), large))
                 .thenRun(slice::clear)

@@ -107,7 +107,8 @@ final class TileEmitter {
     OutputBatches pairsAndPadding(BufferJoin join, Side side) {
         OutputBatches matching = join.pairs();
         OutputBatches stored = () -> packOrCount(matching.next());
-        return stored.then(() -> padOrReportMatches(join, side));
+        return (spec.narrowerJoins() == 0 ? stored : stored.eachFollowedBy(join::candidates))
+                .then(() -> padOrReportMatches(join, side));
     }
 
     /** Records the matched rows of a side that is in other tiles too, from which the driver plans its padding. */
@@ -146,7 +147,8 @@ final class TileEmitter {
             return OutputBatches.NONE;
         }
         counters.on(side).omitted += join.omittedRows(side);
-        return counting(join.unpaired(side), output -> counters.on(side).unpaired += output.rows());
+        return counting(join.unpaired(side), output -> counters.on(side).unpaired += output.rows())
+                .then(() -> spec.narrowerJoins() == 0 ? OutputBatches.NONE : join.candidates(side));
     }
 
     private static OutputBatches counting(OutputBatches outputs, Consumer<OutputBatch> counter) {

@@ -64,7 +64,8 @@ public record Key(List<Part> parts, List<Integer> required) implements Serializa
         return (int) (((hash >>> 32) * range) >>> 32);
     }
 
-    private static boolean[] either(boolean[] a, boolean[] b, int rows) {
+    /** Returns the rows that are in one of two sets. Each, and the result, may be {@code null} for none. */
+    public static boolean[] either(boolean[] a, boolean[] b, int rows) {
         if (a == null || b == null) {
             return a == null ? b : a;
         }

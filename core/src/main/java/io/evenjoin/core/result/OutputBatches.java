@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A lazy stream of output batches. Unlike an iterator it never looks ahead, so that arrays can be reused. */
 @FunctionalInterface
@@ -34,6 +35,21 @@ public interface OutputBatches {
 
     default OutputBatches then(Supplier<OutputBatches> rest) {
         return ofEach(List.<Supplier<OutputBatches>>of(() -> this, rest), Supplier::get);
+    }
+
+    /** After each output batch comes one more, which is made of it. */
+    default OutputBatches eachFollowedBy(UnaryOperator<OutputBatch> follower) {
+        OutputBatches own = this;
+        return new OutputBatches() {
+            private OutputBatch latest;
+
+            @Override
+            public OutputBatch next() {
+                OutputBatch output = latest == null ? own.next() : follower.apply(latest);
+                latest = latest == null ? output : null;
+                return output;
+            }
+        };
     }
 
     default OutputBatches thenRun(Runnable action) {

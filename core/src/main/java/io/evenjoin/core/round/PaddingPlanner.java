@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
-import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
 import io.evenjoin.core.task.WorkUnit;
@@ -29,18 +29,19 @@ import org.roaringbitmap.RoaringBitmap;
  * </pre>
  *
  * The matched rows of a semi join are emitted in the same way. A block with no row to emit gets no task. So an outer
- * join without a condition needs none for a key that both sides have, since all its rows match.
+ * join without a condition needs none for a key that both sides have, since all its rows match. With narrower joins every
+ * block gets one, because only they know which of its rows they emit.
  */
 final class PaddingPlanner {
-    private final JoinType type;
+    private final JoinSpec spec;
     private final ShuffleCounts counts;
     private final TaskLimits limits;
     private final RowAccounting accounting;
     private final Both<List<ShuffleBlock>> blocks = Both.of(side -> new ArrayList<>());
     private final Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
 
-    PaddingPlanner(JoinType type, ShuffleCounts counts, TaskLimits limits, RowAccounting accounting) {
-        this.type = type;
+    PaddingPlanner(JoinSpec spec, ShuffleCounts counts, TaskLimits limits, RowAccounting accounting) {
+        this.spec = spec;
         this.counts = counts;
         this.limits = limits;
         this.accounting = accounting;
@@ -48,7 +49,7 @@ final class PaddingPlanner {
 
     /** Adds blocks whose unpaired rows are to be emitted, unless the join type emits none of that side. */
     void add(Side side, List<ShuffleBlock> more) {
-        if (type.tracksMatches(side)) {
+        if (spec.type().tracksMatches(side)) {
             blocks.on(side).addAll(more);
         }
     }
@@ -64,7 +65,7 @@ final class PaddingPlanner {
         for (Side side : Side.values()) {
             List<ShuffleBlock> toFetch = new ArrayList<>();
             for (ShuffleBlock block : blocks.on(side)) {
-                if (unpairedRows(side, block) > 0) {
+                if (unpairedRows(side, block) > 0 || spec.narrowerJoins() > 0) {
                     toFetch.add(block);
                 } else {
                     accounting.decided(side, block.rows());
@@ -92,7 +93,7 @@ final class PaddingPlanner {
 
     private long unpairedRows(Side side, ShuffleBlock block) {
         RoaringBitmap rows = matched.get(block.id());
-        long matchedRows = rows == null ? 0 : rows.getLongCardinality();
-        return type.keepsUnmatched(side) ? block.rows() - matchedRows : matchedRows;
+        long matchedRows = rows == null ? 0 : rows.rangeCardinality(0, block.rows());
+        return spec.type().keepsUnmatched(side) ? block.rows() - matchedRows : matchedRows;
     }
 }

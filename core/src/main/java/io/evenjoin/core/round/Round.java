@@ -82,8 +82,8 @@ final class Round {
         tiler = new Tiler(planner, ofTiles, counts, new BroadcastPolicy(counts));
         budgets = new TileBudgets(planner.spec(), ofTiles);
         deferredWork = new DeferredWork(planner, jobSize, counts, accounting);
-        paddingWithoutPartners = new PaddingPlanner(planner.spec().type(), counts, limits, accounting);
-        paddingAfterTiles = new PaddingPlanner(planner.spec().type(), counts, limits, accounting);
+        paddingWithoutPartners = new PaddingPlanner(planner.spec(), counts, limits, accounting);
+        paddingAfterTiles = new PaddingPlanner(planner.spec(), counts, limits, accounting);
     }
 
     DeferredWork run(Stages stages) {

@@ -19,6 +19,8 @@ import java.util.Map;
  * @param filtered whether pairs must also pass a condition that only the caller can evaluate
  * @param hash the job's hash function, seeded at random so that nobody can choose keys that share a bucket
  * @param dictionaries by column, for those whose values travel as ids; no key has one
+ * @param narrowerJoins how many other joins take their pairs from this one's, which keeps their matches and offers them its rows as
+ *     {@link io.evenjoin.core.result.Candidates}
  */
 public record JoinSpec(
         JoinType type,
@@ -29,7 +31,8 @@ public record JoinSpec(
         Tuning tuning,
         Packing packing,
         KeyHash hash,
-        Both<Map<Integer, Dictionary>> dictionaries)
+        Both<Map<Integer, Dictionary>> dictionaries,
+        int narrowerJoins)
         implements Serializable {
     /** A join without dictionaries. */
     public JoinSpec(
@@ -44,12 +47,30 @@ public record JoinSpec(
         this(type, columnTypes, keys, band, filtered, tuning, packing, hash, Both.of(side -> Map.of()));
     }
 
+    /** A join that no other shares. */
+    public JoinSpec(
+            JoinType type,
+            Both<List<ColumnType>> columnTypes,
+            Both<Key> keys,
+            Band band,
+            boolean filtered,
+            Tuning tuning,
+            Packing packing,
+            KeyHash hash,
+            Both<Map<Integer, Dictionary>> dictionaries) {
+        this(type, columnTypes, keys, band, filtered, tuning, packing, hash, dictionaries, 0);
+    }
+
     public JoinSpec with(Both<Map<Integer, Dictionary>> others) {
-        return new JoinSpec(type, columnTypes, keys, band, filtered, tuning, packing, hash, others);
+        return new JoinSpec(type, columnTypes, keys, band, filtered, tuning, packing, hash, others, narrowerJoins);
     }
 
     public JoinSpec with(Tuning other) {
-        return new JoinSpec(type, columnTypes, keys, band, filtered, other, packing, hash, dictionaries);
+        return new JoinSpec(type, columnTypes, keys, band, filtered, other, packing, hash, dictionaries, narrowerJoins);
+    }
+
+    public JoinSpec withNarrowerJoins(int count) {
+        return new JoinSpec(type, columnTypes, keys, band, filtered, tuning, packing, hash, dictionaries, count);
     }
 
     /** Returns a builder for a side's rows, which keeps their dictionary ids. */
@@ -72,7 +93,8 @@ public record JoinSpec(
     }
 
     public JoinSpec as(JoinType other) {
-        return new JoinSpec(other, columnTypes, keys, band, filtered, tuning, packing, hash, dictionaries);
+        return new JoinSpec(
+                other, columnTypes, keys, band, filtered, tuning, packing, hash, dictionaries, narrowerJoins);
     }
 
     /** Whether a consumer pulls the rows once the plan is final; see {@code LazyStages}. */

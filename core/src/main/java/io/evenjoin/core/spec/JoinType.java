@@ -1,5 +1,6 @@
 package io.evenjoin.core.spec;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 
 /**
@@ -33,6 +34,11 @@ public enum JoinType {
         this.emitsPairs = emitsPairs;
         this.left = left;
         this.right = right;
+    }
+
+    /** The inner or outer join that pads these sides. */
+    public static JoinType padding(Both<Boolean> sides) {
+        return sides.left() ? (sides.right() ? FULL : LEFT) : (sides.right() ? RIGHT : INNER);
     }
 
     public boolean emitsPairs() {

@@ -70,6 +70,11 @@ public record Tuning(
         return fixedOrder ? taskMemoryBytes / 4 : taskMemoryBytes * 2 / 3;
     }
 
+    /** The memory that a task leaves to the consumer of its output. */
+    public long sinkMemoryBytes() {
+        return taskMemoryBytes / 3;
+    }
+
     /** Returns the same sizes for another number of cores. */
     public Tuning withCores(int count) {
         return new Tuning(

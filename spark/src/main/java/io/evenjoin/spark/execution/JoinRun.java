@@ -103,6 +103,7 @@ public final class JoinRun implements AutoCloseable {
     }
 
     /**
+     * @param narrowerJoins see {@link JoinSpec}
      * @param feedsSpark whether Spark's operators read the output, and not sinks of ours
      * @param check runs after the last round, and may fail the join before its result is released
      */
@@ -113,6 +114,7 @@ public final class JoinRun implements AutoCloseable {
             Operands operands,
             Both<JoinInput> inputs,
             Packing packing,
+            int narrowerJoins,
             boolean feedsSpark,
             JoinProgress progress,
             Runnable check) {
@@ -124,7 +126,8 @@ public final class JoinRun implements AutoCloseable {
         long seed = Setting.SEED.number(conf);
         KeyHash drawn = feedsSpark ? APPLICATION_HASH : KeyHash.random();
         Tuning tuning = TuningSettings.of(spark, conf, cluster, feedsSpark && !packing.aggregated());
-        spec = operands.spec(tuning, packing, seed == 0 ? drawn : KeyHash.of(seed));
+        spec = operands.spec(tuning, packing, seed == 0 ? drawn : KeyHash.of(seed))
+                .withNarrowerJoins(narrowerJoins);
         accounting = new RowAccounting(spec);
         timeline = new Timeline(spark, spec, progress);
         runner = new StageRunner(spark, conf, workers, accounting.loads(), timeline);

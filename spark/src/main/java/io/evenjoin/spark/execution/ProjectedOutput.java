@@ -12,7 +12,7 @@ import org.apache.spark.rdd.RDD;
  * Puts a projection in front of each task's sink, and gives it up to half of the sink's memory. The tasks are numbered through all stages of the join, or
  * {@code rand} and {@code monotonically_increasing_id} would repeat their values in each stage.
  */
-final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
+public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
     private final ProjectionPlan projection;
     private final SinkFactory<R> sinks;
     private int earlierTasks;
@@ -31,7 +31,8 @@ final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
                 .attempts(tasks, work);
     }
 
-    private static <R> SinkFactory<Projected<R>> before(
+    /** Puts the projection in front of each sink, within the sink's memory. */
+    public static <R> SinkFactory<Projected<R>> before(
             SinkFactory<R> sinks, ProjectionPlan projection, int firstTask, int batchRows) {
         return (attempt, memoryBytes) -> {
             long granted = TaskMemory.reserve(TaskContext.get(), Math.min(projection.memoryBytes(), memoryBytes / 2))

@@ -98,7 +98,7 @@ record TaskWork(
 
     /** The part of the task's memory that {@link #join} leaves for the consumer of its output. */
     long sinkMemoryBytes() {
-        return spec.tuning().taskMemoryBytes() / 3;
+        return spec.tuning().sinkMemoryBytes();
     }
 
     /** Joins the units one after another, as their output is read. */

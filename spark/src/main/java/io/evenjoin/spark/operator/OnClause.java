@@ -47,7 +47,6 @@ public final class OnClause {
     private final List<Boolean> nullsEqual = new ArrayList<>();
     private final Both<List<Expression>> oneSided = Both.of(side -> new ArrayList<>());
 
-    /** Every conjunct that is not a key, in the order written. */
     private final List<Expression> predicates = new ArrayList<>();
 
     public OnClause(Expression condition, Both<List<Attribute>> inputs) {
@@ -57,6 +56,11 @@ public final class OnClause {
 
     public boolean hasKeys() {
         return !nullsEqual.isEmpty();
+    }
+
+    /** Every conjunct that is not a key, in the order written. */
+    public List<Expression> predicates() {
+        return predicates;
     }
 
     /** Whether it asks more than equal keys. */
@@ -82,7 +86,7 @@ public final class OnClause {
      * The join's operands. {@code errors} count each side's rows that throw; the left one also
      * counts the pairs of a semi or anti join.
      */
-    Operands operands(JoinType type, Both<LongAccumulator> errors) {
+    public Operands operands(JoinType type, Both<LongAccumulator> errors) {
         List<Expression> residual = new ArrayList<>(predicates);
         residual.removeIf(predicate ->
                 oneSided.left().contains(predicate) || oneSided.right().contains(predicate));

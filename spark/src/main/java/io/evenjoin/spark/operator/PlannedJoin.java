@@ -68,6 +68,17 @@ public final class PlannedJoin {
         return packing.exists();
     }
 
+    public ProjectedJoin projected() {
+        return join;
+    }
+
+    /** The memory that each task would leave to its sink, on the cluster as it is now. */
+    public long sinkMemoryBytes() {
+        try (JoinRun run = newRun(JoinProgress.NONE)) {
+            return run.spec().tuning().sinkMemoryBytes();
+        }
+    }
+
     public StructType schema() {
         return schema;
     }

@@ -4,17 +4,17 @@ import io.evenjoin.core.batch.Batch;
 import java.util.function.Function;
 
 /** Remembers a value for the latest batch, because consecutive output batches often point into the same one. */
-final class PerBatch<T> {
+public final class PerBatch<T> {
     private final Function<Batch, T> function;
     private Batch latest;
     private T value;
 
-    PerBatch(Function<Batch, T> function) {
+    public PerBatch(Function<Batch, T> function) {
         this.function = function;
     }
 
     @SuppressWarnings("ReferenceEquality") // A batch that is built again is a new object, even over the same arrays.
-    T of(Batch batch) {
+    public T of(Batch batch) {
         if (batch != latest) {
             value = function.apply(batch);
             latest = batch;

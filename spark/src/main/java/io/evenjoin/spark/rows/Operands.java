@@ -42,7 +42,12 @@ public record Operands(
 
     /** Compiles the residual condition. For use in one task. */
     public PairFilter filter() {
-        return residual.stream().reduce(And::new).map(this::filter).orElse(RowPairs::count);
+        return filter(residual);
+    }
+
+    /** Compiles any conjuncts over the sides' scanned columns. For use in one task. */
+    public PairFilter filter(List<Expression> conjuncts) {
+        return conjuncts.stream().reduce(And::new).map(this::filter).orElse(RowPairs::count);
     }
 
     /** A semi or anti join goes on after an error, and so must see the pairs one by one. */

@@ -8,6 +8,7 @@ import io.evenjoin.core.size.Refusal;
 import io.evenjoin.core.size.ResultLimit;
 import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.core.size.TileSizeEstimator;
+import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.execution.JoinRun;
 import io.evenjoin.spark.execution.SinkFactory;
@@ -16,6 +17,7 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import org.apache.spark.SparkContext;
 
 /**
@@ -35,9 +37,16 @@ public record BoundedJoin(
         FreeSpaceCheck freeSpace,
         Refusal refusal) {
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
+        return run(sinks, progress, (spec, profile) -> {});
+    }
+
+    /** @param check sees the profile before any row moves, and may throw */
+    public <R extends Serializable> JoinOutcome<R> run(
+            SinkFactory<R> sinks, JoinProgress progress, BiConsumer<JoinSpec, Profile> check) {
         try (RowLimitCheck rowLimit = new RowLimitCheck(spark, limit.maxRows());
                 JoinRun run = join.newRun(freeSpace.measuring(rowLimit.checking(progress)))) {
             Profile profile = run.profile();
+            check.accept(run.spec(), profile);
             refuseInAdvance(run, profile);
             try {
                 JoinOutcome<R> outcome =

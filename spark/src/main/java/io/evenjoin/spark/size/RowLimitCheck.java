@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.Units;
+import io.evenjoin.core.result.Candidates;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.execution.SinkFactory;
@@ -90,7 +91,7 @@ final class RowLimitCheck extends SparkListener implements AutoCloseable {
 
                 @Override
                 public void accept(OutputBatch output) {
-                    rows += output.rows();
+                    rows += output instanceof Candidates ? 0 : output.rows();
                     requireWithin(maxRows, rows);
                     rowsByTask.add(new RowsByTask.Count(task, rows));
                     sink.accept(output);

@@ -3,7 +3,7 @@ package io.evenjoin.spark.write;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.spark.failure.CommitLatch;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.JobMonitor;
@@ -23,6 +23,8 @@ import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -77,6 +79,14 @@ public final class CommittedJoin {
         return FolderOutput.of(spark.sessionState().newHadoopConf(), request.out());
     }
 
+    public Output output() {
+        return output;
+    }
+
+    public WriteRequest request() {
+        return request;
+    }
+
     /** Throws what {@link #run} would throw for an output that it may not write. */
     public void checkOutput() {
         output.preview(job, ifExists());
@@ -112,11 +122,29 @@ public final class CommittedJoin {
 
     /** Likewise, under a monitor that the caller shares between jobs. */
     public Committed run(Supplier<PlannedJoin> planner, JobMonitor monitor, JoinProgress progress) {
+        return run(planner, monitor, progress, new AtomicReference<>());
+    }
+
+    /**
+     * Likewise, but first tries to publish files that are already written.
+     *
+     * @param staged is emptied when its files are taken; if they never are, the caller must close them
+     */
+    public Committed run(
+            Supplier<PlannedJoin> planner,
+            JobMonitor monitor,
+            JoinProgress progress,
+            AtomicReference<StagedJoin> staged) {
         List<ScannedFiles> scans = inputs.scans(spark);
         Committed committed;
         try {
-            committed =
-                    monitor.runWriting(output, progress, latch -> attempt(planner, scans, monitor, latch, progress));
+            committed = monitor.runWriting(output, progress, latch -> {
+                try (StagedJoin written = staged.getAndSet(null)) {
+                    return written == null
+                            ? attempt(planner, scans, monitor, latch, progress)
+                            : publish(withUnchangedInputs(scans, () -> written), latch, progress);
+                }
+            });
         } catch (EvenJoinException failure) {
             LOG.info("The write to {} ended with {}", output, failure.code());
             throw failure;
@@ -168,31 +196,52 @@ public final class CommittedJoin {
         }
         try (PendingCommit commit = (PendingCommit) begun) {
             PlannedJoin join = asRequested(planner.get());
-            StagingSinks sinks =
-                    new StagingSinks(commit.staging(), ResultFormat.of(join, request, commit::adaptLayout));
+            StagedJoin.Begun writing = withSinks(commit, join);
             monitor.awaitWorkers();
-            SizeLimit limit = request.limit();
-            FreeSpaceCheck freeSpace = new FreeSpaceCheck(output::freeBytes, commit.staging()::writtenBytes);
-            BoundedJoin bounded = new BoundedJoin(
-                    spark.sparkContext(),
+            // As if all rows went into one folder. Several make the files larger, by an unknown factor.
+            BoundedJoin bounded = bounded(
                     join,
-                    // As if all rows went into one folder. Several make the files larger, by an unknown factor.
-                    join.sizeEstimator(field -> !request.partitioning().takes(field)),
-                    limit.at(output),
-                    freeSpace,
-                    limit.refusal());
-            JoinOutcome<? extends List<DataFile>> outcome =
-                    withUnchangedInputs(scans, () -> bounded.run(sinks, progress));
-            progress.update("commit", DONE_BEFORE_COMMIT);
-            List<DataFile> written =
-                    outcome.taskResults().stream().flatMap(List::stream).toList();
-            List<DataFile> files = request.partitioning().place(sinks.complete(written));
-            return latch.guard(
-                    () -> commit.publish(files, outcome.report(), step -> reportStep(step, latch, progress)));
+                    commit,
+                    join.sizeEstimator(field -> !request.partitioning().takes(field)));
+            return publish(
+                    new StagedJoin(writing, withUnchangedInputs(scans, () -> bounded.run(writing.sinks(), progress))),
+                    latch,
+                    progress);
         }
     }
 
-    private PlannedJoin asRequested(PlannedJoin join) {
+    /** Begins the commit for a join that the caller runs. Empty if the result is already committed. */
+    public Optional<StagedJoin.Begun> begin(PlannedJoin asRequested) {
+        return output.begin(job, ifExists()) instanceof PendingCommit commit
+                ? Optional.of(withSinks(commit, asRequested))
+                : Optional.empty();
+    }
+
+    /** Puts a join under this write's limit. */
+    public BoundedJoin bounded(PlannedJoin join, PendingCommit commit, TileSizeEstimator sizes) {
+        SizeLimit limit = request.limit();
+        FreeSpaceCheck freeSpace = new FreeSpaceCheck(output::freeBytes, commit.staging()::writtenBytes);
+        return new BoundedJoin(spark.sparkContext(), join, sizes, limit.at(output), freeSpace, limit.refusal());
+    }
+
+    private StagedJoin.Begun withSinks(PendingCommit commit, PlannedJoin join) {
+        return new StagedJoin.Begun(
+                commit, new StagingSinks(commit.staging(), ResultFormat.of(join, request, commit::adaptLayout)));
+    }
+
+    private Committed publish(StagedJoin staged, CommitLatch<Committed> latch, JoinProgress progress) {
+        progress.update("commit", DONE_BEFORE_COMMIT);
+        List<DataFile> written =
+                staged.outcome().taskResults().stream().flatMap(List::stream).toList();
+        List<DataFile> files =
+                request.partitioning().place(staged.begun().sinks().complete(written));
+        return latch.guard(() -> staged.begun()
+                .commit()
+                .publish(files, staged.outcome().report(), step -> reportStep(step, latch, progress)));
+    }
+
+    /** The join with what the request's options add to it. */
+    public PlannedJoin asRequested(PlannedJoin join) {
         String indicator = request.options().get(JoinDefinition.INDICATOR);
         if (indicator != null) {
             return join.withIndicator(indicator);

@@ -28,7 +28,7 @@ import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
  * @param query the join and all above it, which may read further tables
  */
 public record InputFiles(LogicalPlan query, Join join) {
-    static InputFiles of(Dataset<Row> joined) {
+    public static InputFiles of(Dataset<Row> joined) {
         LogicalPlan plan = joined.queryExecution().analyzed();
         while (!(plan instanceof Join) && plan.children().size() == 1) {
             plan = plan.children().head();
@@ -49,7 +49,7 @@ public record InputFiles(LogicalPlan query, Join join) {
         return ScannedFiles.of(spark, query);
     }
 
-    List<Path> roots() {
+    public List<Path> roots() {
         Stream<Path> tables = Stream.of(join.left(), join.right())
                 .flatMap(side -> versioned(side).stream())
                 .map(VersionedRelation::root);

@@ -39,7 +39,7 @@ public record Partitioning(String constantFolder, List<Field> fields, String tim
                         .toList();
     }
 
-    boolean exists() {
+    public boolean exists() {
         return !fields.isEmpty();
     }
 

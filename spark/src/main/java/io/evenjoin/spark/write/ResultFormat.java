@@ -21,7 +21,7 @@ import org.apache.spark.TaskContext;
  * How a join's output batches become files: plain, packed or partitioned.
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
-interface ResultFormat extends Serializable {
+public interface ResultFormat extends Serializable {
     /** Chooses the format. {@code adopt} lets the output adjust a plain result's layout. */
     static ResultFormat of(PlannedJoin join, WriteRequest request, UnaryOperator<ResultLayout> adopt) {
         if (request.partitioning().exists()) {

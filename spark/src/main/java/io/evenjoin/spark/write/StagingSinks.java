@@ -4,8 +4,11 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.spark.shim.TaskMemory;
+import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.FileSource;
+import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.util.ArrayList;
@@ -14,17 +17,28 @@ import org.apache.spark.TaskContext;
 
 /** Gives each attempt of a task a writer into the job's staging folder. */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
-record StagingSinks(StagingArea staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
+public record StagingSinks(StagingArea staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
     @Override
     public OutputSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
-        TaskContext task = TaskContext.get();
-        long wanted = Math.min(memoryBytes, format.writerMemoryBytes());
-        TaskMemory memory = TaskMemory.reserve(task, Math.max(ResultWriter.MIN_MEMORY_BYTES, wanted));
-
-        OutputSink<ArrayList<DataFile>> writer = format.writer(
-                kind -> new CountedFiles(staging.filesOf(kind, attemptName), staging.isLocal(), task),
-                Math.min(wanted, memory.getUsed()));
+        OutputSink<ArrayList<DataFile>> writer =
+                format.writer(kind -> files(kind, attemptName), reserve(format.writerMemoryBytes(), memoryBytes));
         return staging.isLocal() ? writer : new RemoteSink(writer);
+    }
+
+    public FileSource files(FileKind kind, String attemptName) {
+        return new CountedFiles(staging.filesOf(kind, attemptName), staging.isLocal(), TaskContext.get());
+    }
+
+    /** The layout of a result that is neither packed nor partitioned. */
+    public ResultLayout plainLayout() {
+        return ((ResultFormat.Plain) format).layout();
+    }
+
+    /** Reserves the memory of a writer until the task ends, and returns how much it should use. */
+    public static long reserve(long wantedBytes, long maxBytes) {
+        long bytes = Math.min(maxBytes, wantedBytes);
+        TaskMemory memory = TaskMemory.reserve(TaskContext.get(), Math.max(ResultWriter.MIN_MEMORY_BYTES, bytes));
+        return Math.min(bytes, memory.getUsed());
     }
 
     List<DataFile> complete(List<DataFile> written) {

@@ -59,7 +59,7 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
 
   private def rows(of: Operands, sides: Both[SparkPlan], output: Seq[Attribute]): RDD[InternalRow] = {
     val inputs = sides.map[JoinInput](new PlanInput(_, droppedIfNull = Nil))
-    val run = new JoinRun(join.session.sparkContext, join.conf, ClusterSize.now(join.session.sparkContext), of, inputs, Packing.NONE, /* feedsSpark = */ true, JoinProgress.NONE, () => ())
+    val run = new JoinRun(join.session.sparkContext, join.conf, ClusterSize.now(join.session.sparkContext), of, inputs, Packing.NONE, /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, () => ())
     EvenJoinExec.rows(run.lazily(/* triesCondition = */ false, _ => (), _ => ()), of, output)
   }
 }

@@ -26,8 +26,9 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
  * partitioning: it shuffles by itself, and a hot key's rows end up in many partitions.
  *
  * @param columnar whether it hands on batches or rows; see [[ColumnarOutput]]
+ * @param narrowerJoins see [[io.evenjoin.core.spec.JoinSpec]]
  */
-case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPlan, right: SparkPlan, columnar: Boolean = false)
+case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPlan, right: SparkPlan, columnar: Boolean = false, narrowerJoins: Int = 0)
     extends BinaryExecNode {
 
   override def output: Seq[Attribute] = JoinTypes.output(joinType, left.output, right.output)
@@ -59,7 +60,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
     inputs = Both.of(side => input(sides.on(side), side))
     val cluster = getTagValue(EvenJoinExec.Fingerprint).filter(_ => feedsSpark && !packing.aggregated)
       .fold(ClusterSize.now(sparkContext))(join => ClusterSize.firstSeen(sparkContext, ("run", join)))
-    new JoinRun(sparkContext, conf, cluster, operands, inputs.map[JoinInput](input => input), packing, feedsSpark, progress, errorCheck)
+    new JoinRun(sparkContext, conf, cluster, operands, inputs.map[JoinInput](input => input), packing, narrowerJoins, feedsSpark, progress, errorCheck)
   }
 
   /** Where one of its columns is in the sides' batches. */

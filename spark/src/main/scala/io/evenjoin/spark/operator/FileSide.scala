@@ -16,7 +16,7 @@ import org.apache.spark.sql.execution._
  * @param conjuncts in the order in which they are evaluated
  * @param values the side's columns, in terms of the scan's
  */
-private final class FileSide(val scan: FileSourceScanExec, nodes: Seq[SparkPlan], conjuncts: Seq[Expression], values: AttributeMap[Expression]) {
+private[spark] final class FileSide(val scan: FileSourceScanExec, nodes: Seq[SparkPlan], val conjuncts: Seq[Expression], values: AttributeMap[Expression]) {
 
   /** Whether its rows are the scan's, so that their number is known from the footers. */
   def keepsRows: Boolean = conjuncts.isEmpty
@@ -43,7 +43,7 @@ private final class FileSide(val scan: FileSourceScanExec, nodes: Seq[SparkPlan]
   def origin(column: Attribute): Attribute = Some(values(column)).collect { case plain: Attribute => plain }.getOrElse(column)
 }
 
-private object FileSide {
+private[spark] object FileSide {
 
   /**
    * A scan may run several times, so a UDF or a random function stays with Spark, which computes the side once.

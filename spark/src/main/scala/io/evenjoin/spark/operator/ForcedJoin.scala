@@ -3,27 +3,39 @@ package io.evenjoin.spark.operator
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, SubqueryAlias}
-import org.apache.spark.sql.execution.{LogicalRDD, ProjectExec, QueryExecution, SparkPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project, SubqueryAlias}
+import org.apache.spark.sql.execution.{FilterExec, LogicalRDD, ProjectExec, QueryExecution, SparkPlan}
 
-/** Plans a query that is one join, perhaps under projections, on our operator, whatever [[JoinPolicy]] says. */
+/** Plans a query that is one join, perhaps under projections and filters, on our operator, whatever [[JoinPolicy]] says. */
 object ForcedJoin extends AliasHelper {
 
   /** The optimizer sees each side, the condition and the projections by themselves, so that it cannot rewrite the join. */
   def of(query: QueryExecution): ProjectedJoin = query.sparkSession.withActive {
     val spark = query.sparkSession
     val join = findJoin(query.analyzed)
-    val projections = spark.sessionState.optimizer.execute(query.analyzed.transformDown { case `join` => anyRows(spark, join.output) })
-    val needed = join.references ++ projections.collectFirst { case Project(list, _: LogicalRDD) => AttributeSet(list) }.getOrElse(join.outputSet)
+    plan(spark, join, spark.sessionState.optimizer.execute(query.analyzed.transformDown { case `join` => anyRows(spark, join.output) }))
+  }
+
+  /** Plans a query that the optimizer has seen as a whole. */
+  def of(query: QueryExecution, optimized: LogicalPlan): ProjectedJoin = query.sparkSession.withActive {
+    val spark = query.sparkSession
+    val join = findJoin(optimized)
+    plan(spark, join, optimized.transformDown { case `join` => anyRows(spark, join.output) })
+  }
+
+  private def plan(spark: ClassicSession, join: Join, projections: LogicalPlan): ProjectedJoin = {
+    val needed = join.references ++ projections.outputSet ++ AttributeSet(projections.flatMap(_.references.toSeq))
     def planned(side: LogicalPlan) = plannedAlone(spark, Project(side.output.filter(needed.contains), side))
     def physical(plan: LogicalPlan): SparkPlan = plan match {
       case Project(list, child) => ProjectExec(list, physical(child))
+      case Filter(condition, child) => FilterExec(condition, physical(child))
       case _ => EvenJoinExec(JoinTypes.of(join.joinType).get, optimizedAlone(spark, join.condition.get), planned(join.left), planned(join.right))
     }
     ProjectedJoin.of(physical(projections))
   }
 
-  private def plannedAlone(spark: ClassicSession, side: LogicalPlan): SparkPlan = {
+  /** Optimizes and plans one side, and keeps the ids of its columns. */
+  def plannedAlone(spark: ClassicSession, side: LogicalPlan): SparkPlan = {
     val optimized = spark.sessionState.optimizer.execute(side)
     // The optimizer keeps the order of a plan's columns, though not always their ids.
     val columns = side.output.zip(optimized.output).map { case (column, now) =>
@@ -49,7 +61,7 @@ object ForcedJoin extends AliasHelper {
 
   private def findJoin(plan: LogicalPlan): Join = plan match {
     case join: Join if join.condition.nonEmpty && JoinTypes.of(join.joinType).nonEmpty => join
-    case _: Project | _: SubqueryAlias => findJoin(plan.children.head)
+    case _: Project | _: Filter | _: SubqueryAlias => findJoin(plan.children.head)
     case other => throw new IllegalArgumentException(s"Expected a join with a condition, found ${other.nodeName}")
   }
 }

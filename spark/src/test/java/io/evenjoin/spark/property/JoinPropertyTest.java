@@ -59,7 +59,7 @@ class JoinPropertyTest {
 
     private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
-    private static final Map<Setting, Integer> SIZES_TO_BROADCAST =
+    static final Map<Setting, Integer> SIZES_TO_BROADCAST =
             Map.of(Setting.CORES, 2, Setting.BATCH_ROWS, 16, Setting.MIN_TASK_ROWS, 64);
 
     private static SparkSession spark;
@@ -261,7 +261,7 @@ class JoinPropertyTest {
     }
 
     /** The profile scans both sides, and a broadcast join routes only one. */
-    private static boolean wasBroadcast(JoinReport report) {
+    static boolean wasBroadcast(JoinReport report) {
         Map<String, Integer> tasks =
                 report.stages().stream().collect(Collectors.toMap(StageSpan::name, StageSpan::tasks, Math::max));
         return tasks.get("route 1") < tasks.get("profile");

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.property;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.spec.JoinType;
 import java.util.ArrayList;
@@ -10,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A join of two {@link Tables}, in SQL that Spark and DuckDB both read. */
-record Query(JoinType type, String on, String select) {
-    private static final String[] CONDITIONS = {
+record Query(JoinType type, String on, String select, Both<String> filters) {
+    static final String[] CONDITIONS = {
         "l_v > 30",
         "r_v < 60 OR r_v IS NULL",
         "l_v > 100",
@@ -32,6 +33,10 @@ record Query(JoinType type, String on, String select) {
         "l_x BETWEEN r_x AND r_x",
         "l_v / 2 >= r_v AND l_v / 2 < r_v + 1.5"
     };
+
+    Query(JoinType type, String on, String select) {
+        this(type, on, select, Both.of(side -> "true"));
+    }
 
     static Query of(JoinType type, Tables tables, Dice dice) {
         List<String> conjuncts = equalities(tables, dice);
@@ -65,7 +70,7 @@ record Query(JoinType type, String on, String select) {
         return new Query(type, "(" + String.join(") AND (", conjuncts) + ") GROUP BY ALL", select);
     }
 
-    private static List<String> equalities(Tables tables, Dice dice) {
+    static List<String> equalities(Tables tables, Dice dice) {
         List<String> conjuncts = new ArrayList<>();
         for (int part = 0; part < tables.key().size(); part++) {
             String equals = dice.oneIn(4) ? "IS NOT DISTINCT FROM" : "=";
@@ -80,6 +85,13 @@ record Query(JoinType type, String on, String select) {
     }
 
     String sql() {
-        return "SELECT %s FROM l %s JOIN r ON %s".formatted(select, type, on);
+        return "SELECT %s FROM %s %s JOIN %s ON %s".formatted(select, table(Side.LEFT), type, table(Side.RIGHT), on);
+    }
+
+    private String table(Side side) {
+        String name = side.of("l", "r");
+        return filters.on(side).equals("true")
+                ? name
+                : "(SELECT * FROM %s WHERE %s) %1$s".formatted(name, filters.on(side));
     }
 }

@@ -68,7 +68,7 @@ final class Reference {
                     .formatted(table));
         }
         String select = query.select().replaceAll("\\b[lr]_", "text_$0").replace("*", "COLUMNS('^text_')");
-        return new Query(query.type(), query.on(), select).sql();
+        return new Query(query.type(), query.on(), select, query.filters()).sql();
     }
 
     private static List<String> columns(Statement duckDb, String rows) throws SQLException {

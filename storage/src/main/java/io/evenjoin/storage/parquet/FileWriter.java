@@ -38,7 +38,7 @@ import org.apache.parquet.format.Util;
  *   background            | write 1  | write 2 ... | write 3, footer, close
  * </pre>
  */
-final class FileWriter implements AutoCloseable {
+final class FileWriter implements RowGroupSink, AutoCloseable {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
     /** Bounds the footer, which takes about 500 bytes of memory for each column chunk, here and in every reader. */
@@ -72,8 +72,8 @@ final class FileWriter implements AutoCloseable {
         return finish().get(0);
     }
 
-    /** Returns without waiting. The caller bounds the memory with {@link #awaitUnwrittenAtMost}. */
-    void append(EncodedRowGroup group) {
+    @Override
+    public void append(EncodedRowGroup group) {
         if (open != null && !open.hasRoomFor(group)) {
             endFile();
         }
@@ -83,13 +83,13 @@ final class FileWriter implements AutoCloseable {
         open.append(group);
     }
 
-    /** Runs an action in the background, once the row groups that were appended so far are no longer read. */
-    void afterWrites(Runnable action) {
+    @Override
+    public void afterWrites(Runnable action) {
         background.thread.execute(action);
     }
 
-    /** Waits until the row groups that are still to be written take no more than that much memory, and returns what they take. */
-    long awaitUnwrittenAtMost(long bytes) {
+    @Override
+    public long awaitUnwrittenAtMost(long bytes) {
         background.awaitAtMost(bytes);
         return background.unwrittenBytes;
     }

@@ -7,6 +7,10 @@ import java.io.Serializable;
 public sealed interface ResultField extends Serializable {
     ResultColumn source();
 
+    default ResultField withSource(ResultColumn other) {
+        return this instanceof Shredded shredded ? new Shredded(other, shredded.shredder()) : new Flat(other);
+    }
+
     /** A primitive field whose column holds the values exactly as Parquet stores them. */
     record Flat(ResultColumn source) implements ResultField {}
 

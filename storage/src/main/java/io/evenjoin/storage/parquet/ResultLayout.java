@@ -1,12 +1,17 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.result.ResultColumn;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
@@ -74,6 +79,48 @@ public final class ResultLayout implements Serializable {
      */
     public ResultLayout withVersion1Encodings() {
         return new ResultLayout(schema(), metadata(), fields, reportsStatistics, false);
+    }
+
+    /** Returns this layout for batches that have its columns in other places. */
+    public ResultLayout withSources(UnaryOperator<ResultColumn> places) {
+        List<ResultField> moved = fields.stream()
+                .map(field -> field.withSource(places.apply(field.source())))
+                .toList();
+        return new ResultLayout(schema(), metadata(), moved, reportsStatistics, version2Encodings);
+    }
+
+    /** Returns a layout that has each column of the others once. It is only for encoding, so two fields may have one name. */
+    static ResultLayout union(List<ResultLayout> layouts) {
+        Set<ResultColumn> seen = new HashSet<>();
+        List<Type> types = new ArrayList<>();
+        List<ResultField> fields = new ArrayList<>();
+        for (ResultLayout layout : layouts) {
+            MessageType schema = layout.schema();
+            for (int i = 0; i < layout.fields.size(); i++) {
+                if (seen.add(layout.fields.get(i).source())) {
+                    types.add(schema.getType(i));
+                    fields.add(layout.fields.get(i));
+                }
+            }
+        }
+        boolean version2 = layouts.stream().allMatch(ResultLayout::allowsVersion2Encodings);
+        return new ResultLayout(new MessageType("union", types), Map.of(), fields, false, version2);
+    }
+
+    /** Returns where each leaf column is among those of a {@link #union} that has this layout. */
+    List<Integer> leavesIn(ResultLayout union) {
+        MessageType schema = union.schema();
+        Map<ResultColumn, List<Integer>> leavesBySource = new HashMap<>();
+        for (int i = 0, first = 0; i < union.fields.size(); i++) {
+            int end = first + new MessageType("", schema.getType(i)).getPaths().size();
+            leavesBySource.put(
+                    union.fields.get(i).source(),
+                    IntStream.range(first, end).boxed().toList());
+            first = end;
+        }
+        return fields.stream()
+                .flatMap(field -> leavesBySource.get(field.source()).stream())
+                .toList();
     }
 
     /** The heap that one {@link ResultWriter} takes at most, apart from a few copies of the largest row. */

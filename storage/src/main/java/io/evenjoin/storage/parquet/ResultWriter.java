@@ -2,7 +2,6 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.core.result.RowPairs;
 import java.util.ArrayList;
 
 /**
@@ -21,12 +20,10 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     /** The memory that a writer needs with the smallest row groups. */
     public static final long MIN_MEMORY_BYTES = 6 << 20;
 
+    private final FileWriter files;
     private final RowGroups groups;
-    private final PairWriter pairs;
+    private final RowWriter rows;
     private final Runnable closePool;
-
-    /** Null until the first tile. */
-    private TileWriter tiles;
 
     public ResultWriter(ResultLayout layout, FileSource files) {
         this(layout, files, layout.limits());
@@ -44,13 +41,14 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     }
 
     private ResultWriter(WriterPool own, FileSource source) {
-        this(new RowGroups(own, source), own::close);
+        this(own, source, own::close);
     }
 
-    ResultWriter(RowGroups groups, Runnable closePool) {
-        this.groups = groups;
+    ResultWriter(WriterPool pool, FileSource source, Runnable closePool) {
+        this.files = new FileWriter(pool.layout(), source, pool.limits());
+        this.groups = new RowGroups(pool, files);
         this.closePool = closePool;
-        this.pairs = new PairWriter(groups);
+        this.rows = new RowWriter(groups);
     }
 
     /** Writes one file with the schema and no rows. */
@@ -62,35 +60,27 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
 
     @Override
     public void accept(OutputBatch output) {
-        if (output.rows() == 0) {
-            return;
-        }
-        groups.expect(output.rows());
-        if (output instanceof RowPairs listed) {
-            pairs.write(listed);
-        } else {
-            if (tiles == null) {
-                tiles = new TileWriter(groups, pairs, output);
-            }
-            tiles.write(output);
-        }
+        rows.write(output);
     }
 
     /** Begins to {@link #finish}, without waiting for the disk. No rows may follow. */
     public void endFiles() {
-        groups.endFiles();
+        groups.flush();
+        files.endFile();
     }
 
     @Override
     @SuppressWarnings("NonApiType") // A task result must be serialisable.
     public ArrayList<DataFile> finish() {
-        return new ArrayList<>(groups.finish());
+        endFiles();
+        groups.pool().remove(groups);
+        return new ArrayList<>(files.finish());
     }
 
     @Override
     public void close() {
         closePool.run();
-        groups.close();
+        files.close();
     }
 
     /** Sizes row groups as if the attempt had already written that many rows. Used for size estimates. */

@@ -6,19 +6,20 @@ import java.util.List;
 import org.apache.parquet.schema.MessageType;
 
 /** The row groups of one writer, and the files that they go to. */
-final class RowGroups implements AutoCloseable {
+final class RowGroups {
     private final WriterPool pool;
     private final MessageType schema;
     private final int leaves;
-    private final FileWriter files;
+    private final RowGroupSink files;
     private final List<RowGroupEncoder> encoders = new ArrayList<>();
     private long expectedRows;
+    private long writtenRows;
 
-    RowGroups(WriterPool pool, FileSource source) {
+    RowGroups(WriterPool pool, RowGroupSink files) {
         this.pool = pool;
         this.schema = pool.layout().schema();
         this.leaves = schema.getPaths().size();
-        this.files = new FileWriter(pool.layout(), source, pool.limits());
+        this.files = files;
         pool.add(this);
     }
 
@@ -56,7 +57,7 @@ final class RowGroups implements AutoCloseable {
         return encoder;
     }
 
-    /** Counts rows that will be written. {@link #finish} checks that all of them were. */
+    /** Counts rows that will be written. {@link #flush} checks that all of them were. */
     void expect(long rows) {
         expectedRows += rows;
         pool.countRows(rows);
@@ -72,6 +73,7 @@ final class RowGroups implements AutoCloseable {
     }
 
     void write(long rows, ColumnChunk[] columns) {
+        writtenRows += rows;
         files.append(new EncodedRowGroup(rows, List.of(columns)));
     }
 
@@ -91,25 +93,11 @@ final class RowGroups implements AutoCloseable {
         return files.awaitUnwrittenAtMost(bytes);
     }
 
-    /** Hands on all rows, and has the last file closed in the background. */
-    void endFiles() {
+    /** Hands on all rows that are left. */
+    void flush() {
         encoders.forEach(RowGroupEncoder::flush);
-        files.endFile();
-    }
-
-    List<DataFile> finish() {
-        endFiles();
-        pool.remove(this);
-        List<DataFile> written = files.finish();
-        long rows = written.stream().mapToLong(DataFile::rows).sum();
-        if (rows != expectedRows) {
-            throw new IllegalStateException("Wrote " + rows + " of " + expectedRows + " rows");
+        if (writtenRows != expectedRows) {
+            throw new IllegalStateException("Wrote " + writtenRows + " of " + expectedRows + " rows");
         }
-        return written;
-    }
-
-    @Override
-    public void close() {
-        files.close();
     }
 }

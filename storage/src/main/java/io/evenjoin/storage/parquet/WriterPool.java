@@ -48,7 +48,7 @@ public final class WriterPool implements AutoCloseable {
     }
 
     public ResultWriter newWriter(FileSource files) {
-        return new ResultWriter(new RowGroups(this, files), () -> {});
+        return new ResultWriter(this, files, () -> {});
     }
 
     @Override

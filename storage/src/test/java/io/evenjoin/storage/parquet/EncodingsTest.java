@@ -181,9 +181,9 @@ class EncodingsTest {
 
     /** Writes each list of left rows as a row group, with random efforts. */
     private List<DataFile> writeAs(ValueEncoding encoding, SampleResult sample) throws IOException {
-        try (RowGroups groups = new RowGroups(
-                new WriterPool(sample.layout().withStatistics(), sample.layout().limits(), 1),
-                SampleResult.filesIn(folder))) {
+        ResultLayout layout = sample.layout().withStatistics();
+        try (FileWriter files = new FileWriter(layout, SampleResult.filesIn(folder), layout.limits())) {
+            RowGroups groups = new RowGroups(new WriterPool(layout, layout.limits(), 1), files);
             SideEncoder side = new SideEncoder(LEFT, groups, MIB);
             for (OutputBatch output : sample.outputs) {
                 RowPairs pairs = (RowPairs) output;
@@ -201,7 +201,8 @@ class EncodingsTest {
                 groups.expect(pairs.count());
                 groups.write(pairs.count(), columns);
             }
-            return groups.finish();
+            groups.flush();
+            return files.finish();
         }
     }
 

@@ -64,7 +64,8 @@ class FileWriterTest {
         ColumnChunk[] chunk = new ColumnChunk[1];
         sample.addPairs(rows, rows);
         twice.addPairs(rows, rows);
-        try (RowGroups groups = new RowGroups(new WriterPool(sample.layout(), SMALL_GROUPS, 1), null)) {
+        try (WriterPool pool = new WriterPool(sample.layout(), SMALL_GROUPS, 1)) {
+            RowGroups groups = new RowGroups(pool, null);
             SideEncoder side = new SideEncoder(LEFT, groups, SMALL_GROUPS.pageBytes());
             side.addInner(new Chunk(sample.outputs.get(0).batch(LEFT), rows, 0, ROWS), 1);
             groups.chooser().choose(side.chunks(), true);

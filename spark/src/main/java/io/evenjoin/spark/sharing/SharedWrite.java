@@ -1,0 +1,181 @@
+package io.evenjoin.spark.sharing;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.Units;
+import io.evenjoin.core.result.RowKind;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.failure.JobMonitor;
+import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.rows.ValueEncoding;
+import io.evenjoin.spark.size.BoundedJoin;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.StagedJoin;
+import io.evenjoin.storage.parquet.DataFile;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the files of several jobs by one join. It commits nothing: each job then checks and publishes its own files, as if it had
+ * joined by itself. Nor does it report any job's error. A job for which it has no files must run again, and finds its error then.
+ */
+public final class SharedWrite {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedWrite.class);
+
+    /**
+     * Above so many pairs of frequent keys for each input row, a job that needs only some of them is faster by itself, or at least
+     * should not wait for the others.
+     */
+    private static final double MAX_PAIRS_PER_ROW = 256;
+
+    /** @param join as the write's request asks for it */
+    public record Job(CommittedJoin write, PlannedJoin join, JoinShape shape) {
+        /** Whether it only chooses columns, so that its column chunks can be copies of those of other jobs. */
+        public boolean isCopied() {
+            return join.projection().steps().isEmpty()
+                    && !write.request().partitioning().exists();
+        }
+    }
+
+    private final Map<Job, StagedJoin.Begun> begun = new LinkedHashMap<>();
+
+    private SharedWrite() {}
+
+    /** Returns the files of the jobs that have succeeded so far. The caller must publish or close each. */
+    public static Map<Job, StagedJoin> run(List<Job> jobs, JobMonitor monitor, JoinProgress progress) {
+        try {
+            return monitor.runWriting(
+                    jobs.get(0).write().output(),
+                    progress,
+                    latch -> new SharedWrite().attempt(jobs, monitor, progress));
+        } catch (EvenJoinException failure) {
+            LOG.warn("{} jobs give up the join that they share, after {}", jobs.size(), failure.code(), failure);
+            return Map.of();
+        }
+    }
+
+    private Map<Job, StagedJoin> attempt(List<Job> jobs, JobMonitor monitor, JoinProgress progress) {
+        Map<Job, StagedJoin> staged = new HashMap<>();
+        try {
+            jobs.forEach(this::begin);
+            monitor.awaitWorkers();
+            if (!begun.isEmpty()) {
+                staged.putAll(join(List.copyOf(begun.keySet()), progress));
+            }
+            return staged;
+        } finally {
+            begun.keySet().removeAll(staged.keySet());
+            begun.values().forEach(unused -> unused.commit().close());
+        }
+    }
+
+    private void begin(Job job) {
+        try {
+            job.write().begin(job.join()).ifPresent(commit -> begun.put(job, commit));
+        } catch (RuntimeException failure) {
+            if (JobFailures.blamesOnlyMachines(failure)) {
+                throw failure;
+            }
+            LOG.warn("A job cannot begin to write, and does not share its join", failure);
+        }
+    }
+
+    private Map<Job, StagedJoin> join(List<Job> jobs, JoinProgress progress) {
+        WidestJoin widest = new WidestJoin(jobs.stream().map(Job::shape).toList());
+        List<NarrowerJoin.Spec> narrowerJoins = widest.narrowerJoins();
+        List<JobOutput> outputs = IntStream.range(0, jobs.size())
+                .mapToObj(index -> output(index, jobs.get(index), widest))
+                .toList();
+        JoinOutcome<SharedSink.Result> outcome = bounded(widest.planned(), jobs)
+                .run(
+                        new SharedSink.Factory(outputs, narrowerJoins, widest.joinType()),
+                        progress,
+                        (spec, profile) -> requireWorthwhile(jobs, spec, profile));
+        Map<Job, StagedJoin> staged = new HashMap<>();
+        for (JobOutput output : outputs) {
+            Job job = jobs.get(output.index());
+            if (output.narrowerJoin() < 0
+                    || narrowerJoins.get(output.narrowerJoin()).errors().isZero()) {
+                outcomeOf(output.index(), outcome)
+                        .filter(own -> own.report().counts().stored() <= maxRows(job))
+                        .ifPresent(own -> staged.put(job, new StagedJoin(begun.get(job), own)));
+            }
+        }
+        return staged;
+    }
+
+    private JobOutput output(int index, Job job, WidestJoin widest) {
+        Both<SideLayout> own = job.join().projected().operator().operands().layouts();
+        return new JobOutput(
+                index,
+                widest.narrowerJoinOf(job.shape()),
+                job.isCopied(),
+                RowKind.of(job.shape().joinType()),
+                widest.columnsOf(job.shape()),
+                own.map(layout -> ValueEncoding.columnTypes(layout.computed())),
+                job.join().projection(),
+                begun.get(job).sinks());
+    }
+
+    /** The widest join is refused only by the laxest of the jobs' limits. A job that is over its own is refused when it runs again. */
+    private BoundedJoin bounded(PlannedJoin widest, List<Job> jobs) {
+        Map<Job, Long> room = new HashMap<>();
+        jobs.forEach(job -> room.put(job, job.write().output().freeBytes(0)));
+        Job laxest = Collections.max(
+                jobs, Comparator.comparingLong(SharedWrite::maxRows).thenComparingLong(room::get));
+        return laxest.write().bounded(widest, begun.get(laxest).commit(), widest.sizeEstimator());
+    }
+
+    private static long maxRows(Job job) {
+        return job.write().request().limit().maxRows().orElse(Long.MAX_VALUE);
+    }
+
+    private static void requireWorthwhile(List<Job> jobs, JoinSpec spec, Profile profile) {
+        double pairs = profile.keys().stream()
+                .mapToDouble(key -> spec.pairs(key.leftRows(), key.rightRows()))
+                .sum();
+        if (pairs
+                        > MAX_PAIRS_PER_ROW
+                                * (double)
+                                        (profile.rows().left() + profile.rows().right())
+                && Groups.byRows(jobs).size() > 1) {
+            throw new EvenJoinException(
+                    ErrorCode.RESULT_TOO_LARGE,
+                    "The widest join has about " + Units.count((long) pairs) + " pairs, and some jobs need far fewer.",
+                    "They run apart.");
+        }
+    }
+
+    /**
+     * Empty if the job failed in any task. Its report is the widest join's, with the difference counted as the work of a projection.
+     * So the commit's comparison of rows and files still reaches back to the routing.
+     */
+    private static Optional<JoinOutcome<List<DataFile>>> outcomeOf(int job, JoinOutcome<SharedSink.Result> all) {
+        List<List<DataFile>> files = new ArrayList<>();
+        long addedRows = 0;
+        for (SharedSink.Result task : all.taskResults()) {
+            SharedSink.Written written = task.byJob().get(job);
+            if (written == null) {
+                return Optional.empty();
+            }
+            files.add(written.files());
+            addedRows += written.rows() - task.widestRows();
+        }
+        return Optional.of(new JoinOutcome<>(files, all.report().withProjected(addedRows)));
+    }
+}
