@@ -46,6 +46,12 @@ class SlicedWorkloadTest {
     }
 
     @Test
+    void aScaleMayHaveBillionsOfRows() throws Exception {
+        assertThat(Workload.named("nightly").rows(new BigDecimal("2000")))
+                .isEqualTo(new Workload.Rows(40_000_000_000L, 12_000_000_000L));
+    }
+
+    @Test
     void theRightTableCannotOutgrowTheLeft() {
         Run.of("generate", "uniform", "--scale", SCALE, "--right-rows", 40_001, "--out", folder)
                 .failed(2, "BAD_OPTION", "40000");

@@ -91,7 +91,7 @@ public record Workload(String name, String script) implements Serializable {
     public Rows rows(BigDecimal scale) throws IOException, SQLException {
         try (DuckDb duckDb = new DuckDb(PathUtils.getTempDirectory())) {
             for (MatchResult size : require(SIZE).reset().results().toList()) {
-                duckDb.execute(size.group().replace("${SCALE}", scale.toPlainString()));
+                duckDb.execute(size.group().replace("${SCALE}", literal(scale)));
             }
             return new Rows(
                     duckDb.queryLong("SELECT getvariable('clicks')"),
@@ -115,11 +115,16 @@ public record Workload(String name, String script) implements Serializable {
     public List<Path> write(DuckDb duckDb, Path folder, BigDecimal scale, long seed) throws IOException, SQLException {
         duckDb.execute(script.replace(
                         "${DIR}", duckDb.scratch().toAbsolutePath().toString().replace("'", "''"))
-                .replace("${SCALE}", scale.toPlainString())
+                .replace("${SCALE}", literal(scale))
                 .replace("${SEED}", Long.toString(seed)));
         return List.of(
                 Files.move(duckDb.scratch().resolve("left"), folder.resolve("left")),
                 Files.move(duckDb.scratch().resolve("right"), folder.resolve("right")));
+    }
+
+    /** DuckDB would multiply a whole number in 32 bits, which the rows of scale 108 overflow. */
+    private static String literal(BigDecimal scale) {
+        return scale.toPlainString() + (scale.scale() > 0 ? "" : "::BIGINT");
     }
 
     private static String share(long from, long to, int index, int count) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocatedFileStatus;
@@ -35,21 +36,25 @@ import scala.reflect.ClassTag;
  * starts the tasks and shuffles DuckDB's files; the engine takes no part.
  *
  * <pre>
- *   each input file  --> its groups, a file per partition --> join each partition ---+
- *                                                                                    +--> fingerprints add up
- *   each result file --> the sums over its rows -------------------------------------+
+ *   a few input files --> their groups, a file per partition --> join each partition --+
+ *                                                                                      +--> fingerprints add up
+ *   each result file  --> the sums over its rows --------------------------------------+
  * </pre>
  *
  * Both jobs run at once, so that while the shuffle waits for a failing machine, the others read the result.
  */
 public final class DistributedDuckDb {
-    /** The name of the view through which a query reads its task's file. */
-    static final String TASK_FILE = "task_file";
+    /** The name of the view through which a query reads its task's files. */
+    static final String TASK_FILES = "task_files";
 
-    /**
-     * As many rows as fit in a task's DuckDB. Few partitions are best, since each costs a shuffle block per input file.
-     */
+    /** As many rows as fit in a task's DuckDB. Few partitions are best, since each costs every mapper a shuffle block. */
     private static final long ROWS_PER_PARTITION = 8_000_000;
+
+    /** With more partitions the blocks would cost more than it costs DuckDB to spill. */
+    private static final int MAX_PARTITIONS = 1600;
+
+    /** A mapper reads this much input for each partition, since a block takes about 2 ms however small it is. */
+    private static final long INPUT_BYTES_PER_BLOCK = 128 << 10;
 
     /** Up to this many cores, shuffle blocks are so few that each core gets a partition. */
     private static final int FEW_CORES = 64;
@@ -67,10 +72,10 @@ public final class DistributedDuckDb {
     /** Runs a query on each file, in the files' order, and gives all the rows. */
     CompletableFuture<List<List<String>>> query(TableFiles table, String query) throws IOException {
         SerializableTable location = new SerializableTable(hadoop, table.root());
-        return jobs.start(files(table).map(file -> {
+        return jobs.start(tasks(table, 0).map(files -> {
                     try (DuckDb duckDb = DuckDb.forTask()) {
-                        duckDb.execute("CREATE VIEW " + TASK_FILE + " AS FROM "
-                                + location.scan(file, List.of(file), duckDb).stored());
+                        duckDb.execute("CREATE VIEW " + TASK_FILES + " AS FROM "
+                                + location.scan(files, files, duckDb).stored());
                         return duckDb.query(query);
                     }
                 }))
@@ -79,8 +84,9 @@ public final class DistributedDuckDb {
 
     CompletableFuture<Fingerprint> join(Both<TableFiles> inputs, long inputRows, GroupShuffle shuffle)
             throws IOException {
-        int partitions =
-                (int) Math.max(Math.min(context.defaultParallelism(), FEW_CORES), inputRows / ROWS_PER_PARTITION);
+        int partitions = (int) Math.max(
+                Math.min(context.defaultParallelism(), FEW_CORES),
+                Math.min(inputRows / ROWS_PER_PARTITION, MAX_PARTITIONS));
         return jobs.start(parts(Side.LEFT, inputs.left(), shuffle, partitions)
                         .union(parts(Side.RIGHT, inputs.right(), shuffle, partitions))
                         .partitionBy(new HashPartitioner(partitions))
@@ -98,23 +104,34 @@ public final class DistributedDuckDb {
         SerializableTable location = new SerializableTable(hadoop, table.root());
         // The folders of all the files decide the partition columns' types.
         Broadcast<List<FileStatus>> all = context.broadcast(new ArrayList<>(table.files()));
-        return files(table).flatMapToPair(file -> {
+        return tasks(table, partitions * INPUT_BYTES_PER_BLOCK).flatMapToPair(files -> {
             try (DuckDb duckDb = DuckDb.forTask()) {
-                duckDb.execute("CREATE VIEW " + TASK_FILE + " AS FROM "
-                        + location.scan(file, all.value(), duckDb).partitioned(duckDb));
+                duckDb.execute("CREATE VIEW " + TASK_FILES + " AS FROM "
+                        + location.scan(files, all.value(), duckDb).partitioned(duckDb));
                 return shuffle.map(duckDb, side, partitions).iterator();
             }
         });
     }
 
-    /** One task for each file, preferably on a machine that holds it. */
-    private JavaRDD<FileStatus> files(TableFiles table) throws IOException {
+    /** Gives each task files of one machine until it has {@code minBytes}, and prefers that machine. The tasks are in the order of their first files. */
+    private JavaRDD<List<FileStatus>> tasks(TableFiles table, long minBytes) throws IOException {
         Map<Path, List<String>> hosts = table.isLocal() ? Map.of() : hosts(table);
-        List<Tuple2<FileStatus, Seq<String>>> tasks = table.files().stream()
-                .map(file -> new Tuple2<>(file, seq(hosts.getOrDefault(file.getPath(), List.of()))))
-                .toList();
+        List<Tuple2<List<FileStatus>, Seq<String>>> tasks = new ArrayList<>();
+        Map<Optional<String>, List<FileStatus>> unfilledByHost = new HashMap<>();
+        for (FileStatus file : table.files()) {
+            List<String> holders = hosts.getOrDefault(file.getPath(), List.of());
+            Optional<String> host = holders.stream().findFirst();
+            List<FileStatus> files = unfilledByHost.computeIfAbsent(host, any -> new ArrayList<>());
+            if (files.isEmpty()) {
+                tasks.add(new Tuple2<>(files, seq(holders)));
+            }
+            files.add(file);
+            if (files.stream().mapToLong(FileStatus::getLen).sum() >= minBytes) {
+                unfilledByHost.remove(host);
+            }
+        }
         return context.sc()
-                .makeRDD(seq(tasks), ClassTag.<FileStatus>apply(FileStatus.class))
+                .makeRDD(seq(tasks), ClassTag.<List<FileStatus>>apply(List.class))
                 .toJavaRDD();
     }
 
@@ -137,9 +154,9 @@ public final class DistributedDuckDb {
 
     /** A table's location, in a form that can be sent to a task. */
     private record SerializableTable(Broadcast<SerializableConfiguration> hadoop, Path root) implements Serializable {
-        DuckDbScan scan(FileStatus file, List<FileStatus> among, DuckDb duckDb) throws IOException {
+        DuckDbScan scan(List<FileStatus> files, List<FileStatus> among, DuckDb duckDb) throws IOException {
             TableFiles table = new TableFiles(root.getFileSystem(hadoop.value().value()), root, among);
-            return DuckDbScan.of(table, List.of(file), duckDb.scratch());
+            return DuckDbScan.of(table, files, duckDb.scratch());
         }
     }
 }

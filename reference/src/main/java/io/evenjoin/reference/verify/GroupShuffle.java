@@ -20,10 +20,10 @@ import java.util.stream.Stream;
 import scala.Tuple2;
 
 /**
- * The map and reduce sides of the distributed reference's shuffle. A mapper writes one input file's groups as a small
+ * The map and reduce sides of the distributed reference's shuffle. A mapper writes the groups of its input files as a small
  * Parquet file per partition, and a reducer joins one partition's files.
  *
- * @param groups each side's query, which reads {@link DistributedDuckDb#TASK_FILE}
+ * @param groups each side's query, which reads {@link DistributedDuckDb#TASK_FILES}
  * @param types the types of those queries' columns
  * @param setUp statements that the join's condition needs
  */
@@ -32,7 +32,7 @@ record GroupShuffle(Both<String> groups, Both<Map<String, String>> types, String
     /** One mapper's groups for one partition, as the bytes of a Parquet file. */
     record Part(Side side, byte[] file) implements Serializable {}
 
-    /** The map side: groups the task's file, and gives each part with the number of its partition. */
+    /** The map side: groups the task's files, and gives each part with the number of its partition. */
     List<Tuple2<Integer, Part>> map(DuckDb duckDb, Side side, int partitions) throws IOException, SQLException {
         // Parquet has no 128-bit integers, and DuckDB would write them as doubles.
         String columns = select(side, (name, type) -> cast(name, type.equals("HUGEINT") ? "DECIMAL(38, 0)" : type));

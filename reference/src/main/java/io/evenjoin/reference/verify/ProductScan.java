@@ -51,9 +51,9 @@ record ProductScan(DuckDb duckDb, Both<TableFiles> chunks) {
 
     CompletableFuture<Fingerprint> fingerprint(Map<Side, RowHash> hashes, DistributedDuckDb workers)
             throws IOException {
-        return workers.query(chunks.left(), sums(hashes.get(Side.LEFT), DistributedDuckDb.TASK_FILE))
+        return workers.query(chunks.left(), sums(hashes.get(Side.LEFT), DistributedDuckDb.TASK_FILES))
                 .thenCombine(
-                        workers.query(chunks.right(), sums(hashes.get(Side.RIGHT), DistributedDuckDb.TASK_FILE)),
+                        workers.query(chunks.right(), sums(hashes.get(Side.RIGHT), DistributedDuckDb.TASK_FILES)),
                         ProductScan::multiply);
     }
 

@@ -58,7 +58,7 @@ record ReferenceJoin(
     }
 
     /**
-     * Runs the join on the workers. Each file is grouped by itself, since the sums do not depend on how rows are
+     * Runs the join on the workers. Each mapper groups its own files, since the sums do not depend on how rows are
      * grouped.
      */
     CompletableFuture<Fingerprint> fingerprint(DistributedDuckDb workers, long inputRows, String setUp)
@@ -69,10 +69,10 @@ record ReferenceJoin(
                 : RangeBins.find(duckDb, query.condition().get(), definition.how(), sides);
         Map<Side, Map<String, String>> types = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
-            types.put(side.side(), duckDb.describe(groupsOfFile(side.side(), keyTypes, side.view(), rangeBins)));
+            types.put(side.side(), duckDb.describe(groupsOfMapper(side.side(), keyTypes, side.view(), rangeBins)));
         }
         GroupShuffle shuffle = new GroupShuffle(
-                Both.of(side -> groupsOfFile(side, keyTypes, DistributedDuckDb.TASK_FILE, rangeBins)),
+                Both.of(side -> groupsOfMapper(side, keyTypes, DistributedDuckDb.TASK_FILES, rangeBins)),
                 Both.of(types::get),
                 setUp,
                 rangeBins.isPresent() ? groupJoin().withBins() : groupJoin());
@@ -89,8 +89,8 @@ record ReferenceJoin(
         return parts.toString();
     }
 
-    /** The SQL of one file's groups. Their sums fit in 64 bits, which are cheaper to shuffle. */
-    private String groupsOfFile(Side side, List<String> keyTypes, String rows, Optional<RangeBins> rangeBins) {
+    /** The SQL of one mapper's groups. Their sums fit in 64 bits, which are cheaper to shuffle. */
+    private String groupsOfMapper(Side side, List<String> keyTypes, String rows, Optional<RangeBins> rangeBins) {
         String groups = """
                 SELECT * REPLACE ("#first"::BIGINT AS "#first", "#second"::BIGINT AS "#second") FROM (%s)""".formatted(groups(side, keyTypes, rows, "true"));
         return rangeBins.map(bins -> bins.withBins(side, groups)).orElse(groups);

@@ -64,7 +64,7 @@ record ResultScan(DuckDb duckDb, TableFiles result) {
                         file -> -rows.getOrDefault(file.getPath().getName(), 0L)))
                 .toList();
         TableFiles table = new TableFiles(result.fileSystem(), result.root(), longestFirst);
-        return Fingerprint.of(workers.query(table, sums(DistributedDuckDb.TASK_FILE, hashes, pairs))
+        return Fingerprint.of(workers.query(table, sums(DistributedDuckDb.TASK_FILES, hashes, pairs))
                 .join());
     }
 
