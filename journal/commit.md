@@ -57,7 +57,8 @@ byte before each HDFS block ends, while the pipeline still exists, and counts th
 The commit counts again, because machines die meanwhile. Our first version believed the name node, which by default still lists a
 dead data node for 630 s. Now only data nodes with a recent heartbeat count. With two of five workers dead, three in ten of the
 HDFS blocks written earlier have one replica left, so the case is not rare. Waiting for the name node to replicate them takes 30 s
-to ten minutes, and starting over costs the whole job. So the driver rewrites those files instead, up to 4 GiB.
+to ten minutes, and starting over costs the whole job. So the driver rewrites those files instead, up to 4 GiB. At full size, with two copies, one data node holds more
+than that, so the commit then waits up to two minutes for the node or for new replicas before the job starts over.
 
 ## Overwriting
 

@@ -28,7 +28,7 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 /**
  * The last check before a commit on HDFS: every HDFS block must still have enough replicas on live data nodes. The name
  * node lists a dead data node for up to ten minutes before it adds replicas, so under-replicated files are written
- * again.
+ * again. If they are too large for that, it waits a while for the node to return or to be replaced.
  */
 public final class ReplicaCheck {
     /** The Hadoop setting for the required number of replicas. An HDFS of one data node needs 1. */
@@ -43,17 +43,25 @@ public final class ReplicaCheck {
      * How long to wait for data nodes to report new HDFS blocks, which they do shortly after the writer has finished.
      */
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
-    /** Above this size, running the job again on all workers is faster than copying the files on the driver. */
+    /** The driver copies this much in about a minute. */
     private static final long MAX_REWRITTEN_BYTES = 4L << 30;
+    /** How long to wait for the replicas of more than that. A job so large takes longer to start over. */
+    private static final Duration REPLICATION_TIMEOUT = Duration.ofMinutes(2);
 
     private final DistributedFileSystem hdfs;
     private final int required;
     private final long deadAfterMillis;
+    private final long maxRewrittenBytes;
 
     /** A file, and the lowest number of live replicas among its HDFS blocks. */
     private record FileReplicas(FileStatus file, long replicas) {}
 
     ReplicaCheck(DistributedFileSystem hdfs, Configuration hadoop) {
+        this(hdfs, hadoop, MAX_REWRITTEN_BYTES);
+    }
+
+    ReplicaCheck(DistributedFileSystem hdfs, Configuration hadoop, long maxRewrittenBytes) {
+        this.maxRewrittenBytes = maxRewrittenBytes;
         this.hdfs = hdfs;
         this.required = Math.max(1, hadoop.getInt(SETTING, DEFAULT_REPLICAS));
         this.deadAfterMillis = MISSED_HEARTBEATS
@@ -76,13 +84,13 @@ public final class ReplicaCheck {
     /** Lists the folder's files recursively, once all have enough replicas. Throws if that cannot be achieved. */
     List<FileStatus> ensure(Path folder) throws IOException {
         List<FileReplicas> files = awaitReports(folder);
+        for (Polling polling = new Polling(REPLICATION_TIMEOUT); isTooMuchToRewrite(files) && polling.pause(); ) {
+            files = count(folder);
+        }
         List<FileReplicas> underReplicated = underReplicated(files);
         if (!underReplicated.isEmpty()
                 && underReplicated.stream().allMatch(file -> file.replicas() > 0)
-                && underReplicated.stream()
-                                .mapToLong(file -> file.file().getLen())
-                                .sum()
-                        <= MAX_REWRITTEN_BYTES) {
+                && !isTooMuchToRewrite(files)) {
             rewrite(underReplicated);
             files = awaitReports(folder);
             underReplicated = underReplicated(files);
@@ -94,6 +102,13 @@ public final class ReplicaCheck {
                     required);
         }
         return files.stream().map(FileReplicas::file).toList();
+    }
+
+    private boolean isTooMuchToRewrite(List<FileReplicas> files) {
+        return underReplicated(files).stream()
+                        .mapToLong(file -> file.file().getLen())
+                        .sum()
+                > maxRewrittenBytes;
     }
 
     private List<FileReplicas> underReplicated(List<FileReplicas> files) {
