@@ -2,15 +2,18 @@ package io.evenjoin.cli.join;
 
 import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 
 /** A join's definition and its two tables, listed and checked. */
 record InputTables(JoinDefinition definition, InputTable left, InputTable right) {
     static InputTables open(Configuration hadoop, JoinDefinition definition) throws IOException {
-        return new InputTables(
-                definition, InputTable.open(hadoop, definition.left()), InputTable.open(hadoop, definition.right()));
+        List<InputTable> tables = Concurrently.map(
+                List.of(definition.left(), definition.right()), location -> InputTable.open(hadoop, location));
+        return new InputTables(definition, tables.get(0), tables.get(1));
     }
 
     JoinQuery query(SparkSession spark) {

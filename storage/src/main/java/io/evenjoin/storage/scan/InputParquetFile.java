@@ -1,5 +1,6 @@
 package io.evenjoin.storage.scan;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.evenjoin.core.error.ErrorCode;
@@ -10,7 +11,9 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -29,6 +32,9 @@ public final class InputParquetFile implements AutoCloseable {
     private static final String MAGIC = "PAR1";
     private static final String ENCRYPTED_MAGIC = "PARE";
     private static final int TAIL_BYTES = Integer.BYTES + MAGIC.length();
+
+    /** So much of a file's end is read at once, so that most footers take one request and not two. */
+    private static final int USUAL_FOOTER_BYTES = 32 << 10;
 
     private final InputFile file;
     private final Path path;
@@ -88,20 +94,26 @@ public final class InputParquetFile implements AutoCloseable {
         requireUnchanged();
         MalformedFileException.check(
                 file.lengthBytes() >= MAGIC.length() + TAIL_BYTES, "it is too short to be Parquet");
-        ByteCursor tail = ByteCursor.allocate(TAIL_BYTES);
-        read(file.lengthBytes() - TAIL_BYTES, tail.bytes(), 0, TAIL_BYTES);
-        int length = tail.readInt();
-        String magic = new String(tail.bytes(), tail.position(), MAGIC.length(), US_ASCII);
+        byte[] end = readLast(Math.min(file.lengthBytes(), USUAL_FOOTER_BYTES));
+        int length = ByteBuffer.wrap(end).order(LITTLE_ENDIAN).getInt(end.length - TAIL_BYTES);
+        String magic = new String(end, end.length - MAGIC.length(), MAGIC.length(), US_ASCII);
         if (magic.equals(ENCRYPTED_MAGIC)) {
             return Optional.empty();
         }
         MalformedFileException.check(magic.equals(MAGIC), "it does not end as Parquet files do");
         MalformedFileException.check(
                 length > 0 && length <= file.lengthBytes() - TAIL_BYTES, "its footer is longer than it is");
-        byte[] footer = new byte[length];
-        read(file.lengthBytes() - TAIL_BYTES - length, footer, 0, length);
-        return Optional.of(
-                new Footer(Thrift.read(new FileMetaData(), new ByteArrayInputStream(footer), length, "its footer")));
+        if (length > end.length - TAIL_BYTES) {
+            end = readLast((long) length + TAIL_BYTES);
+        }
+        InputStream footer = new ByteArrayInputStream(end, end.length - TAIL_BYTES - length, length);
+        return Optional.of(new Footer(Thrift.read(new FileMetaData(), footer, length, "its footer")));
+    }
+
+    private byte[] readLast(long count) {
+        byte[] bytes = new byte[Math.toIntExact(count)];
+        read(file.lengthBytes() - count, bytes, 0, bytes.length);
+        return bytes;
     }
 
     long lengthBytes() {

@@ -11,7 +11,7 @@ import java.util.concurrent.Future;
 
 /** Applies a function to many files in parallel, for work that mostly waits for a disk or the network. */
 public final class Concurrently {
-    private static final int THREADS = 16;
+    private static final int THREADS = 64;
 
     public interface FileTask<F, T> {
         T apply(F file) throws IOException;
