@@ -144,7 +144,7 @@ public final class ParquetScan {
         TaskReader reader = reader(columns, dictionaries, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
-        List<List<RowRange>> splits = Splits.even(measuredFiles(tuning), tasks(tuning)).stream()
+        List<List<RowRange>> splits = splits(tuning).stream()
                 .map(split -> split.stream()
                         .flatMap(range -> pruned.get(range.file()).inFile(range).stream())
                         .toList())
@@ -201,7 +201,7 @@ public final class ParquetScan {
     public List<Volume> sizesByTask(Tuning tuning) {
         Map<InputFile, FileRows> byFile = new HashMap<>();
         measuredFiles(tuning).forEach(file -> byFile.put(file.file(), file));
-        return Splits.even(measuredFiles(tuning), tasks(tuning)).stream()
+        return splits(tuning).stream()
                 .map(split -> split.stream()
                         .map(rowRange -> new Volume(
                                 (double) rowRange.rows(),
@@ -219,6 +219,14 @@ public final class ParquetScan {
 
     boolean readsItself(String column) {
         return flatByName.containsKey(column);
+    }
+
+    /** Where a file lies may change between two evaluations of a query, so a fixed order must not depend on it. */
+    private List<List<RowRange>> splits(Tuning tuning) {
+        List<FileRows> files = tuning.fixedOrder()
+                ? measuredFiles(tuning)
+                : Splits.byHost(measuredFiles(tuning), whole -> listing.hosts(List.of(whole)));
+        return Splits.even(files, tasks(tuning));
     }
 
     private List<FileRows> keptFiles() {

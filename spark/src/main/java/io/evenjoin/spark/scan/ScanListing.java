@@ -8,11 +8,11 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
@@ -26,6 +26,9 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** The files that Spark listed for a scan, in the order of their paths. */
 final class ScanListing {
+    /** A host that has this part of what the best host has of a split is as good. */
+    private static final double NEARLY_ALL = 0.9;
+
     private final List<InputFile> files;
     private final Map<InputFile, Listed> listed = new HashMap<>();
 
@@ -63,26 +66,31 @@ final class ScanListing {
         return new FileRange(rowRange, listed.get(rowRange.file()).partitionValues());
     }
 
-    /**
-     * The preferred hosts of a split: those that hold most of its largest range, assuming rows of
-     * equal size.
-     */
+    /** The hosts that hold the most bytes of these rows, assuming rows of equal size within a file. */
     List<String> hosts(List<RowRange> split) {
-        RowRange rowRange = Collections.max(split, Comparator.comparingLong(RowRange::rows));
-        double rowBytes = (double) rowRange.file().lengthBytes() / rowRange.fileRows();
-        long from = (long) (rowRange.fromRow() * rowBytes);
-        long to = (long) (rowRange.toRow() * rowBytes);
-        if (!(listed.get(rowRange.file()).status().fileStatus() instanceof LocatedFileStatus file)) {
-            return List.of();
+        Map<String, Long> bytesByHost = new TreeMap<>();
+        for (RowRange rowRange : split) {
+            double rowBytes = (double) rowRange.file().lengthBytes() / rowRange.fileRows();
+            long from = (long) (rowRange.fromRow() * rowBytes);
+            long to = (long) (rowRange.toRow() * rowBytes);
+            for (BlockLocation block : blocks(rowRange.file())) {
+                long bytes = Math.min(to, block.getOffset() + block.getLength()) - Math.max(from, block.getOffset());
+                hostsOf(block)
+                        .filter(host -> bytes >= 0 && !host.equals("localhost"))
+                        .forEach(host -> bytesByHost.merge(host, bytes, Long::sum));
+            }
         }
-        return Stream.ofNullable(file.getBlockLocations())
-                .flatMap(Stream::of)
-                .max(Comparator.comparingLong(block ->
-                        Math.min(to, block.getOffset() + block.getLength()) - Math.max(from, block.getOffset())))
-                .stream()
-                .flatMap(ScanListing::hostsOf)
-                .filter(host -> !host.equals("localhost"))
+        long most = bytesByHost.values().stream().reduce(0L, Math::max);
+        return bytesByHost.keySet().stream()
+                .filter(host -> bytesByHost.get(host) >= NEARLY_ALL * (double) most)
                 .toList();
+    }
+
+    private List<BlockLocation> blocks(InputFile file) {
+        return listed.get(file).status().fileStatus() instanceof LocatedFileStatus located
+                        && located.getBlockLocations() != null
+                ? List.of(located.getBlockLocations())
+                : List.of();
     }
 
     private static Stream<String> hostsOf(BlockLocation block) {

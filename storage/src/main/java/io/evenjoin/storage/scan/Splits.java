@@ -3,7 +3,12 @@ package io.evenjoin.storage.scan;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -47,6 +52,23 @@ public final class Splits {
         public long rows() {
             return Arrays.stream(rowGroupRows).sum();
         }
+    }
+
+    /**
+     * Orders the files so that those of one host are together, and a task of several files can read them all locally. Each file
+     * goes to that of its hosts which has the fewest rows so far. Files without a host keep their order.
+     */
+    public static List<FileRows> byHost(List<FileRows> files, Function<RowRange, List<String>> hostsOf) {
+        Map<String, List<FileRows>> filesByHost = new TreeMap<>();
+        Map<String, Long> rowsByHost = new HashMap<>();
+        for (FileRows file : files) {
+            String host = hostsOf.apply(new RowRange(file.file(), file.rows(), 0, file.rows())).stream()
+                    .min(Comparator.comparingLong(each -> rowsByHost.getOrDefault(each, 0L)))
+                    .orElse("");
+            filesByHost.computeIfAbsent(host, any -> new ArrayList<>()).add(file);
+            rowsByHost.merge(host, file.rows(), Long::sum);
+        }
+        return filesByHost.values().stream().flatMap(List::stream).toList();
     }
 
     /** Returns each task's row ranges. There are fewer tasks than asked for only if there are fewer rows. */

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +67,38 @@ class SplitsTest {
             assertThat(range.rows()).isLessThan(file.rows() / 16 * 9 / 8);
             assertThat(file.bytes(range)).isLessThan(1.4 * LongStream.of(bytes).sum() / 16);
         });
+    }
+
+    @Test
+    void givesNearlyEveryTaskOfSeveralFilesOneHostThatHasThemAll() {
+        Random random = new Random(2);
+        Map<InputFile, List<String>> hosts = new HashMap<>();
+        List<FileRows> files = IntStream.range(0, 2600)
+                .mapToObj(number -> file("f" + number, 1000))
+                .toList();
+        files.forEach(file -> hosts.put(
+                file.file(),
+                random.ints(0, 100)
+                        .distinct()
+                        .limit(2)
+                        .mapToObj(host -> "h" + host)
+                        .toList()));
+
+        List<FileRows> ordered = Splits.byHost(files, range -> hosts.get(range.file()));
+
+        assertThat(ordered).containsExactlyInAnyOrderElementsOf(files);
+        assertThat(Splits.even(ordered, 800))
+                .filteredOn(split -> hosts.get(split.get(0).file()).stream()
+                        .anyMatch(host -> split.stream()
+                                .allMatch(range -> hosts.get(range.file()).contains(host))))
+                .hasSizeGreaterThan(700);
+    }
+
+    @Test
+    void keepsTheOrderOfFilesThatHaveNoHost() {
+        List<FileRows> files = List.of(file("b", 5), file("a", 9), file("c", 1));
+
+        assertThat(Splits.byHost(files, range -> List.of())).isEqualTo(files);
     }
 
     private static FileRows file(String name, long... rowGroupRows) {
