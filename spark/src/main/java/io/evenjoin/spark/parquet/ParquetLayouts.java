@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.CatalystRules;
 import io.evenjoin.storage.packed.PackedLayout;
 import io.evenjoin.storage.parquet.ResultField;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.parquet.hadoop.api.WriteSupport.WriteContext;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DayTimeIntervalType;
@@ -55,7 +57,9 @@ public final class ParquetLayouts {
                             : new ResultField.Shredded(columns.get(i), new SparkShredder(nullable[i])));
         }
         WriteContext context = SparkParquet.of(new StructType(nullable)).context();
-        return new ResultLayout(context.getSchema(), context.getExtraMetaData(), fields);
+        ResultLayout layout = new ResultLayout(context.getSchema(), context.getExtraMetaData(), fields);
+        boolean deltas = Boolean.parseBoolean(Setting.DELTA_ENCODINGS.choice(SQLConf.get(), "true", "false"));
+        return deltas ? layout : layout.withVersion1Encodings();
     }
 
     /** The paths of the leaf columns in the files of a schema, in their order. */

@@ -27,6 +27,10 @@ public enum Setting {
             "shownKeys",
             "5",
             "How many hot keys Spark's SQL tab and event log show by value; 0 keeps all out of them."),
+    DELTA_ENCODINGS(
+            "deltaEncodings",
+            "true",
+            "Whether a result may have Parquet's delta encodings; false keeps to plain values and dictionaries, for pyarrow's read_dictionary and for old readers."),
     BATCH_ROWS("batchRows", "4096", "The most rows in a scanned batch, a frame of the shuffle or a list of pairs."),
     MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
     MAX_FAN_OUT("maxFanOut", "64", "The most sub-partitions that one side of a hot key is routed to in one round."),

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,6 +56,27 @@ class DictionaryIdsTest {
     @AfterAll
     static void stop() {
         sessions.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void writesDeltaEncodingsOnlyIfAllowed(boolean allowed, @TempDir Path out) throws IOException {
+        SparkSession spark = session(4096);
+        spark.conf().set(Setting.DELTA_ENCODINGS.key(), allowed);
+        spark.sql(withPaths("SELECT * FROM clicks FULL JOIN views USING (k)"))
+                .write()
+                .parquet(out.resolve("result").toString());
+
+        StringBuilder footers = new StringBuilder();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(out.resolve("result"), "*.parquet")) {
+            for (Path file : files) {
+                try (ParquetFileReader reader = ParquetFileReader.open(
+                        HadoopInputFile.fromPath(new org.apache.hadoop.fs.Path(file.toUri()), new Configuration()))) {
+                    footers.append(reader.getFooter().getBlocks());
+                }
+            }
+        }
+        assertThat(footers.toString().contains("DELTA_")).isEqualTo(allowed);
     }
 
     @ParameterizedTest

@@ -26,6 +26,9 @@ final class EncodingTrial {
     /** A reader copies a plain number that repeats, but must add up its differences each time, which takes twice as long. */
     private static final int MAX_DELTA_REPEATS = 8;
 
+    /** Longer values gain next to nothing from a delta encoding, and readers copy them once more. */
+    private static final int MAX_DELTA_VALUE_BYTES = 128;
+
     private static final int TYPICAL_BUFFERS_PER_CHUNK = 32;
 
     /** The values in each window of the first look at whether a column's values recur. */
@@ -109,7 +112,10 @@ final class EncodingTrial {
             attempt(ValueEncoding.PLAIN, Effort.HUFFMAN);
             attempt(ValueEncoding.DELTA, Effort.NONE);
             attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.MATCHES, Effort.HUFFMAN);
-        } else if (version2 && values.is(PrimitiveTypeName.BINARY) && !recurring) {
+        } else if (version2
+                && values.is(PrimitiveTypeName.BINARY)
+                && !recurring
+                && values.heldBytes() <= (long) MAX_DELTA_VALUE_BYTES * values.count()) {
             // Arrow cannot read these as a dictionary, which its users ask for if a column has few values.
             attempt(ValueEncoding.DELTA_LENGTHS, Effort.NONE, Effort.HUFFMAN);
             attempt(ValueEncoding.DELTA_STRINGS, Effort.HUFFMAN);
