@@ -20,7 +20,7 @@ profile showed why:
 | columns of whole bytes, as before | 36.8 | |
 | records, with widths that are frozen in the plan | about 31, by calculation | A bucket could be split without unpacking. But a side that Spark computes has no footers, a footer may lie, and ids that rise through a file need 29 bits instead of 19. Not built. |
 | **records, with each frame's own widths, and [dictionary ids](dictionaries.md)** | **29.3 to 30.0** | Chosen. The split must unpack and pack again, which we put at 10 to 15 ns a row. |
-| that, with hexadecimal digits packed two to a byte | about 22, by calculation | It would suit these ids and no others. Not built. |
+| that, with hexadecimal digits packed two to a byte | about 22, by calculation | At first we thought that it would suit these ids and no others. [Built later](hex-ids.md). |
 
 A field is stored as a multiple of its values' common divisor, above the least. That takes ten bits off a time in milliseconds, which Spark holds in microseconds.
 
