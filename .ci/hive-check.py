@@ -41,6 +41,12 @@ for statement in (
 run(f"CREATE TABLE created STORED AS PARQUET AS SELECT a, b {FROM}")
 assert not glob.glob("spark-warehouse/created/*snappy*"), "the write was Spark's"
 
+for columns in "a, b, day", "string(a) AS a, day":
+    run(f"SELECT {columns} {FROM} WHERE day < 2").write.partitionBy("day").saveAsTable("replaced", mode="overwrite")
+    run(f"SELECT {columns} {FROM} WHERE day < 2", "never").write.partitionBy("day").saveAsTable("dropped", mode="overwrite")
+    assert content("replaced", False) == content("dropped", False)
+assert len(glob.glob("spark-warehouse/replaced/day=*")) == 2 and not glob.glob("spark-warehouse/evenjoin_new*")
+
 run("CREATE TABLE timed (a BIGINT, at TIMESTAMP) STORED AS PARQUET")
 plan = run(f"EXPLAIN INSERT INTO timed SELECT a, timestamp_seconds(b) {FROM}").first()[0]
 assert "INT96" in plan, plan

@@ -4,7 +4,7 @@ import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrat
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs}
 import io.evenjoin.spark.operator.{ColumnarOutput, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
-import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ResolveHints, RestoreOutput}
+import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ReplaceTableStrategy, ResolveHints, RestoreOutput}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import org.apache.spark.SparkEnv
@@ -31,6 +31,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
       extensions.injectColumnar(_ => new IcebergInputs)
     }
     extensions.injectPlannerStrategy(_ => WriteDataFilesStrategy)
+    extensions.injectPlannerStrategy(_ => ReplaceTableStrategy)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => PartialAggregationStrategy)
     extensions.injectColumnar(_ => OrderPartialResults)

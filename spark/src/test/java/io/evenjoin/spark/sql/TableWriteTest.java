@@ -4,6 +4,7 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -271,6 +273,40 @@ class TableWriteTest {
 
     private static String update() {
         return "INSERT OVERWRITE %1$s SELECT t.a, t.b + coalesce(r.b, 0) + 1, dt, day FROM %1$s t LEFT JOIN r ON t.a = r.b";
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void saveAsTableKeepsTheOldTableUntilTheNewOneIsCommitted(boolean external) {
+        SparkLine.assumeAtLeast("4.1", "saveAsTable is a command");
+        BiConsumer<String, String> save = (table, columns) -> (table.equals(ours) ? spark : sparkAlone)
+                .sql("SELECT " + columns + ", day AS dt" + FROM)
+                .write()
+                .options(external ? Map.of("path", folder.resolve(table).toString()) : Map.of())
+                .partitionBy("dt")
+                .mode("overwrite")
+                .saveAsTable(table);
+        save.accept(ours, "a, b");
+        List<String> old = sorted(spark.table(ours).cache());
+
+        assertThatThrownBy(() -> save.accept(ours, "a div (b - 7) AS q")).hasMessageContaining("DIVIDE_BY_ZERO");
+        assertThat(sorted(sparkAlone.sql("SELECT * FROM " + ours + " WHERE rand() < 2")))
+                .isEqualTo(old);
+
+        save.accept(ours, "string(b) AS b, a + 1 AS c");
+        save.accept(sparks, "string(b) AS b, a + 1 AS c");
+        assertThat(sorted(spark.table(ours))).isEqualTo(sorted(sparkAlone.table(sparks)));
+        assertThat(spark.table(ours).schema())
+                .isEqualTo(sparkAlone.table(sparks).schema());
+        assertThat(partitions(ours)).isEqualTo(partitions(sparks));
+        assertThat(spark.table(ours).inputFiles())
+                .allMatch(file -> file.contains("/" + ours + "/") && !file.contains("snappy"));
+        assertThat(spark.sql("SHOW TABLES LIKE 'evenjoin_new*'").isEmpty()).isTrue();
+        assertThatThrownBy(() -> spark.sql("SELECT c FROM " + ours + " JOIN r ON c = k")
+                        .write()
+                        .mode("overwrite")
+                        .saveAsTable(ours))
+                .hasMessageContaining("UNSUPPORTED_OVERWRITE");
     }
 
     private void createPartitioned() {

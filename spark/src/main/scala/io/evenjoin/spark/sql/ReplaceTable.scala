@@ -1,0 +1,100 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.storage.commit.FolderOutput
+import io.evenjoin.storage.store.Store
+import java.io.IOException
+import java.util.UUID
+import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.{Row, SaveMode, SparkSession}
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType, HiveTableRelation}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.execution.command.{CommandUtils, ExecutedCommandExec, LeafRunnableCommand}
+import org.apache.spark.sql.execution.datasources.{CreateTable, LogicalRelation}
+
+/**
+ * `saveAsTable` in the mode `overwrite`, over one of our joins. Spark's own command drops the old
+ * table first, so a query that fails leaves none. Here it goes only once the new rows are committed.
+ *
+ * {{{
+ *   CREATE TABLE evenjoin_new_... AS query --> DROP TABLE t --> CREATE TABLE t --> move the folder, if it is managed
+ * }}}
+ *
+ * The new table is not renamed, because some catalogs cannot do that, and Spark's own loses its partitions.
+ *
+ * @param table the new definition, with its name in full
+ */
+final case class ReplaceTable(table: CatalogTable, query: LogicalPlan) extends LeafRunnableCommand {
+  override def innerChildren: Seq[LogicalPlan] = Seq(query)
+
+  override def run(spark: SparkSession): Seq[Row] = {
+    val catalog = spark.sessionState.catalog
+    val staged = table.identifier.copy(table = "evenjoin_new_" + UUID.randomUUID.toString.replace("-", ""))
+    spark.sessionState.executePlan(CreateTable(table.copy(identifier = staged), SaveMode.Overwrite, Some(query))).assertCommandExecuted()
+    val written = catalog.getTableMetadata(staged)
+    val isManaged = table.tableType == CatalogTableType.MANAGED
+    val location = if (isManaged) catalog.defaultTablePath(table.identifier) else written.location
+    val storage = table.storage.copy(locationUri = Some(location))
+
+    catalog.dropTable(table.identifier, ignoreIfNotExists = true, purge = false)
+    catalog.createTable(table.copy(storage = storage, schema = written.schema, tracksPartitionsInCatalog = written.tracksPartitionsInCatalog), ignoreIfExists = false)
+    if (isManaged) move(spark, new Path(written.location), new Path(location))
+    if (written.tracksPartitionsInCatalog && table.partitionColumnNames.nonEmpty) spark.catalog.recoverPartitions(table.identifier.quotedString)
+    catalog.dropTable(staged, ignoreIfNotExists = true, purge = false)
+    CommandUtils.updateTableStats(spark, catalog.getTableMetadata(table.identifier))
+    spark.catalog.refreshTable(table.identifier.quotedString)
+    Nil
+  }
+
+  /** Both folders lie in the database's. The catalog has made an empty one for the new table, and expects one when it drops the other. */
+  private def move(spark: SparkSession, from: Path, to: Path): Unit = {
+    val store = Store.at(to.getParent.toUri, () => spark.sessionState.newHadoopConf())
+    store.deleteIfEmpty(to.getName)
+    if (!store.rename(from.getName, to.getName)) throw new IOException(s"Cannot move the table's new rows from $from to $to. Run the statement again.")
+    store.makeFolder(from.getName)
+    store.force("")
+  }
+}
+
+/** Plans [[ReplaceTable]] in place of Spark's command, where the write will be ours. */
+object ReplaceTableStrategy extends SparkStrategy {
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = commandFor(plan).map(ExecutedCommandExec(_)).toSeq
+
+  /**
+   * Recognises Spark's command by its name, because it exists only since Spark 4.1. Before that, the table is
+   * dropped before any plan is made.
+   */
+  private def commandFor(plan: LogicalPlan): Option[ReplaceTable] =
+    if (plan.nodeName != "SaveAsV1TableCommand") None
+    else plan.productIterator.toList match {
+      case List(table: CatalogTable, SaveMode.Overwrite, query: LogicalPlan) if query.containsPattern(JOIN) && table.provider.exists(_.equalsIgnoreCase("parquet")) =>
+        val spark = SparkSession.active
+        val command = ReplaceTable(table.copy(identifier = spark.sessionState.catalog.qualifyIdentifier(table.identifier)), query)
+        Some(command).filter(mayReplace(spark, _))
+      case _ => None
+    }
+
+  private def mayReplace(spark: SparkSession, command: ReplaceTable): Boolean = {
+    val catalog = spark.sessionState.catalog
+    val name = command.table.identifier
+    lazy val old = catalog.getTableMetadata(name)
+    // Spark refuses such a query.
+    def readsIt = command.query.exists {
+      case relation: LogicalRelation => relation.catalogTable.exists(_.identifier == name)
+      case relation: HiveTableRelation => relation.tableMeta.identifier == name
+      case _ => false
+    }
+    // A managed table's folder must be moved, and an object store would copy it.
+    def canMove = old.tableType == CatalogTableType.EXTERNAL || {
+      val (hadoop, folder) = (spark.sessionState.newHadoopConf(), new Path(catalog.defaultTablePath(name)))
+      FolderOutput.supports(hadoop, folder) && new Path(old.location) == folder
+    }
+    def isOurWrite = {
+      val optimized = spark.sessionState.executePlan(command.query).optimizedPlan
+      WrittenJoin.of(optimized.output, optimized).isRight
+    }
+    catalog.tableExists(name) && old.tableType == command.table.tableType && !readsIt && canMove && isOurWrite
+  }
+}
