@@ -63,13 +63,18 @@ public final class PipelinesCommand implements Callable<Integer> {
     private Shell shell;
     private DuckDb duckDb;
 
+    /** Null unless the forms write there. */
+    private S3Proxy s3;
+
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
         try (Scratch folder = Scratch.in(options.dir)) {
             scratch = folder;
             shell = new Shell(scratch.root().resolve("log"));
             duckDb = new DuckDb(scratch.spill());
-            try (S3Proxy s3 = format.equals(Optional.of(TableFormat.S3)) ? new S3Proxy(shell, scratch.root()) : null) {
+            try (S3Proxy server =
+                    format.equals(Optional.of(TableFormat.S3)) ? new S3Proxy(shell, scratch.root()) : null) {
+                s3 = server;
                 if (s3 != null) {
                     s3.settings().forEach(options.settings::putIfAbsent);
                 }
@@ -131,9 +136,6 @@ public final class PipelinesCommand implements Callable<Integer> {
 
     private Timing write(Form form, WarmSession spark) throws IOException, InterruptedException {
         Scratch.delete(out());
-        if (form.write().contains("s3a://")) {
-            Files.createDirectories(out());
-        }
         for (String statement : form.before()) {
             spark.run(statement);
         }
@@ -141,10 +143,14 @@ public final class PipelinesCommand implements Callable<Integer> {
         double cpuSecondsBefore = spark.cpuSeconds();
         double seconds = spark.run(form.statement());
         System.out.printf(Locale.ROOT, "%s: %.1f s%n", form.name(), seconds);
+        double cpuSeconds = spark.cpuSeconds() - cpuSecondsBefore;
+        if (form.write().contains("s3a://")) {
+            s3.download(out());
+        }
         try (Stream<Path> files = Files.walk(out())) {
             return new Timing(
                     seconds,
-                    spark.cpuSeconds() - cpuSecondsBefore,
+                    cpuSeconds,
                     files.mapToLong(file -> file.toFile().length()).sum());
         }
     }

@@ -1,15 +1,28 @@
 package io.evenjoin.harness.bench;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** An S3 server on this machine, in a process of its own. Each folder under its root is a bucket. */
+/** An S3 server on this machine, in a process of its own. It has the bucket {@code out}, in memory. */
 final class S3Proxy implements AutoCloseable {
+    private static final Pattern PARQUET_KEY = Pattern.compile("<Key>([^<]*\\.parquet)</Key>");
+
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final String endpoint;
     private final Process server;
 
@@ -23,17 +36,30 @@ final class S3Proxy implements AutoCloseable {
                 s3proxy.endpoint=%s
                 s3proxy.authorization=none
                 s3proxy.ignore-unknown-headers=true
-                jclouds.provider=filesystem-nio2
+                jclouds.provider=transient
                 jclouds.identity=any
                 jclouds.credential=any
-                jclouds.filesystem.basedir=%s
-                """.formatted(endpoint, root));
+                """.formatted(endpoint));
         Path jar = Peers.PROJECT.resolve("target/s3/s3proxy.jar");
-        // Hadoop's client retries until the server answers.
         server = new ProcessBuilder(Shell.JAVA, "-jar", jar.toString(), "--properties", settings.toString())
                 .redirectErrorStream(true)
-                .redirectOutput(root.resolve("s3proxy.log").toFile())
                 .start();
+        BufferedReader log = server.inputReader();
+        if (log.lines().noneMatch(line -> line.contains("Started Server@"))) {
+            throw new IOException("S3Proxy did not start");
+        }
+        new Thread(() -> log.lines().forEach(line -> {})).start();
+        send("PUT", "", BodyHandlers.discarding());
+    }
+
+    /** Copies the bucket's Parquet files into a folder. */
+    void download(Path folder) throws IOException, InterruptedException {
+        Matcher keys = PARQUET_KEY.matcher(send("GET", "", BodyHandlers.ofString()));
+        while (keys.find()) {
+            Path file = folder.resolve(keys.group(1));
+            Files.createDirectories(file.getParent());
+            send("GET", "/" + keys.group(1), BodyHandlers.ofFile(file));
+        }
     }
 
     /** Spark's settings, which become system properties; the last three are those of Amazon's client. */
@@ -55,5 +81,12 @@ final class S3Proxy implements AutoCloseable {
     @Override
     public void close() {
         server.destroyForcibly().onExit().join();
+    }
+
+    private <T> T send(String method, String path, BodyHandler<T> body) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(endpoint + "/out" + path))
+                .method(method, BodyPublishers.noBody())
+                .build();
+        return client.send(request, body).body();
     }
 }

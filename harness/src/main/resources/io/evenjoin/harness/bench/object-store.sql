@@ -1,4 +1,4 @@
--- The forms of pipelines.sql for plain Parquet on an object store. The bucket `out` is the folder ${OUT}.
+-- The forms of pipelines.sql for plain Parquet on an object store.
 
 -- form: bare
 SELECT ${COLUMNS} FROM ${JOIN}
