@@ -22,12 +22,13 @@ public final class LocalCluster implements AutoCloseable {
     private final List<RpcEnv> daemons = new ArrayList<>();
     private final SparkSession spark;
 
-    /** Returns once all the executors are up. Spark's own settings are its defaults, but for the given ones. */
+    /** Returns once the executors are up, unless they are dynamic. Spark's own settings are its defaults, but for the given ones. */
     public LocalCluster(int workers, Map<String, Object> settings) throws IOException, InterruptedException {
         Path home = Path.of(System.getenv("SPARK_HOME"));
         Files.createDirectories(home.resolve("jars"));
         SparkConf conf = new SparkConf().set("spark.master.rest.enabled", "false");
         settings.forEach((key, value) -> conf.set(key, value.toString()));
+        conf.remove("spark.shuffle.service.enabled");
         daemons.add(
                 Master$.MODULE$.startRpcEnvAndEndpoint("127.0.0.1", 0, 0, conf)._1());
         String[] master = {daemons.get(0).address().toSparkURL()};
@@ -58,7 +59,7 @@ public final class LocalCluster implements AutoCloseable {
                 .config(Setting.MIN_TASK_ROWS.key(), 100)
                 .config(settings)
                 .getOrCreate();
-        awaitExecutors(workers);
+        awaitExecutors(conf.getBoolean("spark.dynamicAllocation.enabled", false) ? 0 : workers);
     }
 
     public SparkSession spark() {

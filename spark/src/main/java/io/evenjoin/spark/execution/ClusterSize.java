@@ -5,21 +5,51 @@ import io.evenjoin.spark.stage.LiveWorkers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
 /**
  * The cluster that a join is planned for. The numbers of buckets and tiles follow from it, and so does the order of the rows.
  * A query that is evaluated twice must have the same order both times, although executors may have come or gone in between.
+ *
+ * <p>That cluster includes executors that have yet to come. Dynamic allocation starts as many as there are tasks waiting, so a join
+ * that was planned for the few of the moment would never get more.
  */
 public record ClusterSize(int cores, int workers) {
     private static final int REMEMBERED_JOINS = 100_000;
 
+    /** Small tables may have a large product. If they do not, their tasks end before Spark has asked for many executors. */
+    private static final int MIN_WANTED_CORES = 32;
+
+    /** A shuffle has some blocks for each pair of cores, which must not become tiny. So 1 GB wants 32 cores, and 1 TB 1,000. */
+    private static final double BYTES_PER_PAIR_OF_CORES = 1e6;
+
     /** By application and join, with the least recently used first. */
     private static final Map<Integer, ClusterSize> FIRST_SEEN = new LinkedHashMap<>(16, 0.75f, true);
 
+    /** For a join whose size is not known. */
     public static ClusterSize now(SparkContext spark) {
-        return new ClusterSize(
+        return now(spark, 0);
+    }
+
+    /** The executors that are up, or if they are fewer, those that a join of so many stored bytes wants and may get. */
+    public static ClusterSize now(SparkContext spark, long inputBytes) {
+        ClusterSize present = new ClusterSize(
                 ExecutorState.cores(spark), new LiveWorkers(spark).now().size());
+        if (spark.isLocal()) {
+            return present;
+        }
+        SparkConf conf = spark.getConf();
+        int coresEach = Math.max(
+                1,
+                present.workers > 1 && !conf.contains("spark.executor.cores")
+                        ? present.cores / present.workers
+                        : conf.getInt("spark.executor.cores", 1) / conf.getInt("spark.task.cpus", 1));
+        double wantedCores = Math.max(MIN_WANTED_CORES, Math.sqrt(inputBytes / BYTES_PER_PAIR_OF_CORES));
+        int workers = Math.min(maxExecutors(spark, conf), (int) Math.ceil(wantedCores / coresEach));
+        return workers > present.workers && workers * coresEach >= present.cores
+                ? new ClusterSize(workers * coresEach, workers)
+                : present;
     }
 
     /**
@@ -28,14 +58,25 @@ public record ClusterSize(int cores, int workers) {
      * @param join equal for all evaluations of one join. Another join with the same hash code only gets a less fitting plan.
      */
     public static ClusterSize firstSeen(SparkContext spark, Object join) {
-        ClusterSize now = now(spark);
+        return now(spark).orFirstSeen(spark, join);
+    }
+
+    /** Like {@link #firstSeen}, where this is the size that the cluster has now. */
+    public ClusterSize orFirstSeen(SparkContext spark, Object join) {
         synchronized (FIRST_SEEN) {
             ClusterSize first = FIRST_SEEN.computeIfAbsent(
-                    List.of(spark.applicationId(), join).hashCode(), any -> now);
+                    List.of(spark.applicationId(), join).hashCode(), any -> this);
             if (FIRST_SEEN.size() > REMEMBERED_JOINS) {
                 FIRST_SEEN.remove(FIRST_SEEN.keySet().iterator().next());
             }
             return first;
         }
+    }
+
+    /** How many executors the application may have, or 0 if its settings do not say. */
+    private static int maxExecutors(SparkContext spark, SparkConf conf) {
+        return ExecutorState.isDynamic(spark)
+                ? conf.getInt("spark.dynamicAllocation.maxExecutors", Integer.MAX_VALUE)
+                : conf.getInt("spark.executor.instances", 0);
     }
 }

@@ -38,6 +38,7 @@ import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.metrics.ApplicationMetrics;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
 import io.evenjoin.spark.rows.Operands;
@@ -87,6 +88,8 @@ public final class JoinRun implements AutoCloseable {
     private final SparkContext spark;
     private final Operands operands;
     private final LiveWorkers workers;
+    private final int plannedWorkers;
+    private final ApplicationMetrics metrics;
     private final JoinSpec spec;
     private final RowAccounting accounting;
     private final Timeline timeline;
@@ -123,6 +126,8 @@ public final class JoinRun implements AutoCloseable {
         this.operands = operands;
         this.inputs = inputs;
         workers = new LiveWorkers(spark);
+        plannedWorkers = cluster.workers();
+        metrics = ApplicationMetrics.of(spark);
         long seed = Setting.SEED.number(conf);
         KeyHash drawn = feedsSpark ? APPLICATION_HASH : KeyHash.random();
         Tuning tuning = TuningSettings.of(spark, conf, cluster, feedsSpark && !packing.aggregated());
@@ -197,7 +202,10 @@ public final class JoinRun implements AutoCloseable {
         JoinSpec withIds = withDictionaries();
         SparkScans scans = new SparkScans(spark, runner, withIds, inputs, operands);
         Optional<BroadcastPlan> broadcast = BroadcastPlanner.plan(
-                planner(profile), profile, scans, workers.now().size());
+                planner(profile),
+                profile,
+                scans,
+                Math.max(plannedWorkers, workers.now().size()));
         SparkStages<Projected<R>> stages = stages(
                 broadcast.map(plan -> scans.smallSide(plan.small())).orElseGet(() -> bothSides(withIds)),
                 new ProjectedOutput<>(projection, sinks));
@@ -236,7 +244,10 @@ public final class JoinRun implements AutoCloseable {
             check.run();
             WorkerHistory history = workers.history();
             planned.accept(report(stages, history, 0));
-            return new LazyOutput(accounting, fetchedBytes -> complete.accept(report(stages, history, fetchedBytes)))
+            return new LazyOutput(
+                            accounting,
+                            fetchedBytes ->
+                                    complete.andThen(metrics::joinEnded).accept(report(stages, history, fetchedBytes)))
                     .of(stages.tables(), lazy.tasks());
         }
     }
@@ -342,6 +353,7 @@ public final class JoinRun implements AutoCloseable {
     private JoinReport report(SparkStages<?> stages) {
         JoinReport report = report(stages, workers.history(), 0);
         report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
+        metrics.joinEnded(report);
         return report;
     }
 

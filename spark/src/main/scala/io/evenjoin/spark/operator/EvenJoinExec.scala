@@ -58,8 +58,9 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   private def newRun(packing: Packing, progress: JoinProgress, feedsSpark: Boolean): JoinRun = {
     inputs = Both.of(side => input(sides.on(side), side))
+    val now = ClusterSize.now(sparkContext, inputs.left.sourceBytes + inputs.right.sourceBytes)
     val cluster = getTagValue(EvenJoinExec.Fingerprint).filter(_ => feedsSpark && !packing.aggregated)
-      .fold(ClusterSize.now(sparkContext))(join => ClusterSize.firstSeen(sparkContext, ("run", join)))
+      .fold(now)(join => now.orFirstSeen(sparkContext, ("run", join)))
     new JoinRun(sparkContext, conf, cluster, operands, inputs.map[JoinInput](input => input), packing, narrowerJoins, feedsSpark, progress, errorCheck)
   }
 

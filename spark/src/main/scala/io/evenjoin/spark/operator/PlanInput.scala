@@ -8,7 +8,7 @@ import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.JoinInput
 import io.evenjoin.spark.rows.{Expressions, RowBatcher, RowOrder}
-import io.evenjoin.spark.scan.ParquetScan
+import io.evenjoin.spark.scan.{ParquetScan, ScannedFiles}
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.shim.{Determinism, FileScans}
 import org.apache.spark.rdd.RDD
@@ -55,6 +55,12 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
   override def isComputed: Boolean = files.isEmpty && parquet.isEmpty
 
   override def storedBytes: Long = files.map(FileScans.listedBytes).getOrElse(0L)
+
+  /** The size of the tables under this side, as far as it is known. Spark's estimates above its joins are far too high to use. */
+  def sourceBytes: Long = if (files.nonEmpty) storedBytes else {
+    val tables = child.collectLeaves().flatMap(_.logicalLink).flatMap(plan => ScannedFiles.withoutStages(plan).collectLeaves())
+    tables.map(_.stats.sizeInBytes).filter(_ < child.conf.defaultSizeInBytes).sum.min(Long.MaxValue / 2).toLong
+  }
 
   /**
    * Sets the metrics of the nodes that our scan bypassed. The scan's listing has already set those
