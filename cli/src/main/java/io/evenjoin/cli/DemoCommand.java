@@ -2,9 +2,9 @@ package io.evenjoin.cli;
 
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.JsonSummary;
-import io.evenjoin.cli.join.HotKeyTable;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.Units;
+import io.evenjoin.spark.report.HotKeyTable;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -46,19 +46,22 @@ final class DemoCommand implements Callable<Integer> {
     }
 
     private int demonstrate(Console console, Path folder) {
-        String out = folder.resolve("joined").toString();
+        // On this machine, whatever a site's settings make the default file system and master.
+        String out = "file:" + folder.resolve("joined").toAbsolutePath();
         List<List<String>> steps = List.of(
                 List.of("generate", "nightly", "--scale", scale, "--out", folder.toString()),
                 List.of(
                         "join",
-                        folder + "/left",
-                        folder + "/right",
+                        "file:" + folder.resolve("left").toAbsolutePath(),
+                        "file:" + folder.resolve("right").toAbsolutePath(),
                         "--on",
                         "device_id",
                         "--how",
                         "full",
                         "--out",
-                        out),
+                        out,
+                        "--master",
+                        "local[*]"),
                 List.of("verify", out));
         for (List<String> step : steps) {
             console.tell("\n$ evenjoin " + String.join(" ", step));

@@ -12,15 +12,20 @@ import io.evenjoin.cli.join.ExplainCommand;
 import io.evenjoin.cli.join.JoinCommand;
 import io.evenjoin.cli.report.ReportCommand;
 import io.evenjoin.cli.session.ClassPreloader;
+import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.sql.SqlCommand;
 import io.evenjoin.cli.verify.VerifyCommand;
+import io.evenjoin.cli.yarn.YarnSubmission;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /**
@@ -74,10 +79,24 @@ public final class Main {
                     .setExpandAtFiles(false)
                     .setParameterExceptionHandler((failure, ignored) -> console.fail(UsageErrors.of(failure)))
                     .setExecutionExceptionHandler((failure, command, parsed) -> console.fail(JobFailures.of(failure)))
+                    .setExecutionStrategy(parsed -> execute(parsed, console))
                     .execute(args);
         } catch (EvenJoinException | VirtualMachineError | LinkageError failure) {
             return console.fail(JobFailures.of(failure));
         }
+    }
+
+    /** Runs the command here, or in YARN's cluster mode has {@link YarnDriver} run it. */
+    private static int execute(ParseResult parsed, Console console) {
+        try {
+            Optional<SparkSettings> remote = SparkOptions.forClusterMode(parsed);
+            if (remote.isPresent()) {
+                return new YarnSubmission(remote.get(), console).run(YarnDriver.class, parsed.originalArgs());
+            }
+        } catch (Exception failure) {
+            return console.fail(JobFailures.of(failure));
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     static final class Version implements CommandLine.IVersionProvider {

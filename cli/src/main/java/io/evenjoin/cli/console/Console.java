@@ -41,7 +41,7 @@ public record Console(PrintWriter out, PrintWriter err) {
     /** Prints the error as text and as JSON, and returns its exit code. */
     public int fail(EvenJoinException error) {
         if (SHOWS_STACK_TRACES) {
-            error.printStackTrace(err);
+            error.printStackTrace(System.err);
         }
         tell("error: " + error.problem());
         tell(error.remedy().indent("error: ".length()).stripTrailing());

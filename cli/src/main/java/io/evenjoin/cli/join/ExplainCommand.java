@@ -8,7 +8,7 @@ import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.core.size.ResultLimit;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.write.SizeLimit;
-import io.evenjoin.storage.commit.FolderOutput;
+import io.evenjoin.storage.commit.Output;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -83,7 +83,7 @@ public final class ExplainCommand implements Callable<Integer> {
 
     private ResultLimit ceiling(Session session) {
         SizeLimit given = size.limit(join.definition());
-        return out.map(folder -> given.at(FolderOutput.of(session.hadoop(), folder)))
+        return out.map(folder -> given.at(Output.folder(session.hadoop(), folder)))
                 .orElseGet(() -> ResultLimit.ofRows(given.maxRows().orElse(Long.MAX_VALUE)));
     }
 }

@@ -10,6 +10,7 @@ import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.core.size.ResultLimit;
 import io.evenjoin.core.size.SizeForecast;
+import io.evenjoin.spark.report.HotKeyTable;
 import io.evenjoin.storage.definition.JoinDefinition;
 import java.math.BigDecimal;
 import java.util.Locale;

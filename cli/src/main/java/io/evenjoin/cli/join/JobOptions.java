@@ -14,6 +14,7 @@ import io.evenjoin.spark.write.InputFiles;
 import io.evenjoin.spark.write.Partitioning;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Output;
+import io.evenjoin.storage.commit.ObjectStoreOutput;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.store.Concurrently;
@@ -40,7 +41,7 @@ public final class JobOptions {
     @Mixin
     private JoinOptions join;
 
-    @Option(names = "--out", paramLabel = "DIR", description = "The result's folder, local or on HDFS.")
+    @Option(names = "--out", paramLabel = "DIR", description = "The result's folder, local, on HDFS or on S3.")
     private Optional<String> out = Optional.empty();
 
     @Option(
@@ -141,6 +142,12 @@ public final class JobOptions {
                     ErrorCode.BAD_OPTION,
                     "A table's readers cannot unpack a result.",
                     "Leave --packed out, or use --out.");
+        }
+        if (size.isPacked() && out.filter(ObjectStoreOutput::holds).isPresent()) {
+            throw new EvenJoinException(
+                    ErrorCode.NO_ATOMIC_RENAME,
+                    "A packed result cannot be committed to an object store.",
+                    "Leave --packed out, or write to a local disk or to hdfs://.");
         }
         if (!partition.isEmpty() && (outTable.isPresent() || size.isPacked())) {
             throw new EvenJoinException(

@@ -8,9 +8,16 @@ import io.evenjoin.core.report.Units;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.storage.commit.ObjectStoreOutput;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The summary of a committed join, as text and as JSON. */
 public record JoinSummary(Committed committed, String out) {
+    private static final String NOT_ATOMIC =
+            "On an object store a folder's files appear one by one. Readers must wait for _SUCCESS, or use --out-table.";
+
     public String sentence() {
         Manifest manifest = committed.manifest();
         JoinReport report = manifest.report();
@@ -29,9 +36,9 @@ public record JoinSummary(Committed committed, String out) {
                                 + Units.bytes((double) manifest.bytes()),
                         out,
                         report.workers().size() > 1 ? load : "",
-                        report.loadWarning()
+                        warnings().stream()
                                 .map(warning -> "\nwarning: " + warning)
-                                .orElse(""));
+                                .collect(Collectors.joining()));
     }
 
     public JsonSummary json() {
@@ -56,12 +63,16 @@ public record JoinSummary(Committed committed, String out) {
                 .with("stored_rows", committed.manifest().storedRows())
                 .withRounded("load_ratio", committed.manifest().report().loadRatio())
                 .withRounded("byte_load_ratio", committed.manifest().report().byteLoadRatio())
-                .with(
-                        "warnings",
-                        committed.manifest().report().loadWarning().stream().toList())
+                .with("warnings", warnings())
                 .with("out", out)
                 .with("job_id", committed.manifest().jobId())
                 .with("already_committed", committed.alreadyThere());
+    }
+
+    private List<String> warnings() {
+        Stream<String> ofStore = Stream.of(NOT_ATOMIC).filter(any -> ObjectStoreOutput.holds(out));
+        return Stream.concat(committed.manifest().report().loadWarning().stream(), ofStore)
+                .toList();
     }
 
     private static JsonSummary json(CoreTime time) {

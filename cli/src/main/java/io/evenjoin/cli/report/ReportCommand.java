@@ -6,6 +6,7 @@ import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.report.ReportPage;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;

@@ -1,4 +1,2 @@
-/**
- * The {@code report} command, which turns a manifest into one HTML page. Start at {@code ReportPage}.
- */
+/** The {@code report} command, which writes the HTML page about a committed join. */
 package io.evenjoin.cli.report;

@@ -27,14 +27,21 @@ public final class Session implements AutoCloseable {
     private static final long MASTER_POLL_SECONDS = 3;
     private static final Duration QUIET_PERIOD = Duration.ofMillis(1500);
 
-    private final CompletableFuture<SparkSession> spark;
+    private final CompletableFuture<SparkSession> spark = new CompletableFuture<>();
+    private final Thread starter;
+    private final Optional<YarnQueue> queue;
     private final Configuration hadoop;
     private final Optional<ClusterClient> cluster;
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("watch-master"));
 
     public Session(SparkSettings settings) {
-        spark = CompletableFuture.supplyAsync(settings::start, task -> new Thread(task, "start-spark").start());
+        queue = settings.waitsInYarnQueue() ? Optional.of(new YarnQueue()) : Optional.empty();
+        starter = new Thread(
+                () -> spark.completeAsync(
+                        queue.map(yarn -> yarn.tagged(settings)).orElse(settings)::start, Runnable::run),
+                "start-spark");
+        starter.start();
         hadoop = settings.hadoop();
         cluster = settings.cluster();
         cluster.ifPresent(this::stopIfMasterLosesIt);
@@ -114,8 +121,12 @@ public final class Session implements AutoCloseable {
     }
 
     /** Stops the application, which fails its running jobs and all later ones. Any thread may call it. */
-    public void stop() {
+    public synchronized void stop() {
         timer.shutdown();
+        boolean leavesQueue = queue.isPresent() && !spark.isDone();
+        if (leavesQueue) {
+            starter.interrupt();
+        }
         CompletableFuture<Void> stopped = spark.thenAcceptAsync(
                         SparkSession::stop,
                         task -> DaemonThreads.named("stop-spark")
@@ -126,6 +137,9 @@ public final class Session implements AutoCloseable {
             stopped.completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
         stopped.join();
+        if (leavesQueue) {
+            queue.get().withdraw(hadoop);
+        }
     }
 
     @Override

@@ -11,13 +11,10 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.resilience.FaultSettings;
 import io.evenjoin.resilience.ResiliencePlugin;
 import io.evenjoin.spark.failure.Quorum;
-import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.warmup.WarmUpPlugin;
-import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URL;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -33,8 +30,11 @@ import org.apache.spark.sql.SparkSession;
 /** The Spark and Hadoop settings of a command: our defaults for its kind of master, and any overrides. */
 public record SparkSettings(Map<String, String> values, Optional<ClusterClient> cluster) {
     public static final String TIME_ZONE = "spark.sql.session.timeZone";
+    static final String MASTER = "spark.master";
+    static final String DEPLOY_MODE = "spark.submit.deployMode";
+    static final String YARN = "yarn";
     private static final String STANDALONE = "spark://";
-    private static final String HADOOP_PREFIX = "spark.hadoop.";
+    static final String HADOOP_PREFIX = "spark.hadoop.";
 
     static final Map<String, String> EVERYWHERE = Map.ofEntries(
             entry("spark.app.name", "evenjoin"),
@@ -45,6 +45,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.sql.timestampNanosTypes.enabled", "true"),
             entry("spark.sql.timeType.enabled", "true"),
             entry("spark.hadoop.parquet.page.verify-checksum.enabled", "true"),
+            // Any other committer copies each file on S3, or cannot be run from the driver.
+            entry("spark.hadoop.fs.s3a.committer.name", "magic"),
             // Our shuffle blocks are large and already encoded compactly.
             entry("spark.shuffle.compress", "false"),
             entry("spark.shuffle.checksum.enabled", "false"),
@@ -84,15 +86,23 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             "spark.rpc.io.threads", "1",
             "spark.shuffle.io.threads", "1");
 
+    private static final Map<String, String> ON_YARN = Map.of(
+            // The containers' logs would otherwise be as silent as the command line.
+            "spark.executorEnv.EVENJOIN_LOG", "warn",
+            "spark.yarn.appMasterEnv.EVENJOIN_LOG", "warn",
+            // Hadoop would try for 15 minutes.
+            "spark.hadoop.yarn.resourcemanager.connect.max-wait.ms", "60000",
+            "spark.hadoop.yarn.resourcemanager.connect.retry-interval.ms", "10000");
+
     private static final Map<String, String> PLUGINS =
             Map.of("spark.plugins", ResiliencePlugin.class.getName() + "," + WarmUpPlugin.class.getName());
 
     public static SparkSettings defaultsFor(String master) {
-        if (!master.matches("local(\\[.+]|-cluster.+)?|\\w+://.+")) {
+        if (!master.matches("local(\\[.+]|-cluster.+)?|yarn|\\w+://.+")) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "--master '" + master + "' is not a Spark master.",
-                    "Give one such as spark://host:7077, or local[8] for 8 cores of this machine.");
+                    "Give yarn, one such as spark://host:7077, or local[8] for 8 cores of this machine.");
         }
         if (master.startsWith(STANDALONE)
                 && Stream.of(master.substring(STANDALONE.length()).split(","))
@@ -105,10 +115,22 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         }
         SparkSettings settings = new SparkSettings(EVERYWHERE, Optional.empty())
                 .with(FaultSettings.OF_HDFS_CLIENT)
-                .with(Map.of("spark.master", master));
-        return isEmbedded(master)
-                ? settings.with(EMBEDDED)
-                : settings.with(FaultSettings.OF_CLUSTER).with(PLUGINS).with(Map.of("spark.jars", engineJars()));
+                .with(Map.of(MASTER, master));
+        if (isEmbedded(master)) {
+            return settings.with(EMBEDDED);
+        }
+        SparkSettings onCluster = settings.with(FaultSettings.OF_CLUSTER).with(PLUGINS);
+        return master.equals(YARN)
+                ? onCluster.with(ON_YARN).with(Map.of("spark.yarn.jars", ShippedJars.all()))
+                : onCluster.with(Map.of("spark.jars", ShippedJars.notInSpark()));
+    }
+
+    static SparkSettings ofSystemProperties() {
+        return new SparkSettings(
+                System.getProperties().stringPropertyNames().stream()
+                        .filter(key -> key.startsWith("spark."))
+                        .collect(Collectors.toMap(key -> key, System::getProperty)),
+                Optional.empty());
     }
 
     public static SparkSettings defaultsFor(ClusterClient cluster) {
@@ -125,11 +147,33 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         return new SparkSettings(merged, cluster);
     }
 
+    /** Leaves out our defaults for whatever the site's Hadoop files set. YARN cannot be found without those files. */
+    SparkSettings yieldingTo(SiteSettings site) {
+        if (isOnYarn() && !site.hasHadoop()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "The master is yarn, but nothing says where that is.",
+                    "Set HADOOP_CONF_DIR to the folder that has core-site.xml and yarn-site.xml.");
+        }
+        Map<String, String> kept = new LinkedHashMap<>(values);
+        site.keysInHadoopFiles(values).forEach(kept::remove);
+        return new SparkSettings(kept, cluster);
+    }
+
+    /** In cluster mode, the wait is over before the driver runs. */
+    boolean waitsInYarnQueue() {
+        return isOnYarn() && "client".equals(values.get(DEPLOY_MODE));
+    }
+
+    boolean isOnYarn() {
+        return YARN.equals(values.get(MASTER));
+    }
+
     /** Adds an Iceberg catalog. The job ships Iceberg's jars, because no worker has them on its class path. */
     SparkSettings withCatalog(Path file) throws IOException {
         SparkSettings settings = with(Map.of(
                 HADOOP_PREFIX + IcebergCatalog.SETTING, file.toAbsolutePath().toString()));
-        if (isEmbedded(values.get("spark.master"))) {
+        if (isEmbedded(values.get(MASTER)) || isOnYarn()) {
             return settings;
         }
         List<String> jars = new ArrayList<>(Installation.current().icebergJars());
@@ -149,7 +193,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     }
 
     public SparkSession start() {
-        if (isEmbedded(values.get("spark.master"))) {
+        if (isEmbedded(values.get(MASTER))) {
             ClassPreloader.warmUpEngine();
         }
         return ClassPreloader.start(this::sparkConf);
@@ -165,14 +209,5 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
 
     private static boolean isEmbedded(String master) {
         return master.matches("local(\\[.*])?");
-    }
-
-    /** Our jars, which the executors of a stock Spark lack. */
-    private static String engineJars() {
-        return Stream.of(EvenJoinException.class, Manifest.class, PlannedJoin.class, FaultSettings.class)
-                .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
-                .map(URL::toString)
-                .distinct()
-                .collect(Collectors.joining(","));
     }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -83,7 +84,15 @@ final class TestCluster implements AutoCloseable {
 
     /** Starts any command, without {@code --cluster}. A list stands for its elements. */
     Started start(Object... arguments) throws IOException {
-        return startUnder(List.of(), arguments);
+        return startWith(Map.of(), arguments);
+    }
+
+    /** Like {@link #start}, with more environment variables. */
+    Started startWith(Map<String, String> environment, Object... arguments) throws IOException {
+        return startUnder(
+                Stream.concat(Stream.of("env"), environment.entrySet().stream().map(Map.Entry::toString))
+                        .toList(),
+                arguments);
     }
 
     /** Starts a job on the cluster that stays there, however short it is, until {@link Started#finish} is called. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.spark.report.PlainHashJoin;
 import io.evenjoin.storage.commit.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;

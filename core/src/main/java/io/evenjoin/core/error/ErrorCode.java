@@ -9,6 +9,7 @@ import static io.evenjoin.core.error.ErrorKind.USER;
 public enum ErrorCode {
     BAD_OPTION(USER, "An option or setting has a value that cannot be used."),
     MISSING_CLASS(USER, "A file system or a setting needs a jar that is not installed."),
+    NOT_AUTHENTICATED(USER, "A cluster or an object store got no credentials, or does not accept them."),
     MISSING_INPUT(USER, "An input path does not exist, may not be read, or holds no Parquet file."),
     CORRUPT_INPUT(USER, "An input file is truncated or corrupt."),
     UNREADABLE_COLUMN(

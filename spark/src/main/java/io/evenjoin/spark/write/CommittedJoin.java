@@ -7,6 +7,7 @@ import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.spark.failure.CommitLatch;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.JobMonitor;
+import io.evenjoin.spark.metrics.ApplicationMetrics;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.scan.ScannedFiles;
 import io.evenjoin.spark.size.BoundedJoin;
@@ -14,7 +15,6 @@ import io.evenjoin.spark.size.FreeSpaceCheck;
 import io.evenjoin.storage.commit.BeginResult;
 import io.evenjoin.storage.commit.CommitStep;
 import io.evenjoin.storage.commit.Committed;
-import io.evenjoin.storage.commit.FolderOutput;
 import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
@@ -75,8 +75,8 @@ public final class CommittedJoin {
     }
 
     /** The Parquet folder that the request names. */
-    public static FolderOutput folder(SparkSession spark, WriteRequest request) {
-        return FolderOutput.of(spark.sessionState().newHadoopConf(), request.out());
+    public static Output folder(SparkSession spark, WriteRequest request) {
+        return Output.folder(spark.sessionState().newHadoopConf(), request.out());
     }
 
     public Output output() {
@@ -136,6 +136,7 @@ public final class CommittedJoin {
             JoinProgress progress,
             AtomicReference<StagedJoin> staged) {
         List<ScannedFiles> scans = inputs.scans(spark);
+        ApplicationMetrics metrics = ApplicationMetrics.of(spark.sparkContext());
         Committed committed;
         try {
             committed = monitor.runWriting(output, progress, latch -> {
@@ -147,8 +148,10 @@ public final class CommittedJoin {
             });
         } catch (EvenJoinException failure) {
             LOG.info("The write to {} ended with {}", output, failure.code());
+            metrics.writeFailed(failure.code().kind());
             throw failure;
         }
+        metrics.committed(committed.alreadyThere());
         LOG.info(
                 "{} {} rows to {}",
                 committed.alreadyThere() ? "An earlier run committed" : "Committed",

@@ -65,15 +65,19 @@ public final class FolderOutput implements Output {
             for (Path path : inputs) {
                 Location input = Location.of(path, hadoop);
                 if (input.contains(location) || location.contains(input)) {
-                    throw new EvenJoinException(
-                            ErrorCode.BAD_OPTION,
-                            "The output " + location + " overlaps the input " + input + ".",
-                            "Choose an --out that neither holds an input nor lies inside one.");
+                    throw overlap(location, input);
                 }
             }
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }
+    }
+
+    static EvenJoinException overlap(Object output, Object input) {
+        return new EvenJoinException(
+                ErrorCode.BAD_OPTION,
+                "The output " + output + " overlaps the input " + input + ".",
+                "Choose an --out that neither holds an input nor lies inside one.");
     }
 
     /** Recovers from earlier jobs' crashes, then returns the job's existing result or starts a commit. */

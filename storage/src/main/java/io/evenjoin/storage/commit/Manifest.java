@@ -46,20 +46,24 @@ public record Manifest(
 
     /** Throws {@link ErrorCode#MISSING_INPUT} if the folder holds no committed result. */
     public static Manifest read(Configuration hadoop, Path resultDir) {
-        return FolderOutput.of(hadoop, resultDir.toString())
-                .manifest()
-                .orElseThrow(() -> new EvenJoinException(
-                        ErrorCode.MISSING_INPUT,
-                        resultDir + " is not a committed result: it has no readable " + FILE_NAME + ".",
-                        "Give the folder that a join's --out named."));
+        Optional<Manifest> found = ObjectStoreOutput.holds(resultDir.toString())
+                ? new ObjectStoreOutput(hadoop, resultDir).manifest()
+                : FolderOutput.of(hadoop, resultDir.toString()).manifest();
+        return found.orElseThrow(() -> new EvenJoinException(
+                ErrorCode.MISSING_INPUT,
+                resultDir + " is not a committed result: it has no readable " + FILE_NAME + ".",
+                "Give the folder that a join's --out named."));
     }
 
     /** Reads a folder's manifest. Empty if it is missing or damaged. */
     static Optional<Manifest> in(Store store, String folder) throws IOException {
         Optional<byte[]> json = store.read(folder + "/" + FILE_NAME);
+        return json.isPresent() ? ifValid(json.get()) : Optional.empty();
+    }
+
+    static Optional<Manifest> ifValid(byte[] json) throws IOException {
         try {
-            Manifest manifest = json.isPresent() ? fromJson(json.get()) : null;
-            return Optional.ofNullable(manifest).filter(Manifest::isValid);
+            return Optional.ofNullable(fromJson(json)).filter(Manifest::isValid);
         } catch (JacksonException | CharConversionException | ArithmeticException damagedOrForeign) {
             return Optional.empty();
         }

@@ -2,10 +2,18 @@ package io.evenjoin.storage.commit;
 
 import java.util.Collection;
 import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
 /** Where a result is committed: a folder, or a table in a catalog. */
 public interface Output {
+    /** The folder at a path, on a file system or an object store. Throws if no result can be committed to it. */
+    static Output folder(Configuration hadoop, String path) {
+        return ObjectStoreOutput.holds(path)
+                ? new ObjectStoreOutput(hadoop, new Path(path))
+                : FolderOutput.of(hadoop, path);
+    }
+
     /** Throws if a commit to this output could change or destroy one of the inputs. */
     void requireNoOverlap(Collection<Path> inputs);
 

@@ -20,11 +20,17 @@ public final class StorageFailure {
     private static final Pattern REFUSED =
             Pattern.compile(NO_PIPELINE + "|" + ReplicaCheck.TOO_FEW + "|Name node is in safe mode");
     private static final Pattern UNUSABLE = Pattern.compile("Permission denied|Read-only file system|[Nn]ot a directory"
-            + "|File name too long|FileAlreadyExistsException|UnknownHostException|"
+            + "|File name too long|FileAlreadyExistsException|UnknownHostException|UnknownStoreException|"
             + AccessDeniedException.class.getName());
 
     private static final Pattern DENIED =
             Pattern.compile("Permission denied|AccessDeniedException|AccessControlException");
+
+    private static final Pattern NO_TICKET = Pattern.compile(
+            "Client cannot authenticate via|Failed to find any Kerberos tgt"
+                    + "|KerberosAuthException(?!.*(Timeout|Unreachable|Connect))|[Tt]oken .* (is expired|has expired|can't be found in cache)");
+    private static final Pattern NO_S3_KEY = Pattern.compile("NoAuthWithAWSException|NoAwsCredentialsException"
+            + "|InvalidAccessKeyId|SignatureDoesNotMatch|ExpiredToken|S3Exception.*Status Code: 403");
 
     private StorageFailure() {}
 
@@ -72,23 +78,46 @@ public final class StorageFailure {
                 .anyMatch(reason -> find(failure, reason).isPresent());
     }
 
+    /** The error for Kerberos or S3 credentials that are missing, wrong or out of date. */
+    public static Optional<EvenJoinException> notAuthenticated(Throwable failure) {
+        return find(failure, NO_TICKET)
+                .map(reason -> noKerberosLogin(reason, failure))
+                .or(() -> find(failure, NO_S3_KEY)
+                        .map(reason -> new EvenJoinException(
+                                ErrorCode.NOT_AUTHENTICATED,
+                                "S3 got no credentials that allow this (" + reason + ").",
+                                "Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or fs.s3a.aws.credentials.provider,"
+                                        + " or run on machines whose role may use the bucket.",
+                                failure)));
+    }
+
+    public static EvenJoinException noKerberosLogin(String reason, Throwable failure) {
+        return new EvenJoinException(
+                ErrorCode.NOT_AUTHENTICATED,
+                "The cluster needs a valid Kerberos login (" + reason + ").",
+                "Run kinit first, or give --principal and --keytab. A job that outlasts its tokens needs the keytab.",
+                failure);
+    }
+
     public static Optional<EvenJoinException> deniedInput(Object input, Throwable failure) {
-        return find(failure, DENIED)
-                .map(reason -> new EvenJoinException(
-                        ErrorCode.MISSING_INPUT,
-                        input + " may not be read (" + reason + ").",
-                        "Let the user that runs the job read it, on every worker.",
-                        failure));
+        return notAuthenticated(failure)
+                .or(() -> find(failure, DENIED)
+                        .map(reason -> new EvenJoinException(
+                                ErrorCode.MISSING_INPUT,
+                                input + " may not be read (" + reason + ").",
+                                "Let the user that runs the job read it, on every worker.",
+                                failure)));
     }
 
     /** The error for a failure before any work, when the output path itself may be the cause. */
     public static EvenJoinException opening(Object out, Exception failure) {
-        return find(failure, UNUSABLE)
-                .map(reason -> new EvenJoinException(
-                        ErrorCode.BAD_OPTION,
-                        "Cannot use " + out + " (" + reason + ").",
-                        "Choose a path under a folder that you may read and write.",
-                        failure))
+        return notAuthenticated(failure)
+                .or(() -> find(failure, UNUSABLE)
+                        .map(reason -> new EvenJoinException(
+                                ErrorCode.BAD_OPTION,
+                                "Cannot use " + out + " (" + reason + ").",
+                                "Choose a path under a folder that you may read and write.",
+                                failure)))
                 .orElseGet(() -> committing(out, failure));
     }
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CommitterCommitTest {
     private static final List<String> OLD = List.of("day=1 old", "day=2 old");
     private static final List<String> NEW = List.of("day=2 new", "day=3 new", "day=3 newer");
-    private static final AtomicInteger CHANGES_LEFT = new AtomicInteger();
+    static final AtomicInteger CHANGES_LEFT = new AtomicInteger();
 
     @TempDir
     private java.nio.file.Path scratch;

@@ -1,4 +1,4 @@
-package io.evenjoin.cli.report;
+package io.evenjoin.spark.report;
 
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinReport;
@@ -9,11 +9,11 @@ import java.util.Arrays;
  * key's rows and its result all go to the worker that it hashes to. Everything else, null keys included, is assumed to
  * spread evenly.
  */
-final class PlainHashJoin {
+public final class PlainHashJoin {
     private PlainHashJoin() {}
 
     /** Each worker's load over the average. */
-    static double[] loadRatios(JoinReport report) {
+    public static double[] loadRatios(JoinReport report) {
         double[] loads = new double[report.workers().size()];
         double total = 2.0 * (report.counts().left() + report.counts().right())
                 + report.counts().result().doubleValue();

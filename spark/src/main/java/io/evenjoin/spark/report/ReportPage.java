@@ -1,10 +1,8 @@
-package io.evenjoin.cli.report;
+package io.evenjoin.spark.report;
 
 import static io.evenjoin.core.report.Units.count;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.evenjoin.cli.join.HotKeyTable;
-import io.evenjoin.cli.report.LoadChart.Bar;
 import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinReport;
@@ -12,6 +10,7 @@ import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.core.report.WorkerLoad;
+import io.evenjoin.spark.report.LoadChart.Bar;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
@@ -26,14 +25,14 @@ import java.util.stream.Stream;
 import org.apache.commons.text.StringSubstitutor;
 
 /** Fills report.html from a manifest. The page has no script and loads nothing. */
-record ReportPage(String name, Manifest manifest, boolean redacted) {
+public record ReportPage(String name, Manifest manifest, boolean redacted) {
     private static final int MAX_KEYS = 50;
 
     /** The options that {@code --redact} keeps. Any other may quote a key's value. */
     private static final Set<String> OPTIONS_WITHOUT_VALUES =
             Set.of("how", "left-on", "right-on", "nulls-equal", "time-zone", "packed", "indicator");
 
-    String html() throws IOException {
+    public String html() throws IOException {
         try (InputStream template = ReportPage.class.getResourceAsStream("report.html")) {
             Map<String, Html> parts = parts();
             return new StringSubstitutor(part -> parts.get(part).markup())

@@ -1,4 +1,4 @@
-package io.evenjoin.cli.report;
+package io.evenjoin.spark.report;
 
 import io.evenjoin.core.report.Units;
 import java.util.Comparator;

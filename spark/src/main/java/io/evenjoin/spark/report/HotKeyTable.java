@@ -1,4 +1,4 @@
-package io.evenjoin.cli.join;
+package io.evenjoin.spark.report;
 
 import static io.evenjoin.core.report.Units.count;
 

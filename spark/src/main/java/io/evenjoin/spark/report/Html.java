@@ -1,4 +1,4 @@
-package io.evenjoin.cli.report;
+package io.evenjoin.spark.report;
 
 import java.util.Arrays;
 import java.util.Locale;

@@ -1,0 +1,160 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.storage.commit.InPlaceOutput.Statement;
+import io.evenjoin.storage.parquet.DataFile;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+
+/**
+ * The command line's output folder on an object store. A {@link CommitterCommit} makes its files appear one by one, so readers must
+ * wait for {@code _SUCCESS}. This adds the manifest, so that running a command again settles its outcome, as it does on HDFS.
+ *
+ * <pre>
+ *   _pending-JOB --> _SUCCESS goes --> new files appear --> old files go --> _manifest.json --> _SUCCESS --> _pending-JOB goes
+ *   `------------------ after a crash, _pending-JOB lets the same job replace whatever it finds -----------'
+ * </pre>
+ *
+ * There is no lock. Of two jobs that commit to one folder at the same moment, both may end with an unknown outcome.
+ */
+public record ObjectStoreOutput(Configuration hadoop, Path root) implements Output {
+    /** Whether the path is that of a folder in a bucket of S3, Google's store or Azure's. */
+    public static boolean holds(String path) {
+        return path.matches("(s3a|gs|abfss?)://[^/]+/+[^/].*");
+    }
+
+    @Override
+    public void requireNoOverlap(Collection<Path> inputs) {
+        for (Path input : inputs) {
+            if (contains(input, root) || contains(root, input)) {
+                throw FolderOutput.overlap(root, input);
+            }
+        }
+    }
+
+    @Override
+    public Optional<Committed> preview(JobDescription job, IfExists ifExists) {
+        committer(files -> {}).preview(job, ifExists);
+        return list().check(job, ifExists);
+    }
+
+    @Override
+    public BeginResult begin(JobDescription job, IfExists ifExists) {
+        Optional<Committed> earlier = preview(job, ifExists);
+        return earlier.isPresent() ? earlier.get() : new Commit(job, ifExists);
+    }
+
+    @Override
+    public boolean isReachable() {
+        return committer(files -> {}).isReachable();
+    }
+
+    @Override
+    public long freeBytes(long wantedBytes) {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public String toString() {
+        return root.toString();
+    }
+
+    Optional<Manifest> manifest() {
+        return list().committed();
+    }
+
+    private ObjectStoreListing list() {
+        try {
+            return ObjectStoreListing.of(root.getFileSystem(hadoop), root);
+        } catch (IOException e) {
+            throw StorageFailure.opening(root, e);
+        }
+    }
+
+    private CommitterOutput committer(Consumer<List<DataFile>> beforeSuccess) {
+        Statement replaceAll = new Statement(files -> List.of(""), any -> Optional.empty(), Optional.of(beforeSuccess));
+        return new CommitterOutput(hadoop, root, replaceAll, "");
+    }
+
+    private static boolean contains(Path folder, Path path) {
+        return (path + "/").startsWith(folder.isRoot() ? folder.toString() : folder + "/");
+    }
+
+    private final class Commit implements PendingCommit {
+        private final JobDescription job;
+        private final ObjectStoreListing atStart = list();
+        private final PendingCommit files;
+        private Manifest manifest;
+
+        Commit(JobDescription job, IfExists ifExists) {
+            this.job = job;
+            atStart.check(job, ifExists);
+            files = (PendingCommit)
+                    committer(written -> writeManifest(Manifest.FILE_NAME)).begin(job, ifExists);
+        }
+
+        @Override
+        public StagingArea staging() {
+            return files.staging();
+        }
+
+        @Override
+        public Committed publish(List<DataFile> written, JoinReport report, Consumer<CommitStep> steps) {
+            ObjectStoreListing now = list();
+            if (!now.equals(atStart)) {
+                return now.check(job, IfExists.KEEP).orElseThrow(this::concurrentWriter);
+            }
+            manifest = Manifest.of(((CommitterStaging) staging()).jobId(), job, written, report);
+            String pending = ObjectStoreListing.PENDING + manifest.jobId();
+            files.publish(written, report, step -> {
+                if (step == CommitStep.CHECKED) {
+                    steps.accept(step);
+                    writeManifest(pending);
+                }
+            });
+            try {
+                if (!list().committed().map(Manifest::jobId).equals(Optional.of(manifest.jobId()))) {
+                    writeManifest(pending);
+                    delete(StagedResult.SUCCESS_MARKER);
+                    throw concurrentWriter();
+                }
+                delete(pending);
+            } catch (IOException | RuntimeException failure) {
+                throw StorageFailure.unknown(root, failure);
+            }
+            steps.accept(CommitStep.PUBLISHED);
+            return new Committed(manifest, false);
+        }
+
+        @Override
+        public void close() {
+            files.close();
+        }
+
+        private void writeManifest(String name) {
+            try (OutputStream file = root.getFileSystem(hadoop).create(new Path(root, name))) {
+                file.write(manifest.toJson());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private void delete(String name) throws IOException {
+            root.getFileSystem(hadoop).delete(new Path(root, name), false);
+        }
+
+        private EvenJoinException concurrentWriter() {
+            return new EvenJoinException(
+                    ErrorCode.JOB_FAILED, "Another job is writing to " + root + ".", "Run this one again after it.");
+        }
+    }
+}
