@@ -85,6 +85,11 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Batches of jobs](night.md): a fair pool for each job, and how the finish is predicted.
 - [Tables that other programs wrote](other-tables.md): partition folder names, hidden files and other inputs that were misread.
 
+## Where it runs
+
+- [The command line on the user's cluster](own-cluster.md): our Spark with the site's settings; YARN's cluster mode, Kerberos, and a folder on S3.
+- [The wheel](wheel.md): it borrows Spark from PySpark, and adds to a site's settings.
+
 ## The cluster launcher
 
 - [Executors on small workers](cluster-startup.md): jobs take turns, and executors start from a class-data archive.

@@ -1,0 +1,15 @@
+# The wheel
+
+**Decision.** One wheel has the jar for every line of Spark, and the command line without Spark. It borrows the rest from PySpark.
+
+A wheel with the whole archive would be 440 MB, beside a PySpark of the same size and mostly the same jars. Without Spark it is 171 MB, of which DuckDB is 80 and HDFS's daemons
+54; the jars for Spark are under 3 MB each. The price is that the command needs PySpark 4.3, and says so under any other. `configure`, `explain` and `report` work on all.
+
+The command could have put PySpark's folder on its class path. But the launcher, the class archive and the cluster's daemons all expect one folder, and `site-packages` may be read-only. So the first
+run makes that folder in the user's cache, out of links, and nothing else knows of Python.
+
+`configure` looked like two lines, and had two traps. A builder's setting replaces that of `spark-defaults.conf`, so it would have silently turned off a site's Delta or Iceberg; it now adds to
+them. And under `spark-submit` the JVM has started before Python does, so `spark.jars` reaches only the executors, and Spark merely warns that it cannot find the extension; the jar is
+now added to the driver's class loader too. `.ci/install` tries both.
+
+`report` first was to run the command. That would have lost the session's credentials, and needed Spark 4.3. The page's code moved into the jar instead.
