@@ -47,6 +47,14 @@ for columns in "a, b, day", "string(a) AS a, day":
     assert content("replaced", False) == content("dropped", False)
 assert len(glob.glob("spark-warehouse/replaced/day=*")) == 2 and not glob.glob("spark-warehouse/evenjoin_new*")
 
+# A write through Hive's SerDe first puts back a table that a dead overwrite has set aside.
+run("CREATE TABLE aside (a BIGINT) STORED AS TEXTFILE")
+run("INSERT INTO aside VALUES (1)")
+os.makedirs("spark-warehouse/.aside.evenjoin-0123456789abcdef.staging/result")
+os.renames("spark-warehouse/aside", "spark-warehouse/.aside.evenjoin-0123456789abcdef.staging/aside/previous")
+run("INSERT INTO aside VALUES (2)")
+assert run("SELECT sum(a) FROM aside").first()[0] == 3
+
 run("CREATE TABLE timed (a BIGINT, at TIMESTAMP) STORED AS PARQUET")
 plan = run(f"EXPLAIN INSERT INTO timed SELECT a, timestamp_seconds(b) {FROM}").first()[0]
 assert "INT96" in plan, plan

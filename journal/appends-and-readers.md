@@ -15,7 +15,7 @@ the user had to move the rest by hand.
 | The next job finishes the dead append | The next job is usually the same statement, run again by a scheduler, and would add every row twice. The text of a statement cannot tell a repeat from a second append. |
 | Copy the old files into a new result, and swap | It costs the whole table each night. HDFS has no hard links. |
 | The next job rolls the dead append back | Built first, and wrong. It assumes that the next append repeats the dead one. A user repaired the table with an anti join of what was missing, and the next night's append then deleted 36,000 to 64,000 rows. |
-| A rerun of the same job rolls the dead append back | Built second. It is safe only if the rerun gives the same rows, so a statement with a UDF, `rand()` or `now()` had its rows doubled. Kept for object stores, and for when the user has deleted some of the files that had arrived. |
+| A rerun of the same job rolls the dead append back | Built second. It is safe only if the rerun gives the same rows, so a statement with a UDF, `rand()` or `now()` had its rows doubled. Kept, for statements without a UDF, on object stores and when the user has deleted some of the files that had arrived. |
 | **A rerun of the same job finishes the dead append** | Chosen. All its files were on disk before the first move. It never deletes a row, and saves the join. |
 
 An append now writes into an ordinary staging directory, inside the folder that it adds to, with the same lease and the same fence as any commit.
@@ -25,15 +25,19 @@ the same job, it takes the directory over by one rename, and moves the other fil
 it tries a failed move three times, and then reports an unknown outcome.
 
 *The same job* is a digest of the optimized plan and of the name and version of every file that it scans, subqueries included (`StatementDigest`). A rerun that is not recognised
-adds rows twice, and a stranger that is taken for a rerun does not add its own; both log a warning. The digest walks the plan's fields, and gives up at anything that it does not know.
+adds rows twice, and a stranger that is taken for a rerun does not add its own; both log a warning. The digest walks the plan's fields.
 
 - **A UDF** counts by its serialised code and state. A loader whose UDF holds the ids that the table has already is thus another statement, and adds just what is missing.
 - **A seed** counts only if it is small. Spark and PySpark draw 64 bits where the user gives none, and a loop over the seeds 1 to 10 makes ten statements.
 - **The current instant** does not count, but a date or text that is made of it does. So tomorrow's `WHERE day = current_date()` is another statement, and so is a rerun after midnight.
   No rule can tell a rerun from the next scheduled run if both filter by `now()` and no input has changed between them. We take it for a rerun, which is by far the likelier.
 
+- **A source without versions,** such as a database, an RDD or a cached table, cannot tell a rerun from the next load. Such a statement fails if an interrupted one has the same plan. It
+  used to warn, and add its rows twice. The fault harness showed how easily that happens: a lookup in a list of `VALUES` was enough, in four of four killed appends. Those now count by their rows.
+
 We also thought of joining again and comparing the row counts with the dead run's. But a sample or a time window rightly gives other counts. **A wrong guess:** that Spark's canonical
-plan is the same in every run. It orders the operands of `AND` by their hashes, and a UDF's hash is its address, so the UDFs must be replaced first.
+plan is the same in every run. It orders the operands of `AND` by their hashes, a UDF's hash is its address, and it keeps the id of an `IN` under `OR`. So the digest numbers the ids itself, and
+`RerunFuzzTest` plans random queries twice.
 
 On HDFS, a driver's lease outlives it by a minute. A rerun that ignored this would finish first, and leave the dead job's rows in place. So an append
 waits, before its join and after it, for other runs of the same job that are moving files, and fences any that takes over 75 s.

@@ -32,7 +32,7 @@ going back would take away rows that readers have seen. The table is then part o
 That is not enough for `INSERT OVERWRITE t SELECT ... FROM t JOIN ...`. Its rerun would read the new partitions, and update their rows twice. Worse, it lists its input
 when it is planned: it would take the missing partition for empty, and then overwrite it for good. So such a statement first recovers the folder and lists it again. If it then finds an interrupted commit with its own digest,
 leaving out the replaced partitions, and nobody has changed these, it takes the dead job's directory over by one rename and makes the remaining moves.
-Rolling back instead would need a second plan, and a second join. A statement without a [digest](appends-and-readers.md#an-append-whose-driver-dies) cannot be recognised, and joins again with a warning.
+Rolling back instead would need a second plan, and a second join. If it also reads [a source without versions](appends-and-readers.md#an-append-whose-driver-dies), it fails instead.
 
 An overwrite of the whole table that dies between its two renames leaves no folder at all. At first an append then made a new one, and the old rows stayed aside for good, without
 a word; a test that killed drivers at random found that. Now every write into the folder first puts it back.

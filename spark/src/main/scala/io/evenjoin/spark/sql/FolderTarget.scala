@@ -123,7 +123,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
   /** An overwrite that does not read its own folder can simply be done again. */
   private def digest(replaced: Seq[String]): Option[InPlaceOutput.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
-    else StatementDigest.of(spark, query, Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder"))))
+    else Some(StatementDigest.of(spark, query, Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))))
 
   /** As in Spark, a partition that the statement names in full exists afterwards, even without rows. */
   private def updateCatalog(files: java.util.List[DataFile]): Unit = catalog.foreach { partitions =>

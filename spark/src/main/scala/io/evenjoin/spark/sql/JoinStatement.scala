@@ -7,6 +7,7 @@ import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.write.{InputFiles, WriteRequest}
+import io.evenjoin.storage.commit.InPlaceOutput.Reads
 import java.util.{Optional, UUID}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
@@ -40,7 +41,7 @@ final class JoinStatement private (execution: QueryExecution, val folder: String
   /** The options of its request. They are equal in two runs only if those give the same rows. */
   val options: java.util.Map[String, String] = Map(
     WriteRequest.SQL -> s"${join.joinType.sql} JOIN",
-    "statement" -> StatementDigest.of(spark, query, names, ignored = _ => false).filter(_.repeatable).fold(UUID.randomUUID.toString)(_.text)).asJava
+    "statement" -> Some(StatementDigest.of(spark, query, names, ignored = _ => false)).filter(_.reads == Reads.FILES).fold(UUID.randomUUID.toString)(_.text)).asJava
 
   def planned: PlannedJoin = {
     val columns = query.output.zip(names).map { case (column, name) => column.withName(name) }

@@ -3,16 +3,18 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.rows.JavaSerialized
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.PythonFunctions
-import io.evenjoin.storage.commit.InPlaceOutput.Digest
+import io.evenjoin.storage.commit.InPlaceOutput.{Digest, Reads}
 import java.nio.charset.StandardCharsets.UTF_8
 import java.security.MessageDigest
 import java.util.HexFormat
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, ScriptTransformation}
+import org.apache.spark.sql.catalyst.plans.logical.{JoinHint, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ScriptTransformation}
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
-import org.apache.spark.sql.types.{DataType, Metadata, ObjectType, TimestampNTZType, TimestampType}
+import org.apache.spark.sql.types.{DataType, Decimal, Metadata, ObjectType, TimestampNTZType, TimestampType}
+import org.apache.spark.unsafe.types.UTF8String
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
@@ -21,13 +23,13 @@ import scala.util.Try
  * plan and read the same versions of the same files. The plan's text will not do, since Spark shortens it.
  *
  * {{{
- *   in the plan                          in the digest                          repeatable
- *   plain data                           itself                                 yes
- *   a user's function                    its code and the values that it holds  no
- *   a random value                       its seed, if the user chose one        no
- *   the current instant                  how the query computes it              no
- *   a date or text made of that instant  itself: another day, another statement no
- *   a source other than files            there is no digest
+ *   in the plan                           in the digest
+ *   plain data                            itself
+ *   a user's function                     its code, and the values that it holds
+ *   a random value                        its seed, if the user chose one
+ *   the current instant                   how the query computes it
+ *   a date or text made of that instant   itself: on another day it is another statement
+ *   another source, or an unknown object  only that it is there
  * }}}
  *
  * @param readsClock whether the optimizer has put the current time into the plan
@@ -36,79 +38,80 @@ private final class StatementDigest(readsClock: Boolean) {
   import StatementDigest._
 
   private val digest = MessageDigest.getInstance("SHA-256")
-  private var repeatable = true
+  private var reads = if (readsClock) Reads.CHANCE else Reads.FILES
 
-  private def of(plan: LogicalPlan, others: Any*): Option[Digest] =
-    Try(steady(plan).canonicalized).toOption.filter(add(_) && all(others)).map(_ => new Digest(HexFormat.of.formatHex(digest.digest), repeatable))
+  /** Ids are numbered as they appear. Spark's canonical plan keeps some of them, and orders operands by hashes that differ between runs. */
+  private val ids = mutable.Map.empty[ExprId, Int]
 
-  /** Replaces what differs from run to run. That must come first, since Spark orders the operands of AND and the like by their hashes. */
-  private def steady(plan: LogicalPlan): LogicalPlan = plan.transformUpWithSubqueries { case node =>
-    node.transformExpressionsUp {
-      case constant: Literal if readsClock && isInstant(constant) => varying(Literal(1L, constant.dataType))
-      case random: ExpressionWithRandomSeed if isDrawn(random.seedExpression) => varying(random.withNewSeed(0))
-      case udf: ScalaUDF => varying(SerializedUdf(HexFormat.of.formatHex(new JavaSerialized(udf.function).bytes), udf.dataType, udf.children))
+  private def of(parts: Any*): Digest = {
+    add(parts)
+    new Digest(HexFormat.of.formatHex(digest.digest), reads)
+  }
+
+  private def add(part: Any): Unit = {
+    part match {
+      case _: UserDefinedExpression | _: ScriptTransformation => note(Reads.FUNCTIONS)
+      case expression: Expression if !expression.deterministic => note(Reads.CHANCE)
+      case _ =>
+    }
+    part match {
+      case null | _: String | _: UTF8String | _: Number | _: Decimal | _: Boolean | _: Char | _: Enum[_] | _: Enumeration#Value => text(part)
+      case kind: DataType => text(kind.json)
+      case id: ExprId => text(ids.getOrElseUpdate(id, ids.size))
+      case constant: Literal if readsClock && isInstant(constant) => all("now", constant.dataType)
+      case constant: Literal if !constant.dataType.isInstanceOf[ObjectType] => all(constant.dataType, constant.sql)
+      case column: AttributeReference => all(column.exprId, column.dataType)
+      case variable: NamedLambdaVariable => all(variable.exprId, variable.dataType)
+      case alias: Alias => all(alias.exprId, alias.child)
+      case random: ExpressionWithRandomSeed if isDrawn(random.seedExpression) => add(random.withNewSeed(0))
+      case udf: ScalaUDF => all(Try(HexFormat.of.formatHex(new JavaSerialized(udf.function).bytes)).getOrElse(udf.function), udf.dataType, udf.children)
+      case udf: PythonUDF => all(PythonFunctions.pickled(udf), udf.evalType, udf.dataType, udf.children)
+      case _: JoinHint =>
+      case leaf: LeafNode => addSource(leaf)
+      case metadata: Metadata => text(metadata.json)
+      case kind: Class[_] if isKnown(kind) => text(kind.getName)
+      case values: Array[_] => add(values.toList)
+      case optional: Option[_] => add(optional.toList)
+      case parts: Iterable[_] =>
+        text(parts.size)
+        parts.foreach(add)
+      case node: Product if isKnown(node.getClass) || node.getClass.getName.startsWith("scala.Tuple") =>
+        all(node.getClass.getName, node.productIterator.toList)
+      case _ => note(Reads.UNVERSIONED)
     }
   }
 
-  private def varying[T](part: T): T = {
-    repeatable = false
-    part
+  private def addSource(leaf: LeafNode): Unit = {
+    all(leaf.nodeName, leaf.output)
+    (leaf, Some(leaf).collect { case table: LogicalRelation => table.relation }) match {
+      case (_, Some(files: HadoopFsRelation)) if ScannedFiles.mayChange(files.location) && isKnown(files.fileFormat.getClass) =>
+        all(files.schema, files.fileFormat.toString, files.options.toSeq.sorted)
+      case (values: LocalRelation, _) => values.data.foreach(row => add(Literal(row, values.schema)))
+      case (range: Range, _) => all(range.start, range.end, range.step)
+      case (_: OneRowRelation, _) =>
+      case _ => note(Reads.UNVERSIONED)
+    }
   }
 
-  /** Adds a part of a plan to the digest. Returns false if the part is of no known kind. */
-  private def add(part: Any): Boolean = part match {
-    case null | _: String | _: Number | _: Boolean | _: Char | _: Enum[_] | _: Enumeration#Value => text(part)
-    case kind: DataType => text(kind.json)
-    case id: ExprId => text(id.id)
-    case constant: Literal => !constant.dataType.isInstanceOf[ObjectType] && text(constant.dataType.json) && text(constant.sql)
-    case column: AttributeReference => all(Seq(column.exprId, column.dataType))
-    case alias: Alias => all(Seq(alias.exprId, alias.child))
-    case udf: PythonUDF => all(varying(Seq(PythonFunctions.pickled(udf), udf.evalType, udf.dataType, udf.children)))
-    case _: ScriptTransformation => false
-    case table: LogicalRelation =>
-      table.relation match {
-        case files: HadoopFsRelation if ScannedFiles.mayChange(files.location) && isSparks(files.fileFormat) =>
-          all(Seq(table.output, files.schema, files.fileFormat.toString, files.options.toSeq.sorted))
-        case _ => false
-      }
-    case _: LeafNode => false
-    case metadata: Metadata => text(metadata.json)
-    case kind: Class[_] => kind.getName.startsWith(SparkPackage) && text(kind.getName)
-    case optional: Option[_] => all(optional.toSeq)
-    case parts: Iterable[_] => all(parts)
-    case node: Product if isSparks(node) || node.getClass.getName.startsWith("scala.Tuple") =>
-      repeatable &&= !mayVary(node)
-      text(node.getClass.getName) && all(node.productIterator.toSeq)
-    case _ => false
-  }
+  private def note(found: Reads): Unit = if (found.compareTo(reads) > 0) reads = found
 
-  private def all(parts: Iterable[Any]): Boolean = text(parts.size) && parts.forall(add)
+  private def all(parts: Any*): Unit = add(parts)
 
-  private def text(value: Any): Boolean = {
-    digest.update(s"${String.valueOf(value).length}:$value".getBytes(UTF_8))
-    true
-  }
+  private def text(value: Any): Unit = digest.update(s"${String.valueOf(value).length}:$value".getBytes(UTF_8))
 }
 
 private object StatementDigest {
-  private val SparkPackage = "org.apache.spark.sql."
 
   /**
    * @param effect what the statement does with the query's rows
    * @param ignored the files that the statement itself replaces
    */
-  def of(spark: SparkSession, query: LogicalPlan, effect: Seq[Any], ignored: Path => Boolean): Option[Digest] = {
+  def of(spark: SparkSession, query: LogicalPlan, effect: Seq[Any], ignored: Path => Boolean): Digest = {
     val whole = ScannedFiles.withoutStages(query)
     val files = ScannedFiles.of(spark, whole).asScala.map(_.describe(ignored)).toSeq
     val written = RunningStatement.analyzed(spark).toSeq.flatMap(_.collectWithSubqueries { case node => node.expressions }.flatten)
     val readsClock = written.exists(_.exists(isClock))
     new StatementDigest(readsClock).of(whole, effect, whole.schema, files, if (readsClock) written.flatMap(constants) else Nil)
-  }
-
-  private final case class SerializedUdf(function: String, dataType: DataType, children: Seq[Expression]) extends Expression with Unevaluable {
-    override def nullable: Boolean = true
-
-    override protected def withNewChildrenInternal(newChildren: IndexedSeq[Expression]): Expression = copy(children = newChildren)
   }
 
   private def isClock(part: Expression): Boolean = part.isInstanceOf[CurrentTimestampLike] || part.isInstanceOf[LocalTimestamp]
@@ -131,10 +134,5 @@ private object StatementDigest {
     case _ => false
   }
 
-  private def mayVary(node: Product): Boolean = node match {
-    case expression: Expression => !expression.deterministic || expression.isInstanceOf[UserDefinedExpression]
-    case _ => false
-  }
-
-  private def isSparks(value: Any): Boolean = Seq(SparkPackage, "io.evenjoin.").exists(value.getClass.getName.startsWith)
+  private def isKnown(kind: Class[_]): Boolean = Seq("org.apache.spark.", "io.evenjoin.").exists(kind.getName.startsWith)
 }

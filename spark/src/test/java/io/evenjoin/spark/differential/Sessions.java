@@ -87,6 +87,10 @@ final class Sessions {
         ours.read().schema(stock.table(name).schema()).parquet(path).createOrReplaceTempView(name);
     }
 
+    Dataset<Row> planned(String query) {
+        return ours.sql(query);
+    }
+
     Outcome ofStock(String query) {
         return attempt(() -> stock.sql(query).collectAsList());
     }

@@ -3,6 +3,7 @@ package io.evenjoin.spark.sql;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
@@ -111,6 +112,8 @@ class InterruptedAppendTest {
                 "now() c, day FROM l JOIN r USING (k)",
                 "0 c, day FROM l JOIN r USING (k) WHERE timestamp_seconds(a) < now() - INTERVAL 1 DAY",
                 "is_wanted(a) c, day FROM l JOIN r USING (k)",
+                "c, day FROM l JOIN r USING (k) LEFT JOIN (VALUES (0, 'x'), (1, NULL)) t(day, c) USING (day)",
+                "(SELECT max(id) FROM range(5)) + (SELECT rand()) c, day FROM l JOIN r USING (k)",
                 "0 c, day FROM l JOIN r USING (k) WHERE is_wanted(a) AND a < 9999 AND is_wanted(day) = (a >= 0)",
                 "c, day FROM (SELECT *, monotonically_increasing_id() c FROM l) JOIN r USING (k)"
             })
@@ -131,6 +134,8 @@ class InterruptedAppendTest {
             quoteCharacter = '"',
             value = {
                 "rand(1) | rand(2)",
+                "(SELECT max(x) FROM VALUES (1), (2) t(x)) | (SELECT max(x) FROM VALUES (1), (3) t(x))",
+                "(SELECT max(id) FROM range(5)) | (SELECT max(id) FROM range(6))",
                 "least(now(), timestamp('2001-01-01 00:00:00.123')) | least(now(), timestamp('2001-01-01 00:00:00.456'))",
                 "now() - INTERVAL 1 DAY | now() + INTERVAL 1 DAY",
                 "day_of_run(a) | day_of_run(a)"
@@ -156,6 +161,29 @@ class InterruptedAppendTest {
         assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
     }
 
+    /** The rows behind an RDD have no version. A function may have looked at the rows that are left. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a IN (SELECT * FROM ids)", "is_wanted(a)"})
+    void aRerunThatCanNeitherCompleteNorReplaceTheFirstRunFailsUntilItsListIsDeleted(String condition)
+            throws IOException {
+        String query = JOIN + " WHERE a IS NULL OR " + condition;
+        interrupt(query);
+        if (condition.contains("is_wanted")) {
+            FileUtil.fullyDelete(out().resolve("day=0").toFile());
+        }
+        List<String> seen = sorted(table());
+
+        Throwable failure = catchThrowable(() -> append(query));
+
+        assertThat(failure).hasMessageContaining("[OUTPUT_EXISTS]");
+        assertThat(sorted(table())).isEqualTo(seen);
+        Files.delete(out().resolve(failure.getMessage().replaceAll("(?s).*files that (\\S+) in .*", "$1")));
+        append(query);
+        assertThat(table().count())
+                .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
+        assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
+    }
+
     /** Returns the rows that have arrived. */
     private List<String> interrupt(String query) throws IOException {
         Path obstacle = Files.createFile(Files.createDirectory(out()).resolve("day=2"));
@@ -176,6 +204,8 @@ class InterruptedAppendTest {
         String flag = folder.resolve("nothing is wanted").toString();
         UDF1<Long, Boolean> isWanted = a -> !Files.exists(Path.of(flag));
         spark.udf().register("is_wanted", isWanted, DataTypes.BooleanType);
+        spark.createDataFrame(spark.range(2000).toDF().rdd(), spark.range(0).schema())
+                .createOrReplaceTempView("ids");
         long run = ++runs;
         spark.udf().register("day_of_run", (UDF1<Long, Long>) a -> run, DataTypes.LongType);
         return spark;

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.commit.CommitterStaging.Task;
 import io.evenjoin.storage.commit.InPlaceOutput.Digest;
+import io.evenjoin.storage.commit.InPlaceOutput.Reads;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.store.Uninterrupted;
@@ -42,8 +43,8 @@ import org.slf4j.LoggerFactory;
  * commits them.
  *
  * <p>A rerun of an interrupted overwrite takes all that it finds for old files. An append first writes a record of its
- * files, and deletes it last. Only a rerun of the same statement, if it is sure to give the same rows, deletes the files
- * of a record that has stayed.
+ * files, and deletes it last. Only a rerun of the same statement deletes the files of a record that has stayed, or fails
+ * if it may not ({@link Reads}).
  */
 final class CommitterCommit implements PendingCommit {
     private static final Logger LOG = LoggerFactory.getLogger(CommitterCommit.class);
@@ -129,13 +130,13 @@ final class CommitterCommit implements PendingCommit {
 
     /** Settles the interrupted appends, and returns this one's record. */
     private Path beginAppend(List<DataFile> written) throws IOException {
-        Optional<String> statement = output.statement()
-                .digest()
-                .apply(List.of())
-                .filter(Digest::repeatable)
-                .map(Digest::text);
+        Optional<Digest> digest = output.statement().digest().apply(List.of());
+        Optional<String> statement = digest.map(Digest::text);
         for (Path earlier : earlierRecords) {
             if (statement.isPresent() && earlier.getName().startsWith(RECORD + statement.get())) {
+                if (!digest.get().reads().mayReplace() && files.exists(earlier)) {
+                    throw InPlaceOutput.cannotMend(output, earlier.getName());
+                }
                 undo(earlier);
             } else if (files.exists(earlier)) {
                 LOG.warn(

@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.commit.InPlaceOutput.Digest;
+import io.evenjoin.storage.commit.InPlaceOutput.Reads;
 import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
@@ -28,10 +29,10 @@ import org.slf4j.LoggerFactory;
  *   append                                makes the remaining moves in place of a join, which might give other rows
  *   overwrite of what the query reads     does the same, since its input has changed
  *   other overwrite                       replaces the same partitions again, and needs no record
- *   append that has lost files since      joins again; if that gives the same rows, it first deletes the other files
+ *   append that has lost files since      joins again, and deletes the other files just before it moves its own
  * </pre>
  *
- * <p>Any other write only warns. Staging, fencing and the three outcomes are those of {@link FolderCommit}; the outcome
+ * <p>A rerun that may not do that fails ({@link Reads}). Any other write only warns. Staging, fencing and the three outcomes are those of {@link FolderCommit}; the outcome
  * of an interrupted commit is reported as unknown.
  */
 record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult staged) implements PendingCommit {
@@ -52,6 +53,9 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         for (JobFolder dead : writers.interrupted()) {
             Optional<Moves> moves = dead.moves().filter(statement::hasBegun);
             Optional<Manifest> manifest = dead.manifest();
+            if (moves.isPresent() && statement.reads(moves.get()) == Reads.UNVERSIONED) {
+                throw InPlaceOutput.cannotMend(output, dead.manifestFile());
+            }
             if (moves.isPresent() && manifest.isPresent() && dead.isAsItWasLeft(moves.get(), manifest.get())) {
                 LOG.warn(
                         "Completing the write to {} that the same statement began at {}, instead of joining again",
@@ -98,15 +102,12 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     /** Settles the earlier jobs whose moves this one depends on, and plans its own. */
     private Moves prepare(List<DataFile> files) throws IOException {
         List<String> replaced = statement.replaced().apply(files);
-        Optional<Digest> found = statement.digest().apply(replaced);
-        String digest = found.map(Digest::text).orElse("");
+        String digest = statement.digest().apply(replaced).map(Digest::text).orElse("");
         Moves moves = new Moves(digest, replaced, "", statement.catalog().isPresent());
         ConcurrentWriters writers = new ConcurrentWriters(staged.folder());
         writers.remove(writers.awaitMoves(other -> other.isOfSameStatementAs(moves) || other.overlaps(moves, files)));
         if (!moves.replacesPartitions()) {
-            if (found.filter(Digest::repeatable).isPresent()) {
-                undoInterruptedAppends(writers, moves);
-            }
+            undoInterruptedAppends(writers, moves);
             return moves;
         }
         ReplacedPartitions partitions = partitions(moves);
@@ -114,13 +115,16 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         return new Moves(digest, replaced, digest.isEmpty() ? "" : partitions.oldContent(), moves.catalog());
     }
 
-    private static void undoInterruptedAppends(ConcurrentWriters writers, Moves own) throws IOException {
+    private void undoInterruptedAppends(ConcurrentWriters writers, Moves own) throws IOException {
         for (JobFolder dead : writers.interrupted()) {
             Optional<Manifest> manifest = dead.manifest();
             if (manifest.isPresent()
                     && dead.moves()
                             .filter(moves -> !moves.replacesPartitions() && moves.isOfSameStatementAs(own))
                             .isPresent()) {
+                if (!statement.reads(own).mayReplace()) {
+                    throw InPlaceOutput.cannotMend(output, dead.manifestFile());
+                }
                 new AppendedFiles(dead.store(), manifest.get().files())
                         .delete(manifest.get().jobId());
                 dead.remove();

@@ -22,24 +22,40 @@ public final class InPlaceOutput implements Output {
      *
      * @param replaced gives the partition folders that the result's files replace; none for an append
      * @param digest identifies the statement and the versions of all that it reads outside the given partition folders.
-     *     Empty if a rerun cannot, or need not, be recognised.
+     *     Empty if a rerun need not be recognised.
      * @param catalog tells the table's catalog of the files, once they are in place. It may be called twice.
      */
     public record Statement(
             Function<List<DataFile>, List<String>> replaced,
             Function<List<String>, Optional<Digest>> digest,
             Optional<Consumer<List<DataFile>>> catalog) {
+        Reads reads(Moves moves) {
+            return digest.apply(moves.replaced()).map(Digest::reads).orElse(Reads.UNVERSIONED);
+        }
+
         boolean hasBegun(Moves moves) {
             return digest.apply(moves.replaced()).map(Digest::text).equals(Optional.of(moves.statement()));
         }
     }
 
-    /**
-     * Equal for all runs of one statement on the same versions of its inputs.
-     *
-     * @param repeatable whether they all give the same rows, so that one run may replace the files of another
-     */
-    public record Digest(String text, boolean repeatable) {}
+    /** Equal for all runs of one statement on the same versions of its files. */
+    public record Digest(String text, Reads reads) {}
+
+    /** What a statement's rows come from. It decides what a run may do about an interrupted one with the same digest. */
+    public enum Reads {
+        /** Every run gives the same rows, so it may complete or replace that one. */
+        FILES,
+        /** Random values or the time. Any run is as good as another, so it may do the same. */
+        CHANCE,
+        /** A user's function may have looked at the rows that had arrived. It may only complete that one. */
+        FUNCTIONS,
+        /** Something without versions, such as a database. It may be a rerun, or the next load. */
+        UNVERSIONED;
+
+        boolean mayReplace() {
+            return compareTo(CHANCE) <= 0;
+        }
+    }
 
     private final FolderOutput folder;
     private final FolderOutput stagingOutput;
@@ -68,6 +84,15 @@ public final class InPlaceOutput implements Output {
                 "The write to " + out + " may or may not be complete (" + StorageFailure.rootCause(failure) + ").",
                 "Run it again unless all its rows are there. A rerun on the same input mends an incomplete write.",
                 failure);
+    }
+
+    /** The error for a statement that would otherwise add or update rows twice, or drop some. */
+    static EvenJoinException cannotMend(Object out, String list) {
+        return new EvenJoinException(
+                ErrorCode.OUTPUT_EXISTS,
+                "An earlier run of this statement was interrupted, and this run cannot be sure to give the same rows. Only some of the files that %s in %s lists are there."
+                        .formatted(list, out),
+                "To replace an append, delete those files. Then delete that list, and run the statement again.");
     }
 
     /** The folder may be an input: no old file goes before the join has ended. */

@@ -197,6 +197,11 @@ record JobFolder(Store store, String out, String jobId) {
         return staged.isPresent() ? staged : Manifest.in(store, fenced() + RESULT);
     }
 
+    /** Without this file, a fenced job no longer counts as interrupted. */
+    String manifestFile() {
+        return fenced() + RESULT + "/" + Manifest.FILE_NAME;
+    }
+
     /** Renames the staging directory, so that no rename that the job has sent or will send can succeed. */
     void fence() throws IOException {
         store.rename(staging(), fenced());

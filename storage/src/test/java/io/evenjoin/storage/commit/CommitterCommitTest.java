@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.storage.commit.InPlaceOutput.Digest;
+import io.evenjoin.storage.commit.InPlaceOutput.Reads;
 import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.NewFile;
@@ -135,7 +136,8 @@ class CommitterCommitTest {
     }
 
     private static Statement appending(String digest) {
-        return new Statement(files -> List.of(), folders -> Optional.of(new Digest(digest, true)), Optional.empty());
+        return new Statement(
+                files -> List.of(), folders -> Optional.of(new Digest(digest, Reads.FILES)), Optional.empty());
     }
 
     /** @param contents for each file, its folder, a space and its text */

@@ -11,6 +11,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.FaultInjector.Fault;
 import io.evenjoin.storage.commit.InPlaceOutput.Digest;
+import io.evenjoin.storage.commit.InPlaceOutput.Reads;
 import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
@@ -166,7 +167,9 @@ abstract class PartitionContract extends CommitFaultContract {
     @Test
     void aRerunThatIsNotRepeatableCompletesAnInterruptedAppend() throws IOException {
         Statement statement = new Statement(
-                files -> List.of(), folders -> Optional.of(new Digest(NEW.toString(), false)), Optional.empty());
+                files -> List.of(),
+                folders -> Optional.of(new Digest(NEW.toString(), Reads.FUNCTIONS)),
+                Optional.empty());
         for (int call = 0; ; call += callsBetweenCrashesOfARerun()) {
             CommitFixture fixture = fixtureWithOld();
             dieHalfwayThroughAnAppend(fixture).dropLeases();
@@ -287,7 +290,7 @@ abstract class PartitionContract extends CommitFaultContract {
         CommitFixture fixture = fixtureWithOld();
         AtomicInteger calls = new AtomicInteger();
         Statement statement = new Statement(
-                files -> List.of(), folders -> Optional.of(new Digest("append", true)), Optional.of(files -> {
+                files -> List.of(), folders -> Optional.of(new Digest("append", Reads.FILES)), Optional.of(files -> {
                     if (calls.incrementAndGet() == 1) {
                         throw new IllegalStateException("The metastore is down");
                     }
@@ -383,13 +386,15 @@ abstract class PartitionContract extends CommitFaultContract {
 
     private static Statement appending(List<String> contents) {
         return new Statement(
-                files -> List.of(), folders -> Optional.of(new Digest(contents.toString(), true)), Optional.empty());
+                files -> List.of(),
+                folders -> Optional.of(new Digest(contents.toString(), Reads.FILES)),
+                Optional.empty());
     }
 
     private static Statement replacingWritten(Optional<String> digest, Optional<Consumer<List<DataFile>>> catalog) {
         return new Statement(
                 files -> files.stream().map(DataFile::folder).distinct().toList(),
-                folders -> digest.map(text -> new Digest(text, true)),
+                folders -> digest.map(text -> new Digest(text, Reads.FILES)),
                 catalog);
     }
 

@@ -1,0 +1,26 @@
+"""Appends a join with a Python UDF, a random value and the time. Run it twice: the first run is interrupted, and the second completes it."""
+import os
+from pathlib import Path
+
+from pyspark.sql import SparkSession
+from pyspark.sql.functions import col, current_timestamp, rand, udf
+
+spark = SparkSession.builder.config("spark.evenjoin.mode", "always").getOrCreate()
+first = not os.path.exists("appended")
+if first:
+    spark.range(3000).selectExpr("id", "id % 3 AS day").write.parquet("rerun-input")
+    os.mkdir("appended")
+    Path("appended/day=2").touch()  # This file has the name of the third partition.
+else:
+    os.remove("appended/day=2")
+
+doubled = udf(lambda value: 2 * value, "long")
+rows = spark.read.parquet("rerun-input")
+joined = rows.join(rows.select("id"), "id", "left").where(doubled("id") >= col("day"))
+try:
+    joined.select("*", doubled("id").alias("twice"), rand().alias("luck"), current_timestamp().alias("at")).write.partitionBy("day").parquet("appended", mode="append")
+    assert not first
+    assert tuple(spark.read.parquet("appended").selectExpr("count(*)", "count(DISTINCT id)", "count(DISTINCT at)").first()) == (3000, 3000, 1)
+    print("The rerun has completed the append")
+except Exception as failure:
+    assert first and "[COMMIT_UNKNOWN]" in str(failure), repr(failure)
