@@ -1,6 +1,7 @@
 package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrategy}
+import io.evenjoin.spark.asof.{AsOfJoins, FindAsOfJoins, SparksAsOfJoin}
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs}
 import io.evenjoin.spark.operator.{ColumnarOutput, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
@@ -17,6 +18,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(new RestoreOutput(_))
     extensions.injectPreCBORule(_ => TagRandomSplits)
     extensions.injectPreCBORule(_ => TagLimitedPlans)
+    extensions.injectPreCBORule(_ => FindAsOfJoins)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPreCBORule(_ => PinInputVersions)
     extensions.injectRuntimeOptimizerRule(_ => AggregateBeforeJoin.AfterShuffle)
@@ -34,6 +36,8 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPlannerStrategy(_ => ReplaceTableStrategy)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectPlannerStrategy(_ => PartialAggregationStrategy)
+    extensions.injectPlannerStrategy(_ => AsOfJoins)
+    SparksAsOfJoin.inject(extensions)
     extensions.injectColumnar(_ => OrderPartialResults)
     extensions.injectColumnar(_ => ColumnarOutput)
     extensions.injectColumnar(_ => JoinBeforeOverwrite)

@@ -35,7 +35,8 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 definition.how(),
                 definition.leftKeys(),
                 definition.rightKeys(),
-                definition.where().map(where -> " and " + where).orElse(""),
+                definition.where().map(where -> " and " + where).orElse("")
+                        + definition.asOf().map(asOf -> ", as of " + asOf).orElse(""),
                 describe(inputs.left(), forecast().leftRows(), forecast().leftNullKeys()),
                 describe(inputs.right(), forecast().rightRows(), forecast().rightNullKeys()),
                 count(keysOn(KeyPath.HOT_IN_BOTH)),
@@ -44,7 +45,7 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 forecast().workers() == 1 ? "one worker" : count(forecast().workers()) + " workers",
                 size(),
                 Units.bytes(prediction.estimatedBytes()),
-                limitNotice(),
+                pairsNotice() + limitNotice(),
                 String.join(", ", schema.names()),
                 HotKeyTable.of(forecast().hotKeys()));
     }
@@ -59,6 +60,8 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                         "estimated_bytes",
                         BigDecimal.valueOf(prediction.estimatedBytes()).toBigInteger())
                 .with("least_bytes", BigDecimal.valueOf(prediction.leastBytes()).toBigInteger())
+                .with("pairs_of_equal_keys", forecast().pairs())
+                .with("tests_every_pair", prediction.testsEveryPair())
                 .with("would_be_refused", breach().isPresent())
                 .with("likely_too_large", isLikelyTooLarge())
                 .with(
@@ -87,9 +90,17 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 .formatted(
                         count(prediction.estimatedRows()),
                         inputs.definition().where().isPresent()
+                                        || inputs.definition().asOf().isPresent()
                                 ? ", estimated by testing the condition on a sample"
                                 : "",
                         count(forecast().leastRows()));
+    }
+
+    private String pairsNotice() {
+        return prediction.testsEveryPair()
+                ? "\nTests    every pair of equal keys, about %s: --where has no window or inequality between the tables"
+                        .formatted(count(forecast().pairs()))
+                : "";
     }
 
     private String limitNotice() {

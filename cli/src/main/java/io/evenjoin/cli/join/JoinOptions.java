@@ -3,6 +3,7 @@ package io.evenjoin.cli.join;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.definition.AsOfCondition;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.JoinKind;
@@ -37,6 +38,14 @@ public final class JoinOptions {
             paramLabel = "KIND",
             description = "inner (the default), left, right, full (or outer), semi or anti.")
     private String how = "inner";
+
+    @Option(
+            names = "--asof",
+            paramLabel = "COMPARISON",
+            description =
+                    "Gives a left row only its nearest partner, such as \"right.shown_at <= left.clicked_at\". Of equally"
+                            + " near ones, it is the greatest by the right columns that the result reads, in the table's order.")
+    private String asOf = "";
 
     @Option(
             names = "--where",
@@ -83,6 +92,7 @@ public final class JoinOptions {
                 JoinKind.parse(how),
                 ColumnNames.split(on.isEmpty() ? leftOn : on),
                 ColumnNames.split(on.isEmpty() ? rightOn : on),
+                unlessBlank(asOf).map(AsOfCondition::parse),
                 unlessBlank(where),
                 new Both<>(unlessBlank(leftFilter), unlessBlank(rightFilter)),
                 ColumnNames.splitSelection(select),

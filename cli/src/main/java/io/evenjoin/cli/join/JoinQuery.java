@@ -11,6 +11,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.Suggestions;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.write.FixedQuery;
+import io.evenjoin.storage.definition.AsOfCondition;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.OutputColumn;
@@ -41,9 +42,13 @@ final class JoinQuery {
         this.left = filtered(left, Side.LEFT);
         this.right = filtered(right, Side.RIGHT);
         selection = OutputColumn.of(definition, columns(Side.LEFT), columns(Side.RIGHT));
-        Dataset<Row> join = join(keyCondition());
-        fixed = new FixedQuery(join.select(
-                selection.stream().map(column -> selected(column, join)).toArray(Column[]::new)));
+        Column onKeys = keyCondition();
+        Dataset<Row> join =
+                join(definition.asOf().map(asOf -> comparison(asOf).and(onKeys)).orElse(onKeys));
+        fixed = new FixedQuery(
+                join.select(
+                        selection.stream().map(column -> selected(column, join)).toArray(Column[]::new)),
+                definition.asOf().isPresent());
     }
 
     Dataset<Row> joined() {
@@ -115,6 +120,17 @@ final class JoinQuery {
                 definition.neverMatch(),
                 Stream.of(Side.values()).flatMap(side -> keys(side).stream()).toList());
         return on;
+    }
+
+    private Column comparison(AsOfCondition asOf) {
+        Column comparison = expr(asOf.toString());
+        if (!FixedQuery.canBeAsOf(analysed("--asof", asOf.toString(), tables(), on -> left.join(right, on)))) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "--asof \"" + asOf + "\" compares values that are not times or numbers of up to 18 digits.",
+                    "Choose other columns, or convert these.");
+        }
+        return comparison;
     }
 
     /** The key columns of the rows that could match. */

@@ -20,6 +20,12 @@ public final class SortedLongs {
         return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >>> (Long.SIZE - 1));
     }
 
+    /** Returns a long that sorts as SQL sorts doubles: the two zeros equal, and all NaNs equal and greatest. */
+    public static long rank(double value) {
+        long bits = Double.doubleToLongBits(value + 0.0);
+        return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+    }
+
     /** How many of the first {@code count} values are below this one or equal to it. */
     public static int atMost(long[] sorted, int count, long value) {
         return value == Long.MAX_VALUE ? count : below(sorted, count, value + 1);

@@ -89,7 +89,10 @@ public final class BroadcastPlanner {
         Side large = size.apply(Side.LEFT).bytes() >= size.apply(Side.RIGHT).bytes() ? Side.LEFT : Side.RIGHT;
         Volume small = size.apply(large.other());
         long largeRows = profile.rows().on(large);
-        return small.rows() <= MAX_SMALL_ROWS
+        // A left row of an as-of join must meet all its partners in one unit.
+        boolean mayDivide = large == Side.LEFT || !estimates.spec().band().asOf();
+        return mayDivide
+                        && small.rows() <= MAX_SMALL_ROWS
                         && largeRows > estimates.spec().tuning().minTaskRows()
                 ? new BroadcastPlanner(estimates.spec(), scans, workers, large).plan(small, largeRows)
                 : Optional.empty();

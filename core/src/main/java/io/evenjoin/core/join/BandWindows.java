@@ -7,7 +7,6 @@ import io.evenjoin.core.batch.SortedLongs;
 import io.evenjoin.core.key.KeyGroups;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
-import java.util.Arrays;
 
 /**
  * Finds, for an outer row, the window of a key's inner rows that the band allows.
@@ -36,6 +35,7 @@ final class BandWindows {
     private final long[] innerFirst;
     private final long[] innerSecond;
     private final long inversion;
+    private final GroupSorter sorter;
     private long[] sorted = new long[0];
     private long[] runningMax = new long[0];
     private MaxTree ends;
@@ -43,7 +43,6 @@ final class BandWindows {
     private int rows;
     private boolean isSorted;
 
-    /** Whether the band allows every row of every window. */
     private boolean isExact;
 
     BandWindows(JoinSpec spec, Both<Batch> batches, KeyGroups groups) {
@@ -57,6 +56,7 @@ final class BandWindows {
         innerFirst = first.values(outer.other(), batches.on(outer.other()));
         innerSecond = second.values(outer.other(), batches.on(outer.other()));
         inversion = first.lesser() == outer ? -1 : 0;
+        sorter = new GroupSorter(groups.members().on(outer.other()), innerFirst, inversion);
     }
 
     /**
@@ -118,6 +118,11 @@ final class BandWindows {
         return allowed(outerRow, innerRow) == 1;
     }
 
+    /** Whether the band allows every row of every window of the current group. */
+    boolean isExact() {
+        return isExact;
+    }
+
     /** Whether {@link #select} is the quickest way through a window. Otherwise long runs of it may have to be skipped. */
     boolean selectsQuickly() {
         return isExact || !isSorted;
@@ -172,27 +177,10 @@ final class BandWindows {
         return innerSecond[members.positions()[members.starts()[group] + index]] ^ inversion;
     }
 
-    /**
-     * Sorts the inner rows. It sorts the values, which is fast for plain longs, and then looks up each row's index
-     * among them.
-     */
     private void sortInnerRows() {
-        KeyGroups.Members members = groups.members().on(outer.other());
-        int start = members.starts()[group];
-        int[] unsorted = Arrays.copyOfRange(members.positions(), start, start + rows);
-        long[] values = innerFirst;
-        if (sorted.length < rows) {
-            sorted = new long[rows];
+        sorted = sorter.sort(group);
+        if (runningMax.length < rows) {
             runningMax = new long[rows];
-        }
-        for (int i = 0; i < rows; i++) {
-            sorted[i] = values[unsorted[i]] ^ inversion;
-        }
-        Arrays.sort(sorted, 0, rows);
-        int[] ties = new int[rows];
-        for (int row : unsorted) {
-            int index = SortedLongs.below(sorted, rows, values[row] ^ inversion);
-            members.positions()[start + index + ties[index]++] = row;
         }
         long greatest = Long.MIN_VALUE;
         isExact = true;

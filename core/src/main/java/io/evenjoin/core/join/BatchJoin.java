@@ -27,6 +27,11 @@ public final class BatchJoin {
                     throw new IllegalStateException("The kernel spills nothing");
                 },
                 () -> {});
+        if (spec.band().asOf()) {
+            NearestPairs nearest = new NearestPairs(spec, sides.left(), slice -> batches.right());
+            nearest.offer(new NearestPartners(spec, filter, batches, groups, none).byLeftRow());
+            return nearest.pairs(groups.members().left().positions());
+        }
         BandWindows windows = spec.band().exists() ? new BandWindows(spec, batches, groups) : null;
         return accounting.checking(new PairEnumerator(spec, filter, sides, groups, windows, accounting, none));
     }

@@ -35,8 +35,8 @@ final class BufferJoin {
     private final TileShare share;
     private Grouped grouped;
 
-    /** Two slices, ready to be paired. The windows are null if there is no band. */
-    private record Grouped(Both<Slice> slices, KeyGroups groups, BandWindows windows) {}
+    /** Two slices, ready to be paired. The windows are null if there is no band, and the nearest partners unless it is as-of. */
+    private record Grouped(Both<Slice> slices, KeyGroups groups, BandWindows windows, NearestPartners nearest) {}
 
     BufferJoin(JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TaskResources resources) {
         this(spec, filter, buffers, TileShare.WHOLE, resources);
@@ -54,7 +54,14 @@ final class BufferJoin {
         smaller = buffers.left().workingBytes() < buffers.right().workingBytes() ? LEFT : RIGHT;
         long workingBytes = resources.workingBytes();
         long forSmaller = Math.min(buffers.on(smaller).workingBytes(), workingBytes / 2);
-        slices = Both.of(side -> buffers.on(side).slices(side == smaller ? forSmaller : workingBytes - forSmaller));
+        slices = Both.of(side -> slices(side, side == smaller ? forSmaller : workingBytes - forSmaller));
+    }
+
+    /** An as-of join holds two right slices at once to break a tie between them. */
+    private List<Slice> slices(Side side, long bytes) {
+        boolean holdsTwo =
+                spec.band().asOf() && side == RIGHT && buffers.right().workingBytes() > bytes;
+        return buffers.on(side).slices(holdsTwo ? bytes / 2 : bytes);
     }
 
     /** Whether each side is one slice, so that {@link #wholeGroups} may be called. */
@@ -97,7 +104,10 @@ final class BufferJoin {
     }
 
     OutputBatches pairs() {
-        return accounting.checking(OutputBatches.ofEach(slicePairs(), this::pairs));
+        return accounting.checking(
+                spec.band().asOf()
+                        ? OutputBatches.ofEach(slices.left(), this::nearestPairs)
+                        : OutputBatches.ofEach(slicePairs(), this::pairs));
     }
 
     /** Returns the side's unpaired rows, beside padding. Call it once the pairs are exhausted. */
@@ -153,6 +163,25 @@ final class BufferJoin {
         return new PairEnumerator(spec, filter, sides, ready.groups(), ready.windows(), accounting, resources);
     }
 
+    private OutputBatches nearestPairs(Slice left) {
+        if (slices.right().isEmpty()) {
+            return OutputBatches.NONE;
+        }
+        NearestPairs nearest = new NearestPairs(
+                spec,
+                new LoadedSlice(buffers.left().load(left), matches.left().rows(), left.firstRow()),
+                slice -> buffers.right().load(slices.right().get(slice)));
+        long candidates = 0;
+        for (Slice right : slices.right()) {
+            Grouped ready = grouped(new Both<>(left, right));
+            accounting.grouped(load(ready.slices()), ready.groups());
+            candidates += ready.groups().pairs();
+            nearest.offer(ready.nearest().byLeftRow());
+        }
+        accounting.rejected(candidates - nearest.count());
+        return nearest.pairs(grouped.groups().members().left().positions());
+    }
+
     private List<Both<Slice>> slicePairs() {
         return slices.on(smaller).stream()
                 .flatMap(outer -> slices.on(smaller.other()).stream()
@@ -162,7 +191,7 @@ final class BufferJoin {
 
     private OutputEstimator estimator(Both<Slice> chosen) {
         Grouped ready = grouped(chosen);
-        return new OutputEstimator(spec, filter, load(chosen), ready.groups(), ready.windows());
+        return new OutputEstimator(spec, filter, load(chosen), ready.groups(), ready.windows(), ready.nearest());
     }
 
     private Grouped grouped(Both<Slice> chosen) {
@@ -178,7 +207,10 @@ final class BufferJoin {
                             resources.arrays().keyTable(spec)),
                     chosen);
             grouped = new Grouped(
-                    chosen, groups, spec.band().exists() ? new BandWindows(spec, load(chosen), groups) : null);
+                    chosen,
+                    groups,
+                    spec.band().exists() ? new BandWindows(spec, load(chosen), groups) : null,
+                    spec.band().asOf() ? new NearestPartners(spec, filter, load(chosen), groups, resources) : null);
         }
         return grouped;
     }

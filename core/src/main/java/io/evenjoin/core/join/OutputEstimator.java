@@ -32,19 +32,30 @@ final class OutputEstimator {
     private final Both<Batch> batches;
     private final KeyGroups groups;
     private final BandWindows windows;
+    private final NearestPartners nearest;
     private final Side outerSide;
     private final double maxPairBytes;
     private final SplittableRandom random;
     private Both<int[]> sample;
     private int sampled;
 
-    /** @param windows null if there is no band */
-    OutputEstimator(JoinSpec spec, PairFilter filter, Both<Batch> batches, KeyGroups groups, BandWindows windows) {
+    /**
+     * @param windows null if there is no band
+     * @param nearest null unless the join is as-of, whose output is then counted exactly
+     */
+    OutputEstimator(
+            JoinSpec spec,
+            PairFilter filter,
+            Both<Batch> batches,
+            KeyGroups groups,
+            BandWindows windows,
+            NearestPartners nearest) {
         this.spec = spec;
         this.filter = filter;
         this.batches = batches;
         this.groups = groups;
         this.windows = windows;
+        this.nearest = nearest;
         outerSide = BandWindows.outerSide(spec);
         maxPairBytes = (double) (batches.left().maxRowBytes() + batches.right().maxRowBytes());
         random = new SplittableRandom(spec.hash().seed());
@@ -76,6 +87,10 @@ final class OutputEstimator {
     Volume of(int group, Volume resolution) {
         if (groups.pairs(group) == 0 || !spec.type().emitsPairs()) {
             return Volume.NONE;
+        }
+        if (nearest != null) {
+            RowPairs pairs = nearest.pairs(group);
+            return new Volume(pairs.count(), pairs.bytes());
         }
         if (spec.conditional()) {
             double pairs = Math.min(resolution.rows(), resolution.bytes() / maxPairBytes);

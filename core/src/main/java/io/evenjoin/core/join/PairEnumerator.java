@@ -19,6 +19,7 @@ import java.util.Arrays;
  *   small products, no condition     RowPairs: one pair of each of several keys at a time
  *   a filter                         RowPairs: each outer row in turn beside all the key's inner rows
  *   a band                           RowPairs: each outer row in turn beside its window of them (BandWindows)
+ *   wide windows under an aggregate  Tiles that cover them (WindowTiles)
  * </pre>
  */
 final class PairEnumerator implements OutputBatches {
@@ -26,6 +27,9 @@ final class PairEnumerator implements OutputBatches {
 
     /** Enough that a repeat costs little, and so few that the compressor still finds it. */
     private static final int MAX_KEYS_TOGETHER = 64;
+
+    /** In narrower windows, listing the pairs is quicker than covering them with tiles. */
+    private static final int MIN_TILED_WINDOW = 64;
 
     private final JoinSpec spec;
     private final PairFilter filter;
@@ -44,6 +48,7 @@ final class PairEnumerator implements OutputBatches {
     private int listLimit;
     private int tries = FIRST_TRIES;
     private int group;
+    private WindowTiles windowTiles;
     // Where listing stopped inside the current group.
     private int outerDone;
     private int innerDone;
@@ -87,7 +92,11 @@ final class PairEnumerator implements OutputBatches {
                 }
             }
             if (group < groups.count() && !isFull()) {
-                return takeTile();
+                Tile tile = windowTiles == null ? takeTile() : takeWindowTile();
+                if (tile != null) {
+                    return tile;
+                }
+                continue;
             }
             RowPairs pairs = takeListed();
             if (pairs.count() > 0 && spec.type().emitsPairs()) {
@@ -263,8 +272,36 @@ final class PairEnumerator implements OutputBatches {
                 count);
     }
 
+    /** Whether the current group is emitted as tiles. */
     private boolean isTile() {
+        if (windowTiles == null && outerDone + innerDone == 0 && hasWideWindows()) {
+            windowTiles = new WindowTiles(sides, outerSide, groups, group, windows);
+            accounting.rejected(groups.pairs(group) - windows.pairs(group));
+        }
+        if (windowTiles != null) {
+            return true;
+        }
         return groups.pairs(group) >= minTilePairs && outer.rows(group) > 1 && inner.rows(group) > 1;
+    }
+
+    private boolean hasWideWindows() {
+        if (windows == null || !spec.packing().aggregated() || spec.filtered()) {
+            return false;
+        }
+        long leastPairs = (long) Math.min(MIN_TILED_WINDOW, spec.tuning().minTilePairs())
+                * (outer.rows(group) + inner.rows(group));
+        return groups.pairs(group) > leastPairs && windows.pairs(group) > leastPairs && windows.isExact();
+    }
+
+    /** Returns the next tile of the current group's windows, or else moves on to the next group and returns null. */
+    private Tile takeWindowTile() {
+        resources.stopIfKilled();
+        Tile tile = windowTiles.next();
+        if (tile == null) {
+            windowTiles = null;
+            group++;
+        }
+        return tile;
     }
 
     private Tile takeTile() {

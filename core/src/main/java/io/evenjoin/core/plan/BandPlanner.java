@@ -59,6 +59,9 @@ final class BandPlanner {
 
     /** Estimates the pairs that the key's tiles will examine. Without a band they follow from its counts. */
     double pairs(KeyCount key) {
+        if (spec.isPlainAsOf()) {
+            return (double) key.leftRows();
+        }
         return spec.band().exists() && spec.visitsPairs()
                 ? (double) key.leftRows()
                         * (double) key.rightRows()
@@ -78,8 +81,7 @@ final class BandPlanner {
                 Both<BandSample> samples = Both.of(side -> sample(side, rows.on(side), (double) key.rows(side)));
                 boundaries.put(
                         key.hash(),
-                        Both.of(side ->
-                                samples.on(side).boundaries(samples.on(side.other()), limits, mostRanges(key, side))));
+                        BandSample.boundaries(spec, samples, limits, Both.of(side -> mostRanges(key, side))));
             }
         }
         return boundaries;

@@ -1,15 +1,18 @@
 package io.evenjoin.core.plan;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.SortedLongs;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.Band;
+import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskLimits;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A uniform sample of the band values of one side of a key, from the profile or from some shuffle blocks.
@@ -47,12 +50,26 @@ public record BandSample(Band band, Side side, long[][] values, double rowsEach)
     }
 
     /**
+     * Returns the range boundaries of both sides of a key. An as-of join divides its left side at the right side's
+     * boundaries too, because a left block's tile must fetch all the right rows of its range.
+     */
+    public static Both<long[]> boundaries(
+            JoinSpec spec, Both<BandSample> samples, TaskLimits limits, Both<Integer> maxSubPartitions) {
+        double taskPairs = spec.isPlainAsOf() ? Double.POSITIVE_INFINITY : limits.taskPairs();
+        Both<long[]> own = Both.of(side -> samples.on(side)
+                .boundaries(samples.on(side.other()), limits.taskRows(), taskPairs, maxSubPartitions.on(side)));
+        LongStream added = spec.band().asOf() ? Arrays.stream(own.right()).distinct() : LongStream.empty();
+        return new Both<>(
+                LongStream.concat(Arrays.stream(own.left()), added).sorted().toArray(), own.right());
+    }
+
+    /**
      * Returns range boundaries that divide this side into sub-partitions of about equal load. A value with more than
      * one sub-partition's load is repeated, and so gets several.
      */
-    public long[] boundaries(BandSample other, TaskLimits limits, int maxSubPartitions) {
+    private long[] boundaries(BandSample other, long taskRows, double taskPairs, int maxSubPartitions) {
         double[] tasks = Arrays.stream(partners(other))
-                .map(partners -> rowsEach * (1.0 / (double) limits.taskRows() + partners / limits.taskPairs()))
+                .map(partners -> rowsEach * (1.0 / (double) taskRows + partners / taskPairs))
                 .toArray();
         double total = Arrays.stream(tasks).sum();
         int subPartitions = (int) Math.max(1, Math.min(maxSubPartitions, Math.ceil(total * SUB_PARTITIONS_PER_TASK)));

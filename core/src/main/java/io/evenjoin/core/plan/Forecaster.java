@@ -55,6 +55,8 @@ public record Forecaster(Planner planner, Profile profile) {
                 hotKeys,
                 routes.buckets(),
                 workers,
+                pairs(exactCounts.chosen().values())
+                        .add(pairs(exactCounts.others().values()).multiply(BigInteger.valueOf(oneIn()))),
                 (spec.conditional() ? padded : counted.add(sampled)).max(keptRows()),
                 counted.add(sampled.multiply(BigInteger.valueOf(oneIn()))));
     }
@@ -93,6 +95,12 @@ public record Forecaster(Planner planner, Profile profile) {
                 1);
     }
 
+    private static BigInteger pairs(Collection<KeyCount> keys) {
+        return keys.stream()
+                .map(key -> BigInteger.valueOf(key.leftRows()).multiply(BigInteger.valueOf(key.rightRows())))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
     private BigInteger resultRows(Collection<KeyCount> keys) {
         return keys.stream().map(this::resultRows).reduce(BigInteger.ZERO, BigInteger::add);
     }
@@ -103,7 +111,8 @@ public record Forecaster(Planner planner, Profile profile) {
             return BigInteger.valueOf(padding(Side.LEFT, key.leftRows()) + padding(Side.RIGHT, key.rightRows()));
         }
         long unpaired = type.unpaired(Side.LEFT) == JoinType.Unpaired.MATCHED ? 1 : 0;
-        long perLeftRow = type.emitsPairs() ? key.rightRows() : unpaired;
+        long partners = planner.spec().band().asOf() ? 1 : key.rightRows();
+        long perLeftRow = type.emitsPairs() ? partners : unpaired;
         return BigInteger.valueOf(key.leftRows()).multiply(BigInteger.valueOf(perLeftRow));
     }
 

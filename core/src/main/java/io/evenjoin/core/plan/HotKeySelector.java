@@ -66,7 +66,7 @@ record HotKeySelector(JoinSpec spec, BandPlanner band, TaskLimits limits, Both<L
     /** A bucket catches a key whose pairs within a band were underestimated. A lazy join cannot wait for that, and assumes the worst. */
     private double pairs(KeyCount seen, long moreLeft, long moreRight) {
         KeyCount key = seen.plus(new KeyCount(seen.hash(), moreLeft, moreRight));
-        return spec.isLazy() && spec.visitsPairs()
+        return spec.isLazy() && spec.visitsPairs() && !spec.isPlainAsOf()
                 ? (double) key.leftRows() * (double) key.rightRows()
                 : band.pairs(key);
     }

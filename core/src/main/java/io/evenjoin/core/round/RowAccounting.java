@@ -59,8 +59,7 @@ public final class RowAccounting {
     void beginRound(ShuffleCounts counts) {
         for (Side side : Side.values()) {
             long routed = counts.rowsRead(side) - counts.rowsDropped(side);
-            boolean dropsRepeats = side == Side.RIGHT && spec.asksOnlyExistence();
-            if (!rounds.isEmpty() && !dropsRepeats) {
+            if (!rounds.isEmpty() && !spec.dropsRepeats(side)) {
                 require(rowsDeferred[side.ordinal()] - routed, side + " deferred rows were not routed again");
             }
             undecidedRows[side.ordinal()] = routed;

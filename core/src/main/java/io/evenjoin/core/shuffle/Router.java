@@ -9,7 +9,9 @@ import io.evenjoin.core.key.KeyGroups;
 import io.evenjoin.core.key.KeyIndex;
 import io.evenjoin.core.key.KeyLabels;
 import io.evenjoin.core.spec.JoinSpec;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,7 +57,7 @@ final class Router {
                 .map(bound -> bound.values(side, batch))
                 .toArray(long[][]::new);
         assignPartitions(batch, routes.round() == 0 ? null : key.unmatchable(batch));
-        if (side == Side.RIGHT && spec.asksOnlyExistence()) {
+        if (spec.dropsRepeats(side)) {
             dropRepeatsOfHotKeys(batch);
         }
         dominantKeys.add(batch, hashes, partitions);
@@ -114,20 +116,22 @@ final class Router {
         return partition;
     }
 
-    /** Records the key on a hot route. Only a packed result and a lazy join need later rows compared with it. */
+    /** Records the key on a hot route. Only a packed result, a lazy join and an as-of join need later rows compared with it. */
     private void recordKeyValue(int hot, Batch batch, int row) {
         if (hotKeyValues[hot] == null) {
             String label = labeler.of(batch, row);
-            hotKeyValues[hot] = spec.packing().storesChunks() || (spec.isLazy() && !spec.conditional())
-                    ? HotKeyValue.of(label, spec.keys().on(side), batch, row)
-                    : HotKeyValue.ofLabel(label);
+            hotKeyValues[hot] =
+                    spec.packing().storesChunks() || (spec.isLazy() && !spec.conditional()) || spec.isPlainAsOf()
+                            ? HotKeyValue.of(label, spec.keys().on(side), batch, row)
+                            : HotKeyValue.ofLabel(label);
         } else if (hotKeyValues[hot].isOneKey()) {
             hotKeyValues[hot] = hotKeyValues[hot].and(spec.keys().on(side), batch, row);
         }
     }
 
     /**
-     * Drops all but one right row of each hot key in the batch, which is enough to prove that the key exists. It
+     * Drops all but one right row of each hot key in the batch, which is enough to prove that the key exists. An
+     * as-of join keeps one for each time, so that a burst of equal times cannot overload the tiles that follow it. It
      * compares keys and not hashes, so that a colliding key keeps its row.
      */
     private void dropRepeatsOfHotKeys(Batch batch) {
@@ -140,12 +144,20 @@ final class Router {
         }
         BatchBuilder hot = new BatchBuilder(spec.columnTypes().on(side), count);
         hot.gather(batch, hotRows, 0, count);
-        KeyGroups groups = KeyGroups.of(
-                Both.of(each -> hot.build()), Both.of(each -> spec.keys().on(side)), spec.hash());
+        Batch rows = hot.build();
+        List<Key.Part> parts = new ArrayList<>(spec.keys().on(side).parts());
+        spec.band()
+                .bounds()
+                .forEach(bound -> parts.add(new Key.Part(bound.columns().on(side), false)));
+        KeyGroups groups = KeyGroups.of(new Both<>(rows, rows), Both.of(each -> new Key(parts)), spec.hash());
         KeyGroups.Members members = groups.members().left();
         for (int group = 0; group < groups.count(); group++) {
+            int kept = members.positions()[members.starts()[group]];
             for (int i = members.starts()[group] + 1; i < members.starts()[group + 1]; i++) {
-                partitions[hotRows[members.positions()[i]]] = PartitionBuffer.DROP;
+                int row = members.positions()[i];
+                boolean wins = spec.band().ties().compare(rows, row, rows, kept) < 0;
+                partitions[hotRows[wins ? kept : row]] = PartitionBuffer.DROP;
+                kept = wins ? row : kept;
             }
         }
     }

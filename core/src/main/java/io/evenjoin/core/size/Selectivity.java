@@ -9,7 +9,6 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.spec.JoinType;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,9 +51,14 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
             boolean exhausted =
                     rows >= Math.max(sample.left().rows(), sample.right().rows());
             if (exhausted || counter.passed >= ENOUGH_PAIRS || counter.tested >= ENOUGH_TESTS) {
-                return counter.selectivity();
+                return spec.band().asOf() ? counter.selectivity().ofNearest() : counter.selectivity();
             }
         }
+    }
+
+    /** An as-of join has one pair for each left row that has any. */
+    private Selectivity ofNearest() {
+        return new Selectivity(matchedRows.left(), 0, matchedRows, examples);
     }
 
     private static Selectivity ofAllPairs(KeyCount key, Both<RowSample> sample) {
@@ -89,7 +93,10 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
                 return filter.retain(candidates);
             };
             OutputBatches outputs = BatchJoin.pairs(
-                    spec.as(JoinType.INNER), counting, sample.map(RowSample::batch), Both.of(side -> new BitSet()));
+                    spec.allPairs(spec.band().bounds()),
+                    counting,
+                    sample.map(RowSample::batch),
+                    Both.of(side -> new BitSet()));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                 add((RowPairs) output);
             }

@@ -6,9 +6,15 @@ import java.math.BigInteger;
 /**
  * A forecast from the keys, refined by samples of whole rows.
  *
+ * @param testsEveryPair whether the join has a condition that no band narrows
  * @param leastRows the rows that are certain or, under a condition, that the sample proves but for a chance of one in a
  *     billion
  * @param leastBytes the bytes of the large products among those rows, at half the lowest rate of any tile sample
  */
 public record SizeForecast(
-        Forecast forecast, BigInteger leastRows, BigInteger estimatedRows, double leastBytes, double estimatedBytes) {}
+        Forecast forecast,
+        boolean testsEveryPair,
+        BigInteger leastRows,
+        BigInteger estimatedRows,
+        double leastBytes,
+        double estimatedBytes) {}

@@ -17,14 +17,23 @@ import java.util.List;
  *
  * Rows are sorted and range-partitioned by their value in the first bound. A second bound, if any, points the other
  * way.
+ *
+ * @param asOf whether a left row pairs only with its nearest partner: of all that pass the condition, the one whose value
+ *     in the first bound is closest to its own
+ * @param ties which of several equally near partners that is
  */
-public record Band(List<Bound> bounds) implements Serializable {
+public record Band(List<Bound> bounds, boolean asOf, TieOrder ties) implements Serializable {
     public static final Band NONE = new Band(List.of());
 
     public Band {
         if (bounds.size() > 2) {
             throw new IllegalArgumentException("A band has at most two bounds, not " + bounds.size());
         }
+    }
+
+    /** A band in which a row pairs with all its partners. */
+    public Band(List<Bound> bounds) {
+        this(bounds, false, new TieOrder(List.of()));
     }
 
     /**

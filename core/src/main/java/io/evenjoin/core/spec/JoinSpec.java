@@ -92,9 +92,10 @@ public record JoinSpec(
         hash.hash(keys.on(side), batch, hashes);
     }
 
-    public JoinSpec as(JoinType other) {
+    /** Returns the inner join of all the pairs within these bounds that pass this join's filter. */
+    public JoinSpec allPairs(List<Band.Bound> bounds) {
         return new JoinSpec(
-                other, columnTypes, keys, band, filtered, tuning, packing, hash, dictionaries, narrowerJoins);
+                JoinType.INNER, columnTypes, keys, new Band(bounds), filtered, tuning, packing, hash, dictionaries);
     }
 
     /** Whether a consumer pulls the rows once the plan is final; see {@code LazyStages}. */
@@ -115,6 +116,16 @@ public record JoinSpec(
     /** Whether it only matters if a key exists on the right, as in a semi or anti join without a condition. */
     public boolean asksOnlyExistence() {
         return !type.emitsPairs() && !conditional();
+    }
+
+    /** Whether this is an as-of join whose partners follow from the band alone, so that its work grows only with its rows. */
+    public boolean isPlainAsOf() {
+        return band.asOf() && !filtered;
+    }
+
+    /** Whether one row of this side can stand for all that have its key and band values, so that a mapper may drop the others. */
+    public boolean dropsRepeats(Side side) {
+        return side == Side.RIGHT && (asksOnlyExistence() || isPlainAsOf());
     }
 
     /** Whether the work grows with the pairs. Without a filter, a semi or anti join stops at a row's first partner. */

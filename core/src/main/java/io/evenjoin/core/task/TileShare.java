@@ -22,9 +22,11 @@ import java.util.stream.LongStream;
  *    stripe   1  | 2 | 0 | 1 |
  *             2  | 1 | 2 | 0 |
  * </pre>
+ *
+ * @param dividesRight false for an as-of join, whose left rows must meet all their partners: a share is then one left stripe
  */
-public record TileShare(int index, int count) implements Serializable {
-    public static final TileShare WHOLE = new TileShare(0, 1);
+public record TileShare(int index, int count, boolean dividesRight) implements Serializable {
+    public static final TileShare WHOLE = new TileShare(0, 1, true);
 
     public TileShare {
         Objects.checkIndex(index, count);
@@ -35,6 +37,9 @@ public record TileShare(int index, int count) implements Serializable {
      * rotated for each run of {@code count} rows, so that a periodic pattern in the rows cannot favour one.
      */
     public int group(Side side, long position) {
+        if (isUndivided(side)) {
+            return 0;
+        }
         long first = Key.reduce(Key.mix(2 * (position / count) + side.ordinal()), count);
         return (int) ((first + position + side.of(index, 0)) % count);
     }
@@ -47,8 +52,16 @@ public record TileShare(int index, int count) implements Serializable {
                 .sum();
     }
 
+    private boolean isUndivided(Side side) {
+        return side == Side.RIGHT && !dividesRight;
+    }
+
     private long[] groupSizes(Side side, long rows) {
         long[] sizes = new long[count];
+        if (isUndivided(side)) {
+            sizes[0] = rows;
+            return sizes;
+        }
         Arrays.fill(sizes, rows / count);
         LongStream.range(rows - rows % count, rows).forEach(position -> sizes[group(side, position)]++);
         return sizes;

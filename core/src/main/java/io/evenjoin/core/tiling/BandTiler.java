@@ -46,17 +46,17 @@ final class BandTiler {
     private static final int BOUNDARY_SAMPLE = 1 << 16;
 
     /** Tiles may read each row this many times, beyond what their pairs justify. */
-    private static final int TOLERATED_COPIES = 3;
+    static final int TOLERATED_COPIES = 3;
 
     /**
      * A square tile whose pairs all match reads twice its edge in rows. Tiles may read this many edges for their pairs.
      */
     private static final int TOLERATED_EDGES = 8;
 
-    private static final int TOLERATED_OVERLOAD = 2;
+    static final int TOLERATED_OVERLOAD = 2;
 
     /** Range partitioning cannot separate long intervals, so from this round on any layout is accepted. */
-    private static final int LAST_ROUND = 5;
+    static final int LAST_ROUND = 5;
 
     private final JoinSpec spec;
     private final Band band;
@@ -81,27 +81,40 @@ final class BandTiler {
         if (!spec.visitsPairs() || blocks.left().isEmpty() || blocks.right().isEmpty()) {
             return 0;
         }
+        if (spec.isPlainAsOf()) {
+            return (double) ShuffleCounts.total(blocks.left()).rows();
+        }
         Both<BandSample> samples = Both.of(side -> BandSample.of(spec.band(), side, blocks.on(side), ESTIMATE_SAMPLE));
         return samples.left().pairs(samples.right());
     }
 
-    Tiling tile(KeyCount key, Both<List<ShuffleBlock>> unsorted) {
+    /** Puts a key's blocks in the order of the band's first bound. */
+    static Both<List<ShuffleBlock>> inOrder(KeyCount key, Both<List<ShuffleBlock>> blocks, ShuffleCounts counts) {
         // Range sub-partitions are in order already. Within each, the mappers' order lets a part be fetched as one
         // span.
-        Both<List<ShuffleBlock>> blocks = counts.routes().isRangePartitioned(key.hash())
-                ? unsorted
-                : unsorted.map(each -> each.stream()
+        return counts.routes().isRangePartitioned(key.hash())
+                ? blocks
+                : blocks.map(each -> each.stream()
                         .sorted(Comparator.comparingLong(
                                 block -> block.bandStats().least()[0]))
                         .toList());
+    }
+
+    /** Returns the decision to range-partition a key in the next round, at boundaries from its blocks' samples. */
+    static Tiling repartition(JoinSpec spec, Both<List<ShuffleBlock>> blocks, TaskLimits limits) {
+        Both<BandSample> samples = Both.of(side -> BandSample.of(spec.band(), side, blocks.on(side), BOUNDARY_SAMPLE));
+        int maxSubPartitions = spec.tuning().maxFanOut() * spec.tuning().maxFanOut();
+        return new Tiling.RepartitionByRange(
+                BandSample.boundaries(spec, samples, limits, Both.of(side -> maxSubPartitions)));
+    }
+
+    Tiling tile(KeyCount key, Both<List<ShuffleBlock>> unsorted) {
+        Both<List<ShuffleBlock>> blocks = inOrder(key, unsorted, counts);
         rowsAffordable = TOLERATED_COPIES * (double) rows(blocks)
                 + TOLERATED_EDGES * pairs(spec, blocks) / Math.sqrt(limits.taskPairs());
         halve(blocks);
         if (needsRepartitioning()) {
-            Both<BandSample> samples = Both.of(side -> BandSample.of(band, side, blocks.on(side), BOUNDARY_SAMPLE));
-            int maxSubPartitions = spec.tuning().maxFanOut() * spec.tuning().maxFanOut();
-            return new Tiling.RepartitionByRange(
-                    Both.of(side -> samples.on(side).boundaries(samples.on(side.other()), limits, maxSubPartitions)));
+            return repartition(spec, blocks, limits);
         }
         KeyPath path = new Grid(1, 1).path(key);
         boolean whole = tiles.size() == 1 && prunedPairs.signum() == 0;
@@ -121,7 +134,7 @@ final class BandTiler {
     }
 
     private void halve(Both<List<ShuffleBlock>> all) {
-        Both<List<ShuffleBlock>> blocks = Both.of(side -> canMatch(side, all));
+        Both<List<ShuffleBlock>> blocks = Both.of(side -> canMatch(band, side, all));
         prunedPairs = prunedPairs.add(area(all).subtract(area(blocks)));
         if (blocks.left().isEmpty() || blocks.right().isEmpty() || needsRepartitioning()) {
             return;
@@ -148,7 +161,7 @@ final class BandTiler {
     /**
      * Returns the side's blocks that may match: in each bound, their best value passes against the other side's best.
      */
-    private List<ShuffleBlock> canMatch(Side side, Both<List<ShuffleBlock>> blocks) {
+    static List<ShuffleBlock> canMatch(Band band, Side side, Both<List<ShuffleBlock>> blocks) {
         List<ShuffleBlock> kept = new ArrayList<>(blocks.on(side));
         for (int i = 0; i < band.bounds().size(); i++) {
             int index = i;
@@ -163,7 +176,7 @@ final class BandTiler {
         return kept;
     }
 
-    private static long best(ShuffleBlock block, int bound, boolean lesser) {
+    static long best(ShuffleBlock block, int bound, boolean lesser) {
         return (lesser ? block.bandStats().least() : block.bandStats().greatest())[bound];
     }
 
@@ -173,12 +186,12 @@ final class BandTiler {
         return bytes.left() >= bytes.right() ? LEFT : RIGHT;
     }
 
-    private static long rows(Both<List<ShuffleBlock>> blocks) {
+    static long rows(Both<List<ShuffleBlock>> blocks) {
         return ShuffleCounts.total(blocks.left()).rows()
                 + ShuffleCounts.total(blocks.right()).rows();
     }
 
-    private static BigInteger area(Both<List<ShuffleBlock>> blocks) {
+    static BigInteger area(Both<List<ShuffleBlock>> blocks) {
         Both<BigInteger> rows =
                 blocks.map(each -> BigInteger.valueOf(ShuffleCounts.total(each).rows()));
         return rows.left().multiply(rows.right());

@@ -69,7 +69,7 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
                         tile.fetch(),
                         tile.path(),
                         Both.of(side -> true),
-                        new TileShare(index, count),
+                        new TileShare(index, count, !spec.band().asOf()),
                         Volume.UNLIMITED))
                 .map(share -> Task.of(share, output.times(1.0 / count), List.of()))
                 .toList();

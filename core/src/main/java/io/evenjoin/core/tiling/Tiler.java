@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * </pre>
  *
  * {@link BroadcastPolicy} chooses between the last two. A key whose blocks are too large for its grid is repartitioned
- * in the next round. {@link BandTiler} takes the keys of a join with a band.
+ * in the next round. {@link BandTiler} takes the keys of a join with a band, and {@link AsOfTiler} those of an as-of join.
  */
 public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts) {
     private static final int TOLERATED_OVERLOAD = 2;
@@ -47,6 +47,9 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
         TaskLimits ofKey = limits.forKey(ShuffleCounts.total(blocks.left())
                 .plus(ShuffleCounts.total(blocks.right()))
                 .volume());
+        if (planner.spec().band().asOf()) {
+            return new AsOfTiler(planner.spec(), ofKey, counts, key).tile(blocks);
+        }
         if (planner.spec().band().exists()) {
             return new BandTiler(planner.spec(), ofKey, counts).tile(key, blocks);
         }

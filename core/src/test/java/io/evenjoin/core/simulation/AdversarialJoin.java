@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 
 /**
  * A join whose tables are made to overload a worker. It is a few dozen times smaller than the load bound is promised
@@ -72,12 +73,17 @@ record AdversarialJoin(
     }
 
     Outcome run(Path spills) {
+        return run(spills, job -> job);
+    }
+
+    /** @param variant makes another kind of join of the same tables */
+    Outcome run(Path spills, UnaryOperator<Job> variant) {
         Random random = new Random(1);
         Both<Table> tables = Both.of(side -> Table.evenlySplit(rows(side, random), 2 * workers * coresEach));
         int inputRows = tables.left().rows().size() + tables.right().rows().size();
         int minTaskRows = Math.max(1, 2 * inputRows / workers / LEAST_TASKS_PER_WORKER);
         Tuning tuning = new Tuning(workers * coresEach, 64 << 20, 256, minTaskRows, 64, 4);
-        Job job = new Job(type, condition, false, tuning, tables);
+        Job job = variant.apply(new Job(type, condition, false, tuning, tables));
         double[] speeds = new double[workers];
         Arrays.fill(speeds, 1);
         speeds[0] = firstSpeed;

@@ -192,7 +192,7 @@ class ExactnessTest {
     }
 
     /** Forgets keys, invents keys, gets every count wrong by up to a thousand times either way, and swaps the sides' band values. */
-    private static Profile lieAbout(Profile truth, Random random) {
+    static Profile lieAbout(Profile truth, Random random) {
         LongUnaryOperator distort = rows -> (long) ((double) (rows + 1) * Math.pow(1000, random.nextDouble(-1, 1)));
         List<KeyCount> keys = truth.keys().stream()
                 .map(key -> new KeyCount(

@@ -4,25 +4,35 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A join to simulate. */
-record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning, Both<Table> tables, Packing packing) {
+record Job(
+        JoinType type,
+        Condition condition,
+        boolean nullsEqual,
+        Tuning tuning,
+        Both<Table> tables,
+        Packing packing,
+        boolean asOf) {
     /** A result row is its two ids in one number, with this for padding. */
     static final int PADDING = -1;
 
     Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning, Both<Table> tables) {
-        this(type, condition, nullsEqual, tuning, tables, Packing.NONE);
+        this(type, condition, nullsEqual, tuning, tables, Packing.NONE, false);
     }
 
     static long resultRow(int leftId, int rightId) {
@@ -30,7 +40,12 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
     }
 
     Job packed(long minPairs) {
-        return new Job(type, condition, nullsEqual, tuning, tables, new Packing(minPairs));
+        return new Job(type, condition, nullsEqual, tuning, tables, new Packing(minPairs), asOf);
+    }
+
+    /** Returns the as-of join of the same tables, under a condition that has a band. */
+    Job asOf(Condition banded) {
+        return new Job(type, banded, nullsEqual, tuning, tables, packing, true);
     }
 
     JoinSpec spec() {
@@ -38,7 +53,7 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
                 type,
                 Both.of(side -> Row.COLUMN_TYPES),
                 Both.of(side -> Row.key(nullsEqual)),
-                condition.band(),
+                asOf ? new Band(condition.band().bounds(), true, Row.TIES) : condition.band(),
                 condition.isFiltered(),
                 tuning,
                 packing,
@@ -71,8 +86,8 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
         List<Row> rightRows = tables.right().rows();
         Set<Row> matchedRight = new HashSet<>();
         for (Row left : tables.left().rows()) {
-            List<Row> partners =
-                    rightRows.stream().filter(right -> match(left, right)).toList();
+            List<Row> partners = nearestIfAsOf(rightRows.stream().filter(right -> match(left, right)))
+                    .toList();
             matchedRight.addAll(partners);
             if (type != JoinType.SEMI && type != JoinType.ANTI) {
                 partners.forEach(right -> result.add(resultRow(left.id(), right.id())));
@@ -85,6 +100,17 @@ record Job(JoinType type, Condition condition, boolean nullsEqual, Tuning tuning
                 .filter(right -> isOneOf(JoinType.RIGHT, JoinType.FULL) && !matchedRight.contains(right))
                 .forEach(right -> result.add(resultRow(PADDING, right.id())));
         return result.build().sorted().toArray();
+    }
+
+    private Stream<Row> nearestIfAsOf(Stream<Row> partners) {
+        if (!asOf) {
+            return partners;
+        }
+        Band.Bound first = condition.band().bounds().get(0);
+        Comparator<Row> byTime = Comparator.comparingLong(first.columns().right() == Row.TIME ? Row::time : Row::end);
+        return partners
+                .min((first.lesser() == Side.RIGHT ? byTime.reversed() : byTime).thenComparing(Row.BY_TIES))
+                .stream();
     }
 
     private boolean match(Row left, Row right) {

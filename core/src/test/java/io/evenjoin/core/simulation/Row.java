@@ -12,8 +12,10 @@ import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.LongColumnBuilder;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
+import io.evenjoin.core.spec.TieOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -51,6 +53,16 @@ record Row(Long key, long collider, int id, long time, long end, long place, int
 
     /** A dictionary that has about half of the payloads. */
     static final Map<Integer, Dictionary> SOME_PAYLOADS = Map.of(PAYLOAD, somePayloads());
+
+    /** The greatest payload first, but nulls before it, and then the least id. */
+    static final TieOrder TIES = new TieOrder(List.of(
+            new TieOrder.Part(PAYLOAD, TieOrder.Values.BYTES, true, true),
+            new TieOrder.Part(ID, TieOrder.Values.INTEGER, false, false)));
+
+    static final Comparator<Row> BY_TIES = Comparator.comparing(
+                    (Row row) -> payload(row.id()),
+                    Comparator.<byte[]>nullsFirst((a, b) -> Arrays.compareUnsigned(b, a)))
+            .thenComparingInt(Row::id);
 
     Row(Long key, long collider, int id, long time, long end) {
         this(key, collider, id, time, end, time, 0);

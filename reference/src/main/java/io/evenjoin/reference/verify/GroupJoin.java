@@ -14,9 +14,11 @@ import java.util.stream.Stream;
  * @param keys the key columns, which both sides' groups name alike
  * @param equals the operator that compares them
  * @param where the rest of the ON clause, or nothing
+ * @param asOf null unless a left row gets only its nearest partner
  * @param sums the three sums of a {@link Fingerprint}
  */
-record GroupJoin(String how, List<String> keys, String equals, String where, String sums) implements Serializable {
+record GroupJoin(String how, List<String> keys, String equals, String where, AsOfJoin asOf, String sums)
+        implements Serializable {
     static final String MATCHABLE = "\"#matchable\"";
 
     /**
@@ -28,7 +30,7 @@ record GroupJoin(String how, List<String> keys, String equals, String where, Str
     /** This join with the bin of {@link RangeBins} as one more key. */
     GroupJoin withBins() {
         return new GroupJoin(
-                how, Stream.concat(keys.stream(), Stream.of(RangeBins.BIN)).toList(), equals, where, sums);
+                how, Stream.concat(keys.stream(), Stream.of(RangeBins.BIN)).toList(), equals, where, asOf, sums);
     }
 
     /** The SQL of a hash of the key, which is equal for groups that may match. */
@@ -81,10 +83,13 @@ record GroupJoin(String how, List<String> keys, String equals, String where, Str
 
     private Fingerprint join(DuckDb duckDb, String left, String right, String on) throws SQLException {
         return Fingerprint.of(duckDb.query(
-                "SELECT %s FROM (%s) \"left\" %s JOIN (%s) \"right\" ON %s".formatted(sums, left, how, right, on)));
+                asOf != null
+                        ? asOf.query(this, left, right, on)
+                        : "SELECT %s FROM (%s) \"left\" %s JOIN (%s) \"right\" ON %s"
+                                .formatted(sums, left, how, right, on)));
     }
 
-    private String sameKeys(String one, String other) {
+    String sameKeys(String one, String other) {
         return keys.stream()
                         .map(key -> one + "." + key + equals + other + "." + key + " AND ")
                         .collect(Collectors.joining())

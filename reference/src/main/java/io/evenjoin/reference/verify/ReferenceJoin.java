@@ -64,9 +64,10 @@ record ReferenceJoin(
     CompletableFuture<Fingerprint> fingerprint(DistributedDuckDb workers, long inputRows, String setUp)
             throws IOException, SQLException {
         List<String> keyTypes = keyTypes();
-        Optional<RangeBins> rangeBins = query.condition().isEmpty()
-                ? Optional.empty()
-                : RangeBins.find(duckDb, query.condition().get(), definition.how(), sides);
+        Optional<RangeBins> rangeBins =
+                query.condition().isEmpty() || definition.asOf().isPresent()
+                        ? Optional.empty()
+                        : RangeBins.find(duckDb, query.condition().get(), definition.how(), sides);
         Map<Side, Map<String, String>> types = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
             types.put(side.side(), duckDb.describe(groupsOfMapper(side.side(), keyTypes, side.view(), rangeBins)));
@@ -121,7 +122,7 @@ record ReferenceJoin(
     private String groups(Side which, List<String> keyTypes, String rows, String wanted) {
         ReferenceSide side = sides.get(which);
         List<String> keys = definition.keys(which);
-        String tested = query.readOnPairs(side).stream()
+        String tested = query.readOnPairs(side, definition.asOf()).stream()
                 .map(column -> ", " + DuckDb.identifier(column))
                 .collect(Collectors.joining());
         return """
@@ -157,6 +158,7 @@ record ReferenceJoin(
                         .toList(),
                 definition.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ",
                 query.condition().map(DuckDbExpression::sql).orElse(""),
+                definition.asOf().map(asOf -> AsOfJoin.of(asOf, query.ties())).orElse(null),
                 sums);
     }
 

@@ -7,12 +7,14 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.definition.AsOfCondition;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.OutputColumn;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,12 +25,14 @@ import java.util.stream.Stream;
  *
  * @param hashes of the columns that one side decides alone
  * @param pairHash of the columns that read both sides
+ * @param rightColumns in an as-of join, those that the result reads, with their types, in the table's order
  */
 record ReferenceQuery(
         Optional<DuckDbExpression> condition,
         Both<Optional<DuckDbExpression>> filters,
         Map<Side, RowHash> hashes,
-        RowHash pairHash) {
+        RowHash pairHash,
+        Map<String, String> rightColumns) {
     static ReferenceQuery of(
             DuckDb duckDb,
             JoinDefinition definition,
@@ -78,15 +82,53 @@ record ReferenceQuery(
         }
         Map<Side, RowHash> hashes = new EnumMap<>(Side.class);
         sides.keySet().forEach(side -> hashes.put(side, new RowHash(side.name(), oneSided.on(side))));
-        return new ReferenceQuery(condition, filters, hashes, new RowHash("BOTH", ofPairs));
+        return new ReferenceQuery(
+                condition,
+                filters,
+                hashes,
+                new RowHash("BOTH", ofPairs),
+                definition.asOf().isPresent() ? rightColumns(duckDb, columns, restated, sides) : Map.of());
     }
 
-    /** The columns of a side that are read after its rows have been grouped: by the condition, or by a column of the pair. */
-    List<String> readOnPairs(ReferenceSide side) {
+    /** The right columns that break an as-of join's ties. Nested ones do not. */
+    List<String> ties() {
+        return rightColumns.keySet().stream()
+                .filter(column -> !rightColumns.get(column).matches("(?s)(STRUCT|MAP|VARIANT).*|.*]"))
+                .toList();
+    }
+
+    /** A computed column reads a right column if DuckDB rejects it without that one. */
+    private static Map<String, String> rightColumns(
+            DuckDb duckDb, List<OutputColumn> columns, Restatements restated, Map<Side, ReferenceSide> sides) {
+        Map<String, String> read = new LinkedHashMap<>(sides.get(Side.RIGHT).types());
+        read.keySet()
+                .removeIf(name -> columns.stream().noneMatch(column -> {
+                    if (column instanceof OutputColumn.Plain plain) {
+                        return plain.side() == Side.RIGHT && plain.source().equalsIgnoreCase(name);
+                    }
+                    OutputColumn.Computed computed = (OutputColumn.Computed) column;
+                    DuckDbExpression value = translated(Optional.of(computed.expression()), restated.of(computed))
+                            .orElseThrow();
+                    String without = "%s \"left\", (SELECT * RENAME (%s AS \"#hidden\") FROM %s) \"right\""
+                            .formatted(
+                                    sides.get(Side.LEFT).view(),
+                                    identifier(name),
+                                    sides.get(Side.RIGHT).view());
+                    return !value.mentioned(List.of(name)).isEmpty()
+                            && problem(duckDb, value, without).isPresent();
+                }));
+        return read;
+    }
+
+    /** The columns of a side that are read after its rows have been grouped: by the condition, by a column of the pair, or to find the nearest row. */
+    List<String> readOnPairs(ReferenceSide side, Optional<AsOfCondition> asOf) {
         List<DuckDbExpression> expressions = new ArrayList<>(condition.stream().toList());
         pairHash.values().forEach(value -> expressions.add(value.expression()));
-        return expressions.stream()
-                .flatMap(each -> each.mentioned(side.columns()).stream())
+        Stream<String> ofAsOf = Stream.concat(
+                asOf.stream()
+                        .map(each -> ColumnNames.require(each.columns().on(side.side()), side.side(), side.columns())),
+                side.side() == Side.RIGHT ? rightColumns.keySet().stream() : Stream.empty());
+        return Stream.concat(expressions.stream().flatMap(each -> each.mentioned(side.columns()).stream()), ofAsOf)
                 .distinct()
                 .toList();
     }

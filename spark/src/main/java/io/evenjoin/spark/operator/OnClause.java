@@ -4,8 +4,10 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinType;
-import io.evenjoin.spark.operator.BandFinder.Inequality;
-import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.band.AsOf;
+import io.evenjoin.spark.band.BandFinder;
+import io.evenjoin.spark.band.Inequality;
+import io.evenjoin.spark.band.Sides;
 import io.evenjoin.spark.rows.Infallible;
 import io.evenjoin.spark.rows.NullOnError;
 import io.evenjoin.spark.rows.Operands;
@@ -43,14 +45,18 @@ public final class OnClause {
     private static final Literal TRUE = Literal.TrueLiteral();
 
     private final Both<List<Attribute>> inputs;
+    private final Sides sides;
     private final Both<List<Expression>> keyParts = Both.of(side -> new ArrayList<>());
     private final List<Boolean> nullsEqual = new ArrayList<>();
     private final Both<List<Expression>> oneSided = Both.of(side -> new ArrayList<>());
 
     private final List<Expression> predicates = new ArrayList<>();
 
+    private Optional<AsOf> asOf = Optional.empty();
+
     public OnClause(Expression condition, Both<List<Attribute>> inputs) {
         this.inputs = inputs;
+        sides = Sides.ofColumns(inputs);
         add(condition);
     }
 
@@ -61,6 +67,24 @@ public final class OnClause {
     /** Every conjunct that is not a key, in the order written. */
     public List<Expression> predicates() {
         return predicates;
+    }
+
+    boolean isAsOf() {
+        return asOf.isPresent();
+    }
+
+    /** Whether it reads both sides in a way that no band narrows, so that each pair of a key must be tested. */
+    boolean testsEveryPair() {
+        BandFinder bands = bands();
+        return bands.candidates().get(0).isEmpty() && !bands.residual(List.of()).isEmpty();
+    }
+
+    /** Whether it is only keys, tests of one side, and the one band that it could have. */
+    public boolean isKeysAndBand() {
+        BandFinder bands = bands();
+        return hasKeys()
+                && bands.candidates().size() == 1
+                && bands.residual(bands.candidates().get(0)).isEmpty();
     }
 
     /** Whether it asks more than equal keys. */
@@ -87,26 +111,49 @@ public final class OnClause {
      * counts the pairs of a semi or anti join.
      */
     public Operands operands(JoinType type, Both<LongAccumulator> errors) {
-        List<Expression> residual = new ArrayList<>(predicates);
-        residual.removeIf(predicate ->
+        return operands(type, errors, bands().candidates().get(0));
+    }
+
+    /** The same with one of the {@link #bands}. */
+    Operands operands(JoinType type, Both<LongAccumulator> errors, List<Inequality> band) {
+        Both<SideLayout> layouts = layouts(band, errors);
+        List<Band.Bound> bounds = bounds(band, layouts);
+        return new Operands(
+                type,
+                layouts,
+                asOf.map(marker -> new Band(bounds, true, marker.tieOrder(inputs.right())))
+                        .orElseGet(() -> new Band(bounds)),
+                bands().residual(band),
+                errors.left());
+    }
+
+    BandFinder bands() {
+        List<Expression> ofPairs = new ArrayList<>(predicates);
+        ofPairs.removeIf(predicate ->
                 oneSided.left().contains(predicate) || oneSided.right().contains(predicate));
-        List<Inequality> band = BandFinder.in(
-                residual.stream().filter(predicate -> !hasUdf(predicate)).toList(), this::sideOf);
-        band.forEach(bound -> residual.remove(bound.conjunct()));
-        Both<List<Expression>> values = Both.of(side -> band.stream()
-                .map(bound -> bound.values().on(side))
-                .map(value -> Infallible.apply(value) ? value : guarded(value, side, errors))
-                .toList());
+        return new BandFinder(ofPairs, asOf.map(AsOf::inequality), sides);
+    }
+
+    /** The sides' columns, with the values of these inequalities as their required ones, in order. */
+    Both<SideLayout> layouts(List<Inequality> inequalities, Both<LongAccumulator> errors) {
         boolean hasOneSided = !oneSided.left().isEmpty() || !oneSided.right().isEmpty();
-        Both<SideLayout> layouts = Both.of(side -> layout(
-                side, hasOneSided ? Optional.of(guarded(TRUE, side, errors)) : Optional.empty(), values.on(side)));
-        List<Band.Bound> bounds = IntStream.range(0, band.size())
+        return Both.of(side -> layout(
+                side,
+                hasOneSided ? Optional.of(guarded(TRUE, side, errors)) : Optional.empty(),
+                inequalities.stream()
+                        .map(bound -> bound.values().on(side))
+                        .map(value -> Infallible.apply(value) ? value : guarded(value, side, errors))
+                        .toList()));
+    }
+
+    /** The inequalities from which these layouts were made, as bounds on their columns. */
+    static List<Band.Bound> bounds(List<Inequality> inequalities, Both<SideLayout> layouts) {
+        return IntStream.range(0, inequalities.size())
                 .mapToObj(i -> new Band.Bound(
-                        band.get(i).lesser(),
+                        inequalities.get(i).lesser(),
                         layouts.map(layout -> layout.key().required().get(i)),
-                        band.get(i).strict()))
+                        inequalities.get(i).strict()))
                 .toList();
-        return new Operands(type, layouts, new Band(bounds), residual, errors.left());
     }
 
     /** An inner join that evaluates what Spark's does: the keys on rows, and all else on pairs, in the clause's order. */
@@ -147,7 +194,10 @@ public final class OnClause {
         if (conjunct instanceof And and) {
             add(and.left());
             add(and.right());
-        } else if (!addKey(conjunct)) {
+        } else if (conjunct instanceof AsOf marker) {
+            asOf = Optional.of(marker);
+            predicates.add(marker.inequality());
+        } else if (!(conjunct instanceof OncePerGroup) && !addKey(conjunct)) {
             predicates.add(conjunct);
             sideOf(conjunct)
                     .filter(side -> !hasUdf(conjunct))
@@ -174,15 +224,8 @@ public final class OnClause {
         return true;
     }
 
-    /** The side that can compute this alone. A constant belongs to the left. */
     private Optional<Side> sideOf(Expression expression) {
-        List<Attribute> references = Expressions.list(expression.references().toSeq());
-        for (Side side : Side.values()) {
-            if (references.stream().allMatch(column -> SideLayout.indexOf(column, inputs.on(side)) >= 0)) {
-                return Optional.of(side);
-            }
-        }
-        return Optional.empty();
+        return Optional.ofNullable(sides.of(expression).getOrElse(() -> null));
     }
 
     /**

@@ -1,9 +1,12 @@
 package io.evenjoin.spark.aggregate
 
+import io.evenjoin.core.batch.Both
 import io.evenjoin.core.batch.Side
 import io.evenjoin.core.spec.JoinType
 import io.evenjoin.spark.evidence.ShuffleSizes
+import io.evenjoin.spark.operator.OnClause
 import io.evenjoin.spark.operator.{JoinPolicy, JoinTypes}
+import io.evenjoin.spark.rows.Expressions
 import org.apache.spark.sql.catalyst.expressions.{Expression, PredicateHelper}
 import org.apache.spark.sql.catalyst.plans.logical.Join
 
@@ -29,10 +32,10 @@ private final class AggregateOverJoin(val spec: AggregateSpec, val join: Join, v
   lazy val hasManyPairs: Boolean = JoinPolicy.reasonToAggregateFirst(join).nonEmpty
 
   /** Whether the operator can aggregate this join, however large it is. */
-  def isSupported: Boolean = JoinPolicy.unsupported(join).isEmpty && readsEachSideAlone
+  def isSupported: Boolean = JoinPolicy.unsupported(join).isEmpty && (readsEachSideAlone || isBandJoin)
 
   def partialResult: Option[PartialResult] =
-    if (readsEachSideAlone) inOperator.orElse(preAggregated) else None
+    if (readsEachSideAlone) inOperator.orElse(preAggregated) else if (isBandJoin) inOperator else None
 
   /** Sides that Spark has already shuffled would have to be shuffled again, which adaptive execution refuses. */
   private def preAggregated: Option[PartialResult] =
@@ -47,9 +50,16 @@ private final class AggregateOverJoin(val spec: AggregateSpec, val join: Join, v
    */
   private def readsEachSideAlone: Boolean = {
     val (keys, predicates) = conjuncts.partition(conjunct => sides.forall(_.keyIn(conjunct).nonEmpty))
-    keys.nonEmpty && (predicates ++ spec.filters ++ spec.aggregates.map(_.argument))
-      .forall(expression => sides.exists(_.computes(expression)))
+    keys.nonEmpty && predicates.forall(readsOneSide) && aggregatesEachSideAlone
   }
+
+  /** The operator covers a band's windows with tiles, so it need not make their pairs either. */
+  private def isBandJoin: Boolean = aggregatesEachSideAlone &&
+    new OnClause(condition, Both.of(side => Expressions.list(side.of(join.left, join.right).output))).isKeysAndBand
+
+  private def aggregatesEachSideAlone: Boolean = (spec.filters ++ spec.aggregates.map(_.argument)).forall(readsOneSide)
+
+  private def readsOneSide(expression: Expression): Boolean = sides.exists(_.computes(expression))
 }
 
 private object AggregateOverJoin {

@@ -38,6 +38,8 @@ final case class Evidence(source: String, inputRows: Double, pairs: Double, heav
     heavyKeys.maxByOption(workOf).filter(workOf(_) > limit).map(describe)
   }
 
+  def roundedPairs: String = rounded(pairs)
+
   /** Whether any of the above could still hold after a filter, which only removes rows. */
   def couldReach(minPairs: Long): Boolean = pairs > minPairs || heavyKeys.exists(key => work(key.left + key.right, key.pairs) > minPairs)
 

@@ -54,6 +54,9 @@ object TableSamples extends PredicateHelper {
     case _ => None
   }
 
+  /** Whether a sample of the table under a plan has no two rows with the same keys. False if there is no sample. */
+  def showsNoRepeat(plan: LogicalPlan, keys: Seq[Expression]): Boolean = traced(Side(plan, keys)).flatMap(_.sample).exists(!_.hasRepeatedKey)
+
   /**
    * A side of a join in terms of a plan below it.
    *

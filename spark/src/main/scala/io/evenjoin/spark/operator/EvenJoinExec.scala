@@ -46,6 +46,8 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   @transient private lazy val clause = new OnClause(condition, sides.map(side => Expressions.list(side.output)))
   @transient private lazy val errorCheck = new ErrorCheck(this, clause)
 
+  private def leftRows = condition.collectFirst { case once: OncePerGroup => once.leftOf(this) }.getOrElse(left)
+
   def sides: Both[SparkPlan] = new Both(left, right)
 
   def operands: Operands = errorCheck.operands
@@ -57,7 +59,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   def newRunForSpark(packing: Packing): JoinRun = newRun(packing, JoinProgress.NONE, feedsSpark = true)
 
   private def newRun(packing: Packing, progress: JoinProgress, feedsSpark: Boolean): JoinRun = {
-    inputs = Both.of(side => input(sides.on(side), side))
+    inputs = new Both(input(leftRows, Side.LEFT), input(right, Side.RIGHT))
     val now = ClusterSize.now(sparkContext, inputs.left.sourceBytes + inputs.right.sourceBytes)
     val cluster = getTagValue(EvenJoinExec.Fingerprint).filter(_ => feedsSpark && !packing.aggregated)
       .fold(now)(join => now.orFirstSeen(sparkContext, ("run", join)))
@@ -127,7 +129,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =
     copy(left = newLeft, right = newRight)
 
-  override protected def stringArgs: Iterator[Any] = Iterator(joinType, condition) ++ getTagValue(EvenJoinExec.Reason).map("because " + _)
+  override protected def stringArgs: Iterator[Any] = Iterator(joinType, condition) ++ getTagValue(EvenJoinExec.Reason).map("because " + _) ++ getTagValue(EvenJoinExec.EveryPair)
 }
 
 object EvenJoinExec {
@@ -135,6 +137,7 @@ object EvenJoinExec {
   /** A tag, since two operators that differ only in their reason have the same result. */
   private val Reason = TreeNodeTag[String]("evenjoin.reason")
 
+  private val EveryPair = TreeNodeTag[String]("evenjoin.everyPair")
   private val Fingerprint = TreeNodeTag[Int]("evenjoin.fingerprint")
 
   /** A hash that is the same in every evaluation of a join, whatever its columns' ids and whichever stages have run. */
@@ -156,6 +159,7 @@ object EvenJoinExec {
     val operator = EvenJoinExec(JoinTypes.of(join.joinType).get, join.condition.get, planned(join.left), planned(join.right))
     operator.setLogicalLink(join)
     operator.setTagValue(Reason, reason)
+    JoinPolicy.everyPairNotice(join).foreach(operator.setTagValue(EveryPair, _))
     operator.setTagValue(Fingerprint, fingerprint(join))
     operator
   }

@@ -64,12 +64,21 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   def reasonToAggregateFirst(join: Join): Option[String] =
     decidedByUser(join).fold(evidence(join)(largeProduct(join, _)))(_.toOption)
 
+  /** What the plan says of a join whose condition no band narrows. */
+  def everyPairNotice(join: Join): Option[String] = clauseOf(join).filter(_.testsEveryPair).map { _ =>
+    val pairs = TableSamples.evidence(join, onlyProducts = false, _ => true).filter(_.pairs > 0)
+    "testing every pair of equal keys" + pairs.fold("")(found => s" (about ${found.roundedPairs})")
+  }
+
+  /** Whether evidence could make the join ours: the operator can run it, and the user has not said otherwise. */
+  def mayTake(join: Join): Boolean = decidedByUser(join).forall(_.isRight)
+
   /** Why our operator cannot run the join, if it cannot. */
   def unsupported(join: Join): Option[String] = {
     if (join.isStreaming) Some("it is a streaming join")
     else if (JoinTypes.of(join.joinType).isEmpty) Some("evenjoin has no such type of join, as for an IN or EXISTS under OR")
     else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
-    else if (!clauseOf(join).exists(_.hasKeys)) Some("it has no equality between its sides")
+    else if (!clauseOf(join).exists(clause => clause.hasKeys || clause.isAsOf)) Some("it has no equality between its sides")
     else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
     else if (mustKeepMatchesTogether(join)) Some("a row's matches must stay in one task")
     else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin may have to compute it again")

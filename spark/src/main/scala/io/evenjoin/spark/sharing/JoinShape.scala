@@ -2,6 +2,7 @@ package io.evenjoin.spark.sharing
 
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.spec.JoinType
+import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.operator.{EvenJoinExec, FileSide, OnClause, PlannedJoin}
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
@@ -56,6 +57,7 @@ object JoinShape extends PredicateHelper {
   def of(join: PlannedJoin): Either[String, JoinShape] = {
     val operator = join.projected.operator
     if (join.isPacked) Left("its result is packed")
+    else if (AsOf.isIn(operator.condition)) Left("it is an as-of join")
     else if (join.projected.plan.exists(needsItsOwnRun)) Left("it has a lookup, a subquery, a UDF or a random value")
     else for (left <- input(operator, Side.LEFT); right <- input(operator, Side.RIGHT)) yield shape(operator, new Both(left, right))
   }

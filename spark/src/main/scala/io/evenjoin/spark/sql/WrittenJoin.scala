@@ -1,5 +1,7 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.spark.asof.AsOfJoins
+import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
 import io.evenjoin.spark.shim.{PythonFunctions, SinceSpark40, SinceSpark41}
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
@@ -35,6 +37,7 @@ object WrittenJoin {
     of(if (columns == query.output) query else Project(columns, query))
 
   private def of(query: LogicalPlan): Either[String, WrittenJoin] = query match {
+    case AsOfJoins(marked) => of(marked).map(_.under(query)(identity))
     case Project(list, child) => of(child).map(_.under(query)(ProjectExec(list, _)))
     case Filter(condition, child) => of(child).map(_.under(query)(FilterExec(condition, _)))
     case python: BaseEvalPython if python.udfs.exists(PythonFunctions.takesIterator) => Left("a Python UDF after the join takes an iterator")
@@ -48,7 +51,7 @@ object WrittenJoin {
   }
 
   private def lookup(join: Join): Option[WrittenJoin] = join match {
-    case ExtractEquiJoinKeys(joinType, leftKeys, rightKeys, condition, _, left, right, _) if !joinType.isInstanceOf[ExistenceJoin] =>
+    case ExtractEquiJoinKeys(joinType, leftKeys, rightKeys, condition, _, left, right, _) if !joinType.isInstanceOf[ExistenceJoin] && !condition.exists(AsOf.isIn) =>
       for ((byLeft, byRight) <- SinceSpark41.hashKeys(leftKeys, rightKeys); side <- broadcastSide(join); streamed <- of(if (side == BuildRight) left else right).toOption)
         yield streamed.under(join) { rows =>
           val (leftPlan, rightPlan) = if (side == BuildRight) (rows, PlanLater(right)) else (PlanLater(left), rows)

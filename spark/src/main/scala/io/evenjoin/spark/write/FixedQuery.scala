@@ -1,9 +1,11 @@
 package io.evenjoin.spark.write
 
 import io.evenjoin.core.batch.Side
+import io.evenjoin.spark.band.{AsOf, Inequality, Sides}
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, inlined, withPlan}
+import org.apache.spark.sql.types.StringType
 import org.apache.spark.sql.{Dataset, Row}
-import org.apache.spark.sql.catalyst.expressions.{And, Expression, SubqueryExpression}
+import org.apache.spark.sql.catalyst.expressions.{And, Descending, Expression, SortOrder, SubqueryExpression}
 import org.apache.spark.sql.catalyst.optimizer._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, OneRowRelation, Project}
 
@@ -12,8 +14,9 @@ import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, O
  * constants. Each method takes an expression as the user wrote it, and gives it with those constants, or unchanged if it has none.
  *
  * @param query a projection of a join, whose sides may be filters
+ * @param isAsOf whether the first conjunct of the join's condition makes it an as-of join
  */
-final class FixedQuery(query: Dataset[Row]) {
+final class FixedQuery(query: Dataset[Row], isAsOf: Boolean) {
   private val spark = query.queryExecution.sparkSession
   private val plan = spark.withActive(ReplaceExpressions(query.queryExecution.analyzed))
   private val fixed = spark.withActive {
@@ -21,7 +24,7 @@ final class FixedQuery(query: Dataset[Row]) {
     rules.foldLeft(plan)((before, rule) => rule(before))
   }
 
-  val joined: Dataset[Row] = if (fixed == plan) query else withPlan(query, fixed)
+  val joined: Dataset[Row] = if (isAsOf) withPlan(query, markedAsOf) else if (fixed == plan) query else withPlan(query, fixed)
 
   /** The condition is the join's key equalities AND this. */
   def where(text: String): String = asRun(text, joinOf(_).condition.get.asInstanceOf[And].right)
@@ -29,6 +32,16 @@ final class FixedQuery(query: Dataset[Row]) {
   def filter(side: Side, text: String): String = asRun(text, joinOf(_).children(side.ordinal).asInstanceOf[Filter].condition)
 
   def column(ordinal: Int, text: String): String = asRun(text, _.expressions(ordinal).children.head)
+
+  /** Ties are broken by the right columns that the result reads, so that no other column can change it. */
+  private def markedAsOf: LogicalPlan = fixed.transformDown { case join: Join =>
+    val ties = join.right.output.filter(column => fixed.references.contains(column) && AsOf.canOrder(column.dataType))
+    def marked(condition: Expression): Expression = condition match {
+      case And(first, rest) => And(marked(first), rest)
+      case first => AsOf(first, ties.map(SortOrder(_, Descending)))
+    }
+    join.copy(condition = join.condition.map(marked))
+  }
 
   private def joinOf(of: LogicalPlan): Join = of.collectFirst { case found: Join => found }.get
 
@@ -44,6 +57,14 @@ object FixedQuery {
    * 'today'` and `TIMESTAMP '12:00'`.
    */
   private val VaryingText = """(?i)['"]\s*(now|today|tomorrow|yesterday|T?\d\d?:\d)|\bversion\s*\(""".r
+
+  /** Whether the condition of this join is a comparison by which an as-of join can order its rows. */
+  def canBeAsOf(joined: Dataset[Row]): Boolean = joined.queryExecution.analyzed match {
+    case join: Join =>
+      !join.references.exists(_.dataType.isInstanceOf[StringType]) &&
+      join.condition.exists(Inequality.of(_, Sides(join.left.outputSet, join.right.outputSet)).nonEmpty)
+    case _ => false
+  }
 
   def hasSubquery(query: Dataset[Row]): Boolean =
     query.queryExecution.analyzed.expressions.exists(SubqueryExpression.hasSubquery)

@@ -46,6 +46,7 @@ final class Sessions {
     private final SparkSession ours;
     private final Path folder;
     private final Set<Event> events = new HashSet<>();
+    private String planText = "";
 
     Sessions(Path folder) {
         this.folder = folder;
@@ -116,6 +117,7 @@ final class Sessions {
     /** @param written whether the rows go through a Parquet write, and are read back by the stock session */
     Outcome ofOurs(String query, boolean written) {
         events.clear();
+        planText = "";
         return attempt(() -> written ? write(ours.sql(query)) : collect(ours.sql(query)));
     }
 
@@ -124,9 +126,15 @@ final class Sessions {
         return events;
     }
 
+    /** The plan of the last query, unless it failed or was written. */
+    String plan() {
+        return planText;
+    }
+
     private List<Row> collect(Dataset<Row> query) {
         List<Row> rows = query.collectAsList();
         SparkPlan plan = query.queryExecution().executedPlan();
+        planText = plan.toString();
         note(Event.JOINED, Suites.total("rounds", plan) > 0);
         note(Event.HOT_KEY, Suites.total("keysHotInBoth", plan) > 0);
         note(Event.LATER_ROUND, Suites.total("rounds", plan) > 2);

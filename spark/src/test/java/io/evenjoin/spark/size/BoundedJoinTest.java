@@ -84,7 +84,7 @@ class BoundedJoinTest {
     void refusesMoreRowsThanCanBeCounted() {
         BigInteger rows = BigInteger.TWO.pow(64);
         SizeForecast prediction =
-                new SizeForecast(new Forecast(0, 0, 0, 0, List.of(), 1, 1, rows, rows), rows, rows, 0, 0);
+                new SizeForecast(new Forecast(0, 0, 0, 0, List.of(), 1, 1, rows, rows, rows), false, rows, rows, 0, 0);
         assertThat(ResultLimit.ofFreeSpace(1).breachIn(prediction).orElseThrow())
                 .contains("18,446,744,073,709,551,616");
     }

@@ -13,6 +13,7 @@ import java.util.Optional;
 /**
  * Everything that decides the result of a join on the command line. The manifest records it, as {@link #options()}.
  *
+ * @param asOf if present, a left row gets only the partner that is nearest in this comparison
  * @param where the rest of the ON clause, in Spark SQL
  * @param filters which rows of each input take part, in Spark SQL
  * @param select the items that {@link OutputColumn#of} takes; empty for all columns
@@ -24,6 +25,7 @@ public record JoinDefinition(
         JoinKind how,
         List<String> leftKeys,
         List<String> rightKeys,
+        Optional<AsOfCondition> asOf,
         Optional<String> where,
         Both<Optional<String>> filters,
         List<String> select,
@@ -46,6 +48,12 @@ public record JoinDefinition(
                     "--left-on " + leftKeys + " and --right-on " + rightKeys + " do not pair up.",
                     "Give both, with the same number of columns.");
         }
+        if (asOf.isPresent() && how != JoinKind.INNER && how != JoinKind.LEFT) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--asof cannot be used with --how " + how + ".",
+                    "Use inner or left. To find a partner for each right row, swap the tables.");
+        }
     }
 
     public static JoinDefinition of(String left, String right, Map<String, String> options) {
@@ -55,6 +63,7 @@ public record JoinDefinition(
                 JoinKind.parse(options.getOrDefault("how", "")),
                 ColumnNames.split(options.getOrDefault("left-on", "")),
                 ColumnNames.split(options.getOrDefault("right-on", "")),
+                Optional.ofNullable(options.get("asof")).map(AsOfCondition::parse),
                 asRun("where", options),
                 Both.of(side -> asRun(filterOption(side), options)),
                 ColumnNames.split(asRun("select", options).orElse("")),
@@ -67,6 +76,7 @@ public record JoinDefinition(
         options.put("how", how.toString());
         options.put("left-on", ColumnNames.join(leftKeys));
         options.put("right-on", ColumnNames.join(rightKeys));
+        options.put("asof", asOf.map(AsOfCondition::toString).orElse(""));
         options.put("where", where.orElse(""));
         for (Side side : Side.values()) {
             options.put(filterOption(side), filters.on(side).orElse(""));
@@ -89,6 +99,7 @@ public record JoinDefinition(
                         how,
                         leftKeys,
                         rightKeys,
+                        asOf,
                         whereAsRun,
                         filtersAsRun,
                         selectAsRun,
@@ -104,7 +115,8 @@ public record JoinDefinition(
     }
 
     public boolean hasExpressions() {
-        return where.or(filters::left).or(filters::right).isPresent()
+        return asOf.isPresent()
+                || where.or(filters::left).or(filters::right).isPresent()
                 || select.stream().anyMatch(OutputColumn.Computed::isOne);
     }
 

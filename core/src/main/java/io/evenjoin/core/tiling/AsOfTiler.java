@@ -1,0 +1,152 @@
+package io.evenjoin.core.tiling;
+
+import static io.evenjoin.core.batch.Side.LEFT;
+import static io.evenjoin.core.batch.Side.RIGHT;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.plan.Grid;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.shuffle.ShuffleBlock;
+import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.spec.Band;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.Task;
+import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.task.WorkUnit;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+
+/**
+ * Lays out one hot key's tiles in an as-of join. It halves only the left side, and gives each chunk every right block
+ * that can hold one of its partners. So a left row is in one tile, which finds its partner or pads it.
+ *
+ * <pre>
+ *   time ------------------------------------------------------&gt;
+ *   left chunk                          [-----------]
+ *   right blocks    [---]  [-----]  [-]   [---]  [------]  [---]
+ *                   too early         ^   needed           too late
+ *                                     |
+ *                   this row matches the whole chunk, so no earlier one is nearest
+ * </pre>
+ *
+ * The blocks' least and greatest values are those of real rows, so this is exact. Under a filter, or if two keys share
+ * the route, no row is known to match, and no block is too early.
+ */
+final class AsOfTiler {
+    /** A chunk is not halved just for its right blocks, if each half would still need this part of them. */
+    private static final double MAX_KEPT_BY_HALF = 0.75;
+
+    private final JoinSpec spec;
+    private final Band band;
+    private final TaskLimits limits;
+    private final ShuffleCounts counts;
+    private final KeyCount key;
+    private final boolean knowsMatches;
+    private final List<Both<List<ShuffleBlock>>> tiles = new ArrayList<>();
+    private long rowsAffordable;
+    private boolean tooCoarse;
+
+    AsOfTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts, KeyCount key) {
+        this.spec = spec;
+        this.limits = limits;
+        this.counts = counts;
+        this.key = key;
+        band = spec.band();
+        knowsMatches = !spec.filtered() && counts.isOneKey(key.hash());
+    }
+
+    Tiling tile(Both<List<ShuffleBlock>> unsorted) {
+        Both<List<ShuffleBlock>> blocks = BandTiler.inOrder(key, unsorted, counts);
+        rowsAffordable = BandTiler.TOLERATED_COPIES * BandTiler.rows(blocks);
+        halve(tileOf(blocks.left(), blocks.right()));
+        if (needsRepartitioning()) {
+            return BandTiler.repartition(spec, blocks, limits);
+        }
+        KeyPath path = new Grid(1, 1).path(key);
+        Both<Boolean> shared = new Both<>(false, true);
+        List<Task> tasks = tiles.stream()
+                .map(tile -> Task.of(
+                        new WorkUnit.Chunks(counts.fetch(tile), path, shared), BandTiler.pairs(spec, tile), List.of()))
+                .toList();
+        int rightChunks = (int) tiles.stream().map(Both::right).distinct().count();
+        HotKey report = counts.describe(key, path, /* broadcast= */ false, new Both<>(tiles.size(), rightChunks));
+        BigInteger pruned = tiles.stream().map(BandTiler::area).reduce(BandTiler.area(blocks), BigInteger::subtract);
+        return new Tiling.Tiles(report, shared, tasks, pruned);
+    }
+
+    private boolean needsRepartitioning() {
+        return tooCoarse && counts.routes().round() < BandTiler.LAST_ROUND;
+    }
+
+    private void halve(Both<List<ShuffleBlock>> tile) {
+        if (needsRepartitioning()) {
+            return;
+        }
+        double ofLeft = Math.max(overload(tile.left()), BandTiler.pairs(spec, tile) / limits.taskPairs());
+        double ofRight = overload(tile.right());
+        if (tile.left().size() > 1 && ofLeft + ofRight > 1) {
+            List<Both<List<ShuffleBlock>>> halves = Chunking.halves(tile.left()).stream()
+                    .map(half -> tileOf(half, tile.right()))
+                    .toList();
+            if (ofLeft > 0.5 || halves.stream().anyMatch(half -> overload(half.right()) < MAX_KEPT_BY_HALF * ofRight)) {
+                halves.forEach(this::halve);
+                return;
+            }
+        }
+        tiles.add(tile);
+        rowsAffordable -= BandTiler.rows(tile);
+        // If no block is ever too early, finer ranges cannot shorten the right side.
+        boolean rangesHelp = knowsMatches || !counts.routes().isRangePartitioned(key.hash());
+        tooCoarse |= ofLeft > BandTiler.TOLERATED_OVERLOAD
+                || (rangesHelp && (ofRight > BandTiler.TOLERATED_OVERLOAD || rowsAffordable < 0));
+    }
+
+    /** Returns how many tasks' input these blocks are. */
+    private double overload(List<ShuffleBlock> blocks) {
+        return ShuffleCounts.total(blocks).volume().over(limits.input(limits.taskRows()));
+    }
+
+    /** Returns these left blocks with the right ones that they need. */
+    private Both<List<ShuffleBlock>> tileOf(List<ShuffleBlock> left, List<ShuffleBlock> right) {
+        List<ShuffleBlock> needed = BandTiler.canMatch(band, RIGHT, new Both<>(left, right));
+        boolean backward = band.bounds().get(0).lesser() == RIGHT;
+        nearestMatchOfAll(left, needed)
+                .ifPresent(match -> needed.removeIf(block -> backward
+                        ? block.bandStats().greatest()[0] < match
+                        : block.bandStats().least()[0] > match));
+        return new Both<>(left, needed);
+    }
+
+    /** Returns the nearest value of a right row that is known to match every one of the left rows. */
+    private OptionalLong nearestMatchOfAll(List<ShuffleBlock> left, List<ShuffleBlock> right) {
+        if (!knowsMatches) {
+            return OptionalLong.empty();
+        }
+        Band.Bound first = band.bounds().get(0);
+        long[] hardest = new long[band.bounds().size()];
+        for (int i = 0; i < hardest.length; i++) {
+            int bound = i;
+            hardest[i] = left.stream()
+                    .mapToLong(block -> BandTiler.best(
+                            block, bound, band.bounds().get(bound).lesser() != LEFT))
+                    .reduce(band.bounds().get(bound).lesser() == LEFT ? Math::max : Math::min)
+                    .orElseThrow();
+        }
+        return right.stream()
+                .filter(block -> hardest.length == 1 || allPassSecondBound(block, hardest[1]))
+                .flatMapToLong(block -> LongStream.of(
+                        block.bandStats().least()[0], block.bandStats().greatest()[0]))
+                .filter(value -> first.holds(RIGHT, value, hardest[0]))
+                .reduce(first.lesser() == RIGHT ? Math::max : Math::min);
+    }
+
+    private boolean allPassSecondBound(ShuffleBlock right, long leftValue) {
+        Band.Bound second = band.bounds().get(1);
+        return second.holds(RIGHT, BandTiler.best(right, 1, second.lesser() != RIGHT), leftValue);
+    }
+}

@@ -1,0 +1,67 @@
+package io.evenjoin.spark.asof
+
+import io.evenjoin.spark.band.AsOf
+import io.evenjoin.spark.evidence.TableSamples
+import io.evenjoin.spark.operator.{ColumnarOutput, EvenJoinExec, JoinPolicy, OncePerGroup}
+import io.evenjoin.spark.rows.Infallible
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.execution.{ProjectExec, SparkPlan, SparkStrategy}
+import org.apache.spark.sql.types.{DoubleType, FloatType, IntegerType, LongType, StringType}
+
+/** Plans the as-of joins that feed Spark's operators, and tells our write which queries are as-of joins and nothing more. */
+object AsOfJoins extends SparkStrategy {
+  private val MaxTriedColumns = 3
+
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case node: PartialFirstRows =>
+      val fused = for (found <- NearestJoin.of(node); reason <- JoinPolicy.underSparksOperators(found.join).toOption)
+        yield found.projections.foldLeft(operator(found.join, reason))((child, list) => ProjectExec(list, child))
+      Seq(fused.getOrElse(planLater(node.child)))
+    case _ =>
+      for (join <- SparksAsOfJoin.of(plan).toSeq; reason <- SparksAsOfJoin.reasonToTake(plan, join)) yield operator(join, reason)
+  }
+
+  /** Matches a query that is an as-of join, as the same query over a marked `Join`. That must not meet the optimizer. */
+  def unapply(query: LogicalPlan): Option[LogicalPlan] = SparksAsOfJoin.of(query).orElse {
+    for {
+      first <- FirstRows.of(query)
+      node <- partialIn(first.input)
+      found <- NearestJoin.of(node.copy(first.groups, first.order))
+      if found.groups.nonEmpty && found.groups.forall(isComparedByBits) && found.join.children.forall(isFiles)
+      ids <- likelyIds(found)
+    } yield {
+      val join = found.join.copy(condition = found.join.condition.map(And(_, OncePerGroup(ids, found.groups, found.order))))
+      first.ofFirstRows(found.projections.foldLeft[LogicalPlan](join)((child, list) => Project(list, child)))
+    }
+  }
+
+  private def operator(join: Join, reason: String): SparkPlan = ColumnarOutput.allowFor(EvenJoinExec.of(join, reason))
+
+  private def partialIn(input: LogicalPlan): Option[PartialFirstRows] = input match {
+    case node: PartialFirstRows => Some(node)
+    // Spark's own limit on the window above, which drops no first row.
+    case limit: WindowGroupLimit => partialIn(limit.child)
+    // The optimizer may prune the columns that only our node reads.
+    case Project(list, node: PartialFirstRows) if list.forall(_.isInstanceOf[Attribute]) => Some(node)
+    case _ => None
+  }
+
+  /** One column of the groups, or else all of them, of which a sample shows no repeat. */
+  private def likelyIds(found: NearestJoin): Option[Seq[Expression]] = {
+    val columns = found.groups.filter(group => Seq(IntegerType, LongType, StringType).contains(group.dataType))
+    (columns.take(MaxTriedColumns).map(Seq(_)) :+ found.groups).find(TableSamples.showsNoRepeat(found.join.left, _))
+  }
+
+  private def isComparedByBits(group: Expression): Boolean =
+    Infallible(group) && AsOf.canOrder(group.dataType) && group.dataType != FloatType && group.dataType != DoubleType
+
+  /** Whether the side gives the same rows, and has no effects, however often it is read. */
+  private def isFiles(side: LogicalPlan): Boolean = side match {
+    case table: LogicalRelation => table.relation.isInstanceOf[HadoopFsRelation]
+    case _: Project | _: Filter =>
+      side.expressions.forall(each => each.deterministic && !each.exists(_.isInstanceOf[UserDefinedExpression])) && isFiles(side.children.head)
+    case _ => false
+  }
+}

@@ -1,0 +1,53 @@
+package io.evenjoin.spark.band
+
+import io.evenjoin.core.spec.TieOrder
+import io.evenjoin.core.spec.TieOrder.Values
+import io.evenjoin.spark.rows.ValueEncoding
+import io.evenjoin.spark.shim.SinceSpark40
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.types.DataType
+
+import scala.jdk.CollectionConverters._
+
+/**
+ * Marks the conjunct by which a join is an as-of join: a left row keeps only the partner that is nearest in this inequality.
+ * It is added after the optimizer, whose rules would take it for an ordinary condition, and only our operator can evaluate it.
+ *
+ * @param ties an order of right columns. After it, the partner with the greatest values wins, column by column.
+ */
+final case class AsOf(inequality: Expression, ties: Seq[SortOrder]) extends Predicate with Unevaluable {
+  override def children: Seq[Expression] = inequality +: ties
+
+  override def nullable: Boolean = true
+
+  override def toString: String = s"as of $inequality"
+
+  override def sql: String = s"AS OF ${inequality.sql}"
+
+  /** The whole order of ties, over the columns of the right side's batches. Those that have no order in SQL come last, by their bytes. */
+  def tieOrder(columns: java.util.List[Attribute]): TieOrder = {
+    val all = columns.asScala.toList
+    val greatestFirst = all.sortBy(column => !AsOf.canOrder(column.dataType)).map(SortOrder(_, Descending))
+    new TieOrder(new java.util.ArrayList((ties ++ greatestFirst).map { order =>
+      new TieOrder.Part(all.indexWhere(_.semanticEquals(order.child)), AsOf.valuesOf(order.dataType), !order.isAscending, order.nullOrdering == NullsFirst)
+    }.asJava))
+  }
+
+  override protected def withNewChildrenInternal(changed: IndexedSeq[Expression]): AsOf = AsOf(changed.head, changed.tail.map(_.asInstanceOf[SortOrder]))
+}
+
+object AsOf {
+
+  /** Whether the operator orders ties of this type as SQL does. */
+  def canOrder(dataType: DataType): Boolean = ValueEncoding.of(dataType) != ValueEncoding.OPAQUE && SinceSpark40.isBinaryStable(dataType)
+
+  def isIn(condition: Expression): Boolean = condition.exists(_.isInstanceOf[AsOf])
+
+  private def valuesOf(dataType: DataType): Values = ValueEncoding.of(dataType) match {
+    case ValueEncoding.FLOAT => Values.FLOAT
+    case ValueEncoding.DOUBLE => Values.DOUBLE
+    case ValueEncoding.WIDE_DECIMAL => Values.WIDE_INTEGER
+    case ValueEncoding.STRING | ValueEncoding.BINARY | ValueEncoding.OPAQUE => Values.BYTES
+    case _ => Values.INTEGER
+  }
+}

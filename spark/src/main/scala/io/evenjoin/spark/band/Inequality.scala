@@ -1,0 +1,75 @@
+package io.evenjoin.spark.band
+
+import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.spark.rows.ValueEncoding
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
+import org.apache.spark.sql.types.{DataType, DecimalType, DoubleType, LongType}
+
+/**
+ * One bound of a band: the value of the `lesser` side is at most the other's, or below it if `strict`. Both values are
+ * compared as the longs that a batch holds for them.
+ *
+ * @param compared the type of what the query compares
+ */
+final case class Inequality(lesser: Side, values: Both[Expression], strict: Boolean, compared: DataType)
+
+object Inequality {
+  import ValueEncoding._
+
+  /** The inequality, if the expression compares a value of one side with one of the other, of a type that sorts as longs do. */
+  def of(expression: Expression, sides: Sides): Option[Inequality] = expression match {
+    case Ordered(lesser, greater, strict) if lesser.dataType == greater.dataType =>
+      for {
+        side <- sides.ofOpposite(lesser, greater)
+        ranked <- ranking(lesser.dataType)
+      } yield between(side, ranked(lesser), ranked(greater), strict, lesser.dataType)
+    case _ => None
+  }
+
+  private[band] def between(side: Side, lesser: Expression, greater: Expression, strict: Boolean, compared: DataType): Inequality =
+    Inequality(side, Both.of(each => if (each == side) lesser else greater), strict, compared)
+
+  /** A value of a bound as an expression of type long. */
+  private[band] def asLong(value: Expression): Expression = value.dataType match {
+    case LongType => value
+    case _: DecimalType => UnscaledValue(value)
+    case _ => call("of", value)
+  }
+
+  /** Calls a method of [[BandValues]]. */
+  private[band] def call(method: String, arguments: Expression*): Expression =
+    StaticInvoke(classOf[BandValues], LongType, method, arguments, returnNullable = false)
+
+  private def ranking(dataType: DataType): Option[Expression => Expression] = Some(ValueEncoding.of(dataType)).collect {
+    case BYTE | SHORT | INT | LONG | DECIMAL => value => value
+    case FLOAT | DOUBLE => value => call("rank", Cast(value, DoubleType))
+  }
+}
+
+/** Matches `<`, `<=`, `>` and `>=`, as the lesser operand, the greater, and whether they must differ. */
+object Ordered {
+  def unapply(expression: Expression): Option[(Expression, Expression, Boolean)] = Some(expression).collect {
+    case LessThan(a, b) => (a, b, true)
+    case LessThanOrEqual(a, b) => (a, b, false)
+    case GreaterThan(a, b) => (b, a, true)
+    case GreaterThanOrEqual(a, b) => (b, a, false)
+  }
+}
+
+/** The columns of a join's two sides. */
+final case class Sides(left: AttributeSet, right: AttributeSet) {
+
+  /** The side that can compute this alone. A constant belongs to the left. */
+  def of(expression: Expression): Option[Side] = Side.values.find(side => expression.references.subsetOf(side.of(left, right)))
+
+  /** The side of the first expression, if the second is of the other. */
+  def ofOpposite(first: Expression, second: Expression): Option[Side] = of(first).filter(side => of(second).contains(side.other))
+}
+
+object Sides {
+  def ofColumns(columns: Both[java.util.List[Attribute]]): Sides = {
+    def set(side: Side) = AttributeSet(columns.on(side).toArray(Array.empty[Attribute]).toSeq)
+    Sides(set(Side.LEFT), set(Side.RIGHT))
+  }
+}
