@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -30,6 +31,8 @@ import picocli.CommandLine.Parameters;
  * turns at each query. The first round warms them up.
  *
  * <p>Among a hundred queries, the worst ratio is mostly noise. So the worst few run again, and only those new runs count for them.
+ * But two processes also differ for as long as they live, since each JVM compiles the same code in its own way. A twin of the
+ * control shows by how much.
  */
 @Command(
         name = "queries",
@@ -64,6 +67,9 @@ public final class QueriesCommand implements Callable<Integer> {
 
     @Option(names = "--worst", description = "How many of the worst queries run again, five times each.")
     private int worst = 3;
+
+    @Option(names = "--twin", description = "Also runs a second control, whose ratio to the first is the noise.")
+    private boolean twin;
 
     @Mixin
     private RunOptions options;
@@ -144,36 +150,45 @@ public final class QueriesCommand implements Callable<Integer> {
                 return 0;
             }
             try (Contestant control = new Contestant("control", baseline, tables, peers);
-                    Contestant ours = new Contestant("second", Optional.of(Shell.HOME), tables, peers)) {
-                return compare(control, ours);
+                    Contestant ours = new Contestant("second", Optional.of(Shell.HOME), tables, peers);
+                    Contestant same = twin ? new Contestant("twin", baseline, tables, peers) : null) {
+                time(twin ? List.of(control, ours, same) : List.of(control, ours));
+                return compareRows(control, ours);
             }
         }
     }
 
-    private int compare(Contestant control, Contestant ours) throws IOException, SQLException {
+    /** @param contestants the control first */
+    private void time(List<Contestant> contestants) throws IOException, SQLException {
         int rounds = 1 + options.repeats;
         List<String> queries = List.copyOf(statements.keySet());
-        takeTurns(queries, rounds, control, ours);
-        Comparator<String> byRatio =
-                Comparator.comparing(query -> ours.median(query, 1, rounds) / control.median(query, 1, rounds));
-        List<String> again =
-                queries.stream().sorted(byRatio.reversed()).limit(worst).toList();
-        takeTurns(again, 5, control, ours);
-
+        takeTurns(queries, rounds, contestants);
         for (String query : queries) {
-            print(query, control.median(query, 1, rounds), ours.median(query, 1, rounds));
+            print(query, contestants, each -> each.median(query, 1, rounds));
         }
         System.out.printf(
-                "%s %s, seed %d: the control's seconds, ours, and their ratio%n", suite, options.scale, options.seed);
+                "%s %s, seed %d: the control's seconds, then ours and their ratio%s%n",
+                suite, options.scale, options.seed, twin ? ", then the twin's" : "");
         for (int round = 0; round < rounds; round++) {
-            print(round == 0 ? "all, cold" : "all", control.total(round), ours.total(round));
+            int each = round;
+            print(round == 0 ? "all, cold" : "all", contestants, contestant -> contestant.total(each));
         }
+        List<String> again = contestants.stream()
+                .skip(1)
+                .flatMap(contestant -> queries.stream()
+                        .sorted(Comparator.comparing(query ->
+                                contestants.get(0).median(query, 1, rounds) / contestant.median(query, 1, rounds)))
+                        .limit(worst))
+                .distinct()
+                .toList();
+        takeTurns(again, 5, contestants);
         for (String query : again) {
-            print(
-                    "%s (was %.2f)".formatted(query, ours.median(query, 1, rounds) / control.median(query, 1, rounds)),
-                    control.median(query, rounds, rounds + 5),
-                    ours.median(query, rounds, rounds + 5));
+            print(query + ", again", contestants, each -> each.median(query, rounds, rounds + 5));
         }
+    }
+
+    private int compareRows(Contestant control, Contestant ours) {
+        Set<String> queries = statements.keySet();
         // A query with ties under its limit has several right answers, and the control itself may give more than one.
         List<String> different = queries.stream()
                 .filter(query -> control.answers.get(query).size() == 1
@@ -185,12 +200,12 @@ public final class QueriesCommand implements Callable<Integer> {
         return different.isEmpty() ? 0 : 1;
     }
 
-    private static void takeTurns(List<String> queries, int rounds, Contestant one, Contestant other)
+    private static void takeTurns(List<String> queries, int rounds, List<Contestant> contestants)
             throws IOException, SQLException {
         for (int round = 0; round < rounds; round++) {
             for (int query = 0; query < queries.size(); query++) {
-                for (Contestant contestant : (round + query) % 2 == 0 ? List.of(one, other) : List.of(other, one)) {
-                    contestant.run(queries.get(query));
+                for (int turn = 0; turn < contestants.size(); turn++) {
+                    contestants.get((round + query + turn) % contestants.size()).run(queries.get(query));
                 }
             }
         }
@@ -229,7 +244,13 @@ public final class QueriesCommand implements Callable<Integer> {
                         .toPlainString());
     }
 
-    private static void print(String name, double control, double ours) {
-        System.out.printf(Locale.ROOT, "%-18s %6.2f %6.2f %5.3f%n", name, control, ours, ours / control);
+    private static void print(String name, List<Contestant> contestants, ToDoubleFunction<Contestant> seconds) {
+        double control = seconds.applyAsDouble(contestants.get(0));
+        System.out.printf(Locale.ROOT, "%-18s %6.2f", name, control);
+        for (Contestant other : contestants.subList(1, contestants.size())) {
+            double own = seconds.applyAsDouble(other);
+            System.out.printf(Locale.ROOT, " %6.2f %5.3f", own, own / control);
+        }
+        System.out.println();
     }
 }
