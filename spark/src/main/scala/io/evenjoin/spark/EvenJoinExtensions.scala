@@ -4,7 +4,7 @@ import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrat
 import io.evenjoin.spark.asof.{AsOfJoins, FindAsOfJoins, SparksAsOfJoin}
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs}
-import io.evenjoin.spark.operator.{ColumnarOutput, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
+import io.evenjoin.spark.operator.{ColumnarOutput, CopySubquery, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
 import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ReplaceTableStrategy, ResolveHints, RestoreOutput}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
@@ -17,6 +17,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectResolutionRule(_ => ResolveHints)
     extensions.injectPreCBORule(new RestoreOutput(_))
     extensions.injectPreCBORule(_ => TagRandomSplits)
+    extensions.injectPreCBORule(_ => CopySubquery)
     extensions.injectPreCBORule(_ => TagLimitedPlans)
     extensions.injectPreCBORule(_ => FindAsOfJoins)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)

@@ -3,6 +3,7 @@ package io.evenjoin.spark.shim;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.optimizer.NormalizeFloatingNumbers$;
+import org.apache.spark.sql.errors.QueryExecutionErrors;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DatetimeType;
 import org.apache.spark.sql.types.DecimalType;
@@ -39,5 +40,10 @@ public final class CatalystRules {
 
     public static boolean isDatetime(DataType type) {
         return type instanceof DatetimeType;
+    }
+
+    /** Spark's own error for a target row of MERGE that matches twice. */
+    public static RuntimeException mergeCardinalityViolation() {
+        return QueryExecutionErrors.mergeCardinalityViolationError();
     }
 }

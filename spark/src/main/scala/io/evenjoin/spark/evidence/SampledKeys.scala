@@ -14,24 +14,38 @@ import scala.collection.mutable
  * In a sorted table, a key can fill one slice and yet be rare. So what is seen in only one slice counts for the rows that were
  * read, and only the rest is scaled up to the table.
  *
+ * A side that is aggregated or deduplicated has one row for each group. Only the groups that the sample met once can stand for
+ * groups that it missed (Good and Turing), so only they are entries. The others count as themselves.
+ *
  * @param entries sorted; each is a key's hash, with the number of its slice in the lowest bits
  * @param readScale the rows that were read, for each row that was kept
  * @param tableScale the table's rows, for each row that was kept
+ * @param repeated by key, the groups that the sample met more than once
  */
-private final class SampledKeys private (private val entries: Array[Long], readScale: Double, private val tableScale: Double) {
+private final class SampledKeys private (
+    private val entries: Array[Long],
+    readScale: Double,
+    private val tableScale: Double,
+    repeated: Map[Long, SampledKeys.Repeated]) {
   import SampledKeys._
 
   private val isWholeTable = tableScale <= 1
 
   /** The estimated rows of each key that was seen often enough for an estimate. */
-  private val frequent: Map[Long, Double] = keys.filter(key => key.slices.length >= MinHits).map { key =>
-    val inOneSlice = key.slices.groupBy(identity).values.map(_.length).max
-    key.hash -> (inOneSlice * readScale + (key.slices.length - inOneSlice) * tableScale)
-  }.toMap
+  private val frequent: Map[Long, Double] = {
+    val scaled = keys.filter(key => key.slices.length >= MinHits).map { key =>
+      val inOneSlice = key.slices.groupBy(identity).values.map(_.length).max
+      key.hash -> (inOneSlice * readScale + (key.slices.length - inOneSlice) * tableScale)
+    }.toMap
+    scaled ++ repeated.collect { case (hash, groups) if groups.count >= MinHits =>
+      val once = slicesOf(hash).length.toDouble
+      hash -> (groups.count + scaled.getOrElse(hash, once).min(once + groups.missed(once)))
+    }
+  }
 
   val hasRepeatedKey: Boolean = keys.exists(key => key.slices.length > 1 && key.hash != NullKey)
 
-  def rows: Double = entries.length * tableScale
+  def rows: Double = entries.length * tableScale + repeated.values.map(_.count).sum
 
   /** Adaptive execution plans each join again after every stage of its query. */
   private val joined = java.util.Collections.synchronizedMap(new java.util.WeakHashMap[SampledKeys, Evidence])
@@ -107,15 +121,36 @@ private object SampledKeys {
   /** A key, and the slice of each of its kept rows. */
   private final case class Key(hash: Long, slices: Array[Int])
 
+  /**
+   * Those of one key's groups that the sample met more than once.
+   *
+   * @param twice those met exactly twice, in two slices. Neighbouring rows meet more often than by chance.
+   */
+  final case class Repeated(count: Int, twice: Int) {
+
+    /** Chao's estimate of the groups that the sample missed, from those that it met once and twice. */
+    def missed(once: Double): Double = if (twice < MinHits) Double.PositiveInfinity else once * once / (2.0 * twice)
+  }
+
+  /** How often the sample met one group. */
+  private final class Group(val key: Long, val firstSlice: Int, var lastSlice: Int = 0, var hits: Int = 0)
+
   def of(slices: Seq[Seq[Row]], readScale: Double, tableScale: Double): SampledKeys = {
-    val seen = mutable.LongMap.empty[Int]
-    for (slice <- slices; row <- slice; group <- row.group) seen(group) = seen.getOrElse(group, 0) + 1
-    // A group that the sample met twice has so many rows that few others like it can have been missed. Only those
-    // that it met once stand for more groups (Good and Turing). If the sample is the whole table, each group counts once.
-    def counts(group: Long) = if (tableScale > 1) seen(group) == 1 else seen.remove(group).nonEmpty
-    val entries = mutable.ArrayBuilder.make[Long]
-    for ((slice, number) <- slices.zipWithIndex; row <- slice if row.group.forall(counts)) entries += row.key & ~SliceMask | number
-    new SampledKeys(entries.result().sorted, readScale, tableScale)
+    val (entries, groups) = (mutable.ArrayBuilder.make[Long], mutable.LongMap.empty[Group])
+    for ((slice, number) <- slices.zipWithIndex; row <- slice) row.group match {
+      case None => entries += row.key & ~SliceMask | number
+      case Some(hash) =>
+        val group = groups.getOrElseUpdate(hash, new Group(row.key & ~SliceMask, number))
+        group.lastSlice = number
+        group.hits += 1
+    }
+    // If the sample is the whole table, no group stands for others.
+    val (once, again) = groups.values.partition(_.hits == 1 || tableScale <= 1)
+    once.foreach(group => entries += group.key | group.firstSlice)
+    val repeated = again.groupBy(_.key).map { case (key, its) =>
+      key -> Repeated(its.size, its.count(group => group.hits == 2 && group.firstSlice != group.lastSlice))
+    }
+    new SampledKeys(entries.result().sorted, readScale, tableScale, repeated)
   }
 
   private def counted(slices: Array[Int]): Map[Int, Long] = slices.toSeq.groupMapReduce(identity)(_ => 1L)(_ + _)

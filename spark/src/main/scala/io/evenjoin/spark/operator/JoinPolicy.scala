@@ -14,7 +14,7 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
 import org.apache.spark.sql.catalyst.plans.{LeftOuter, RightOuter}
-import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Filter, Join, LogicalPlan, MapInPandas, NO_BROADCAST_AND_REPLICATION}
+import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Filter, Join, LogicalPlan, MapInPandas}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
 import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, TableCacheQueryStageExec}
@@ -80,7 +80,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
     else if (!clauseOf(join).exists(clause => clause.hasKeys || clause.isAsOf)) Some("it has no equality between its sides")
     else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
-    else if (mustKeepMatchesTogether(join)) Some("a row's matches must stay in one task")
+    else if (MatchesTogetherExec.isNeededBy(join) && MatchesTogetherExec.rowIdOf(join).isEmpty) Some("a row's matches must stay in one task")
     else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin may have to compute it again")
     else if (hasBarrier(join)) Some("a side runs as a barrier stage, whose tasks evenjoin could not place one by one")
     else if (TagRandomSplits.isTagged(join)) Some("randomSplit needs the same partitions from each run")
@@ -106,10 +106,6 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     case stage: LogicalQueryStage => stage.physicalPlan.isInstanceOf[TableCacheQueryStageExec] && hasBarrier(stage.logicalPlan)
     case _ => false
   }
-
-  /** MERGE looks within each task for a target row that matched twice, and would miss one that is in two tiles. */
-  private def mustKeepMatchesTogether(join: Join): Boolean =
-    (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.contains(NO_BROADCAST_AND_REPLICATION))
 
   /** None under the mode auto, for a join that we could run. A hint overrides the mode. */
   private def decidedByUser(join: Join): Option[Decision] = unsupported(join).map(Left(_)).orElse {

@@ -37,7 +37,10 @@ object TagLimitedPlans extends Rule[LogicalPlan] {
    * streams one side.
    */
   private def streamedChildren(plan: LogicalPlan): Seq[LogicalPlan] = plan match {
-    case _: Project | _: Filter | _: Join | _: Union | _: Generate | _: Offset | _: Sample => plan.children
+    case _: Project | _: Filter | _: Join | _: Union | _: Generate | _: Offset | _: Sample | _: Expand => plan.children
+    case _: DeserializeToObject | _: SerializeFromObject | _: MapElements | _: MapPartitions | _: TypedFilter => plan.children
+    case _: MapInPandas | _: MapInArrow | _: ScriptTransformation | _: CollectMetrics => plan.children
+    case coalesce: Repartition if !coalesce.shuffle => plan.children
     case stage: LogicalQueryStage => Seq(stage.logicalPlan)
     case _ => Nil
   }
