@@ -78,6 +78,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 - [Spark SQL integration](spark-sql.md): which joins and writes the extension takes, and what it costs.
 - [Leaving the jar on](leave-it-on.md): a join is taken for our write, or on evidence from a small sample or from Spark's own shuffle.
+- [The join of a MERGE](merge.md): taken on the same evidence; a shuffle by row id keeps the check for double matches exact.
 - [Our nodes and Spark's optimizer](optimizer-rules.md): a join stays Spark's own `Join` until the last rule has run.
 - [Undocumented Spark behaviour](what-spark-users-assume.md): overwriting one's own input, `randomSplit`, and other things that users rely on.
 - [Errors in an ON clause](errors-in-conditions.md): counted first, and raised only if Spark would reach them.

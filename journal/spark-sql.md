@@ -19,8 +19,8 @@ We rejected waiting for adaptive execution's exact sizes, without trying it. Spa
 and so has already built the skewed partition that we exist to avoid. The reverse still works: if a side proves tiny, the plan
 changes to Spark's broadcast join.
 
-**Two joins must stay Spark's.** We found them by asking what relies on the behaviour that we change. `MERGE` detects a target row
-with two matches within one task, and our tiles would separate the matches. `observe` counts the rows that pass, and we read a
+**Two joins had to stay Spark's.** We found them by asking what relies on the behaviour that we change. `MERGE` detects a target row
+with two matches within one task, and our tiles would separate the matches; [it is now taken](merge.md). `observe` counts the rows that pass, and we read a
 side twice.
 
 **The hint.** Spark's strategy hints are a sealed type, and scalac refuses a subclass even in Java. A tag on the plan does not

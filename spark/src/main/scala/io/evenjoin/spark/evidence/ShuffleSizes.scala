@@ -2,7 +2,8 @@ package io.evenjoin.spark.evidence
 
 import io.evenjoin.spark.shim.ShuffleStatistics
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
-import org.apache.spark.sql.execution.adaptive.{LogicalQueryStage, ShuffleQueryStageExec}
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.adaptive.{AQEShuffleReadExec, BroadcastQueryStageExec, LogicalQueryStage, ShuffleQueryStageExec}
 import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExchangeExec}
 
 /**
@@ -23,9 +24,20 @@ object ShuffleSizes {
   /** A smaller excess may be chance, or the rounding of the sizes that map tasks report. */
   private val MinExcess = 0.25
 
-  /** The shuffle by the join's key that Spark has begun for this side, if any. */
-  def stageOf(side: LogicalPlan): Option[ShuffleQueryStageExec] = Some(side).collect {
-    case LogicalQueryStage(_, stage: ShuffleQueryStageExec) if stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS => stage
+  /**
+   * The shuffle by the join's key that Spark has begun for this side, if any. A side that turns out small, such as an aggregate,
+   * is broadcast from its shuffle, usually before the other side's shuffle has ended.
+   */
+  def stageOf(side: LogicalPlan): Option[ShuffleQueryStageExec] = side match {
+    case LogicalQueryStage(_, stage) => shuffleUnder(stage).filter(_.output == stage.output)
+    case _ => None
+  }
+
+  private def shuffleUnder(plan: SparkPlan): Option[ShuffleQueryStageExec] = plan match {
+    case stage: ShuffleQueryStageExec => Some(stage).filter(_.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS)
+    case stage: BroadcastQueryStageExec => shuffleUnder(stage.broadcast.children.head)
+    case read: AQEShuffleReadExec => shuffleUnder(read.child)
+    case _ => None
   }
 
   /** None until both sides are shuffled. */

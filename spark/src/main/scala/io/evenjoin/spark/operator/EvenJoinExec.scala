@@ -155,7 +155,7 @@ object EvenJoinExec {
    */
   def of(join: Join, reason: String, prepared: (LogicalPlan, SparkPlan) => SparkPlan = (_, plan) => plan): EvenJoinExec = {
     def planned(side: LogicalPlan) =
-      prepared(side, if (ShuffleSizes.stageOf(side).isEmpty) PlanLater(side) else MapOutputsExec(PlanLater(side)))
+      prepared(side, ShuffleSizes.stageOf(side).fold[SparkPlan](PlanLater(side))(MapOutputsExec(_)))
     val operator = EvenJoinExec(JoinTypes.of(join.joinType).get, join.condition.get, planned(join.left), planned(join.right))
     operator.setLogicalLink(join)
     operator.setTagValue(Reason, reason)

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.operator
 
+import io.evenjoin.spark.shim.SinceSpark40.ArrowMap
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
@@ -39,7 +40,7 @@ object TagLimitedPlans extends Rule[LogicalPlan] {
   private def streamedChildren(plan: LogicalPlan): Seq[LogicalPlan] = plan match {
     case _: Project | _: Filter | _: Join | _: Union | _: Generate | _: Offset | _: Sample | _: Expand => plan.children
     case _: DeserializeToObject | _: SerializeFromObject | _: MapElements | _: MapPartitions | _: TypedFilter => plan.children
-    case _: MapInPandas | _: MapInArrow | _: ScriptTransformation | _: CollectMetrics => plan.children
+    case _: MapInPandas | _: ArrowMap | _: ScriptTransformation | _: CollectMetrics => plan.children
     case coalesce: Repartition if !coalesce.shuffle => plan.children
     case stage: LogicalQueryStage => Seq(stage.logicalPlan)
     case _ => Nil

@@ -200,6 +200,8 @@ final class RandomQuery {
                 "SELECT l.id, r.id FROM " + from,
                 "SELECT DISTINCT l.k, r.kind FROM " + from,
                 "SELECT l.id, r.id FROM " + from + " ORDER BY 1, 2 LIMIT 20",
+                "SELECT count(*) FROM (SELECT l.id, r.id FROM " + from + " LIMIT " + dice.pick(1, 20) + ")",
+                "SELECT " + dice.pick("", "NOT ") + "EXISTS (SELECT * FROM " + from + ")",
                 "SELECT l.id, rank() OVER (PARTITION BY r.k ORDER BY l.id) FROM " + from,
                 "SELECT l.kind, r.b, count(*) FROM " + from + " GROUP BY ROLLUP (l.kind, r.b)",
                 "SELECT l.id, " + conditions.fallibleNumber() + " FROM " + from,

@@ -10,12 +10,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.spark.api.java.function.FilterFunction;
+import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.execution.ui.SparkListenerSQLAdaptiveExecutionUpdate;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,6 +42,7 @@ class EvidenceTest {
     static Path folder;
 
     private static SparkSession context;
+    private static volatile CountDownLatch broadcast;
 
     private final SparkSession stock = withTables(SparkLine.create(builder()));
     private final SparkSession spark = withTables(SparkLine.create(builder().withExtensions(new EvenJoinExtensions())));
@@ -112,6 +122,40 @@ class EvidenceTest {
         }
     }
 
+    /** The key 0 has 10,000 groups. The sample meets each of them one to seven times. */
+    @ParameterizedTest
+    @ValueSource(ints = {150, 500, 1000})
+    void aSampleCountsTheGroupsOfAnAggregatedSide(int rowsInThousand) {
+        String side =
+                "(SELECT IF(id %% 1000 < %d, 0, id) k, pmod(xxhash64(id), 10000) g, count(*) FROM range(10000000) GROUP BY 1, 2)"
+                        .formatted(rowsInThousand);
+
+        assertThat(plan(spark, "SELECT * FROM %1$s JOIN %1$s USING (k)".formatted(side)))
+                .containsPattern("a key with about (9,\\d00|1[01],000) x (9,\\d00|1[01],000) rows");
+    }
+
+    @Test
+    void whatNeedsOnlyTheFirstRowsIsSparksAndLeavesNoTraceOnTheTable() {
+        String join = "SELECT a.id FROM t a LEFT JOIN t b ON a.hot = b.hot AND a.id ^ b.id = 1";
+        Dataset<Long> ids = spark.sql(join).as(Encoders.LONG());
+        List<Dataset<?>> limited = List.of(
+                ids.limit(21),
+                ids.coalesce(2).limit(21),
+                ids.map((MapFunction<Long, Long>) id -> id + 1, Encoders.LONG()).limit(21),
+                ids.mapPartitions((MapPartitionsFunction<Long, Long>) each -> each, Encoders.LONG())
+                        .limit(21),
+                ids.filter((FilterFunction<Long>) id -> id > 0).limit(21),
+                spark.sql("SELECT EXISTS (" + join + ")"),
+                spark.sql("SELECT (SELECT b.id FROM t a JOIN t b ON a.hot = b.hot AND a.id < b.id LIMIT 1)"));
+
+        for (Dataset<?> rows : limited) {
+            assertThat(rows.queryExecution().executedPlan().toString())
+                    .contains("Join")
+                    .doesNotContain("EvenJoin ");
+            assertThat(plan(spark, join)).contains("EvenJoin ");
+        }
+    }
+
     @Test
     void aLargeProductOfManyKeysIsAggregatedWithoutItsPairs() {
         Dataset<Row> report = spark.sql("SELECT count(*) FROM t a JOIN t b USING (many)");
@@ -150,6 +194,42 @@ class EvidenceTest {
         assertThat(report.queryExecution().simpleString())
                 .containsSubsequence(
                         "Final Plan", operator, "because Spark's shuffle shows", "MapOutputs", "Initial Plan");
+    }
+
+    /** The right side is known to be small only once it is aggregated. The left one waits for Spark to broadcast that. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            count(*) + min(a.id) + min(b.id) | JOIN      | true         | 900270000 | EvenJoinAggregate
+            count(*)                         | SEMI JOIN | a.id <> b.id | 30000     | EvenJoin SEMI
+            """)
+    void aProductIsTakenEvenAfterSparkHasBroadcastASideFromItsShuffle(
+            String value, String join, String condition, long expected, String operator) {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        spark.conf().set("spark.sql.adaptive.autoBroadcastJoinThreshold", "50MB");
+        broadcast = new CountDownLatch(1);
+        SparkListener listener = new SparkListener() {
+            @Override
+            public void onOtherEvent(SparkListenerEvent event) {
+                if (event instanceof SparkListenerSQLAdaptiveExecutionUpdate update
+                        && update.physicalPlanDescription().contains("BroadcastQueryStage")) {
+                    broadcast.countDown();
+                }
+            }
+        };
+        UDF1<Long, Long> late = id -> {
+            assertThat(broadcast.await(5, TimeUnit.MINUTES)).isTrue();
+            return id % 10 == 0 ? -1 : id;
+        };
+        spark.udf().register("late", late, DataTypes.LongType);
+        spark.sparkContext().addSparkListener(listener);
+        Dataset<Row> report = spark.sql("""
+                SELECT %s FROM range(0, 300000, 1, 1) a
+                %s (SELECT id, max(IF(id %% 10 = 0, -1, id)) k FROM t GROUP BY id) b ON late(a.id) = k AND %s""".formatted(value, join, condition));
+
+        assertThat(report.collectAsList().get(0).getLong(0)).isEqualTo(expected);
+        assertThat(report.queryExecution().simpleString())
+                .containsSubsequence("Final Plan", operator, "because Spark's shuffle shows", "Initial Plan");
+        spark.sparkContext().removeSparkListener(listener);
     }
 
     @Test
