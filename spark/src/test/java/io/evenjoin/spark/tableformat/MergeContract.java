@@ -11,11 +11,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.Failable;
-import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.util.QueryExecutionListener;
@@ -36,6 +37,9 @@ abstract class MergeContract {
                     + " FROM range(0, %2$d, 1, 2)";
 
     private static final String UPSERT = " WHEN MATCHED THEN UPDATE SET v = s.v WHEN NOT MATCHED THEN INSERT *";
+
+    private static final Pattern MATCHED_TWICE =
+            Pattern.compile("MERGE_CARDINALITY_VIOLATION|MULTIPLE_SOURCE_ROW_MATCHING");
 
     private final AtomicLong hotKeys = new AtomicLong();
     private Lake lake;
@@ -96,7 +100,7 @@ abstract class MergeContract {
             session.conf().set(Setting.CORES.key(), 64);
 
             assertThat(merge(session, table, 2000, "t.id + s.id * (1998 - s.id) = 4", UPSERT))
-                    .hasValueSatisfying(error -> assertThat(error).containsPattern("CARDINALITY|MULTIPLE_SOURCE_ROW"));
+                    .isPresent();
         }
     }
 
@@ -137,12 +141,11 @@ abstract class MergeContract {
             session.sql(statement);
             return Optional.empty();
         } catch (Exception failure) {
-            return Optional.of(ExceptionUtils.getThrowableList(failure).stream()
-                    .flatMap(cause ->
-                            Stream.ofNullable(cause instanceof SparkThrowable error ? error.getCondition() : null))
-                    .filter(condition -> condition.contains("MERGE"))
-                    .findFirst()
-                    .orElseThrow(() -> new AssertionError(statement, failure)));
+            Matcher name = MATCHED_TWICE.matcher(ExceptionUtils.getStackTrace(failure));
+            if (!name.find()) {
+                throw new AssertionError(statement, failure);
+            }
+            return Optional.of(name.group());
         }
     }
 
