@@ -1,7 +1,7 @@
 package io.evenjoin.cli.session;
 
 import io.evenjoin.cluster.layout.Installation;
-import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.cluster.shim.FirstUses;
 import io.evenjoin.spark.warmup.WarmUp;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -14,28 +14,9 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
-import org.apache.spark.SparkContext$;
 import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.rdd.RDDOperationScope;
-import org.apache.spark.sql.ExperimentalMethods;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.catalyst.QueryPlanningTracker;
-import org.apache.spark.sql.catalyst.analysis.SimpleAnalyzer$;
-import org.apache.spark.sql.catalyst.analysis.UnresolvedStar;
-import org.apache.spark.sql.catalyst.expressions.EqualTo;
-import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.plans.FullOuter$;
-import org.apache.spark.sql.catalyst.plans.logical.Join;
-import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
-import org.apache.spark.sql.catalyst.plans.logical.LocalRelation$;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.catalyst.plans.logical.Project;
-import org.apache.spark.sql.connector.catalog.CatalogManager;
-import org.apache.spark.sql.execution.SparkOptimizer;
-import org.apache.spark.sql.types.DataTypes;
-import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
-import scala.Option;
 import scala.Tuple2;
 
 /**
@@ -72,8 +53,7 @@ public final class ClassPreloader {
             initialize("org.apache.hadoop.security.SecurityUtil", "org.sparkproject.jetty.http.MimeTypes");
             return ManagementFactory.getPlatformMBeanServer();
         });
-        preload(() ->
-                RDDOperationScope.fromJson(new RDDOperationScope("starts Jackson", Option.empty(), "0").toJson()));
+        preload(FirstUses::labelRdd);
     }
 
     static void warmUpEngine() {
@@ -99,10 +79,7 @@ public final class ClassPreloader {
 
     static SparkSession start(Supplier<SparkConf> conf) {
         CORE.join();
-        // The method getOrCreate holds a lock throughout, for which SQL's settings would wait.
-        SparkContext context = SparkContext$.MODULE$.getActive().isEmpty()
-                ? new SparkContext(conf.get())
-                : SparkContext.getOrCreate(conf.get());
+        SparkContext context = FirstUses.context(conf.get());
         if (context.isLocal()) {
             preload(() -> JavaSparkContext.fromSparkContext(context)
                     .broadcast(new SerializableConfiguration(context.hadoopConfiguration())));
@@ -116,25 +93,16 @@ public final class ClassPreloader {
         return SparkSession.builder().getOrCreate();
     }
 
-    /** Analyses and optimises a join of empty tables, which takes as long the first time as starting Spark does. */
+    /** A first query's analysis takes about as long as starting the context does, so one is done meanwhile. */
     private static void prepareSql() {
         initialize(
                 "org.apache.spark.sql.internal.SQLConf$",
                 "org.apache.spark.sql.catalyst.analysis.FunctionRegistry$",
                 "org.apache.spark.sql.catalyst.analysis.TableFunctionRegistry$",
                 "org.apache.spark.sql.catalyst.analysis.SimpleAnalyzer$");
-        if (!ENABLED.get()) {
-            return;
+        if (ENABLED.get()) {
+            new FutureTask<>(FirstUses::planJoin).run();
         }
-        StructType columns = new StructType().add("key", DataTypes.StringType);
-        LogicalPlan left = LocalRelation$.MODULE$.apply(columns);
-        LogicalPlan right = LocalRelation$.MODULE$.apply(columns);
-        Expression on = new EqualTo(left.output().head(), right.output().head());
-        LogicalPlan join = new Join(left, right, FullOuter$.MODULE$, Option.apply(on), JoinHint.NONE());
-        LogicalPlan query = new Project(Expressions.seq(List.of(new UnresolvedStar(Option.empty()))), join);
-        CatalogManager catalogs = SimpleAnalyzer$.MODULE$.catalogManager();
-        new SparkOptimizer(catalogs, catalogs.v1SessionCatalog(), new ExperimentalMethods())
-                .execute(SimpleAnalyzer$.MODULE$.executeAndCheck(query, new QueryPlanningTracker(Option.empty())));
     }
 
     /** Runs an optional warm-up in the background, and ignores its outcome. */

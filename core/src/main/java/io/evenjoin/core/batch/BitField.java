@@ -32,6 +32,12 @@ record BitField(long least, long step, int bits, int firstBit) {
         long inverse = inverse(step >>> evenBits);
         int left = Math.max(0, firstBit - word * Long.SIZE);
         int right = Math.max(0, word * Long.SIZE - firstBit);
+        if (step == 1) { // Only the newest processors multiply vectors of longs.
+            for (int i = 0; i < count; i++) {
+                words[i] |= ((values[i] - base) & mask) >>> right << left;
+            }
+            return;
+        }
         for (int i = 0; i < count; i++) {
             words[i] |= (((values[i] - base) >>> evenBits) * inverse & mask) >>> right << left;
         }
@@ -44,8 +50,14 @@ record BitField(long least, long step, int bits, int firstBit) {
         long factor = step;
         long mask = mask();
         int shift = firstBit % Byte.SIZE;
-        for (int i = 0; i < count; i++) {
-            values[i] = base + factor * (values[i] >>> shift & mask);
+        if (factor != 1) {
+            for (int i = 0; i < count; i++) {
+                values[i] = base + factor * (values[i] >>> shift & mask);
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                values[i] = base + (values[i] >>> shift & mask);
+            }
         }
     }
 

@@ -87,7 +87,10 @@ final class PlacedRdd<T> extends RDD<T> {
 
     @Override
     public Seq<String> getPreferredLocations(Partition partition) {
-        return Expressions.seq(hosts.get(partition.index()));
+        // Spark may know a local executor by another name than its blocks. It would then run last the tasks that prefer
+        // it, which are
+        // the largest.
+        return Expressions.seq(context().isLocal() ? List.of() : hosts.get(partition.index()));
     }
 
     @Override

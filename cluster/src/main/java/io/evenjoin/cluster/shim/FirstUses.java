@@ -1,0 +1,56 @@
+package io.evenjoin.cluster.shim;
+
+import java.util.List;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkContext$;
+import org.apache.spark.rdd.RDDOperationScope;
+import org.apache.spark.sql.ExperimentalMethods;
+import org.apache.spark.sql.catalyst.analysis.SimpleAnalyzer$;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedStar;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.plans.FullOuter$;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation$;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.connector.catalog.CatalogManager;
+import org.apache.spark.sql.execution.SparkOptimizer;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
+import scala.Option;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** Runs parts of Spark that are slow the first time, while the context is still starting. The public API needs a context for each. */
+public final class FirstUses {
+    private FirstUses() {}
+
+    /** Like {@code getOrCreate}, but without holding the lock for which SQL's settings would wait. */
+    public static SparkContext context(SparkConf conf) {
+        return SparkContext$.MODULE$.getActive().isEmpty() ? new SparkContext(conf) : SparkContext.getOrCreate(conf);
+    }
+
+    /** Analyses and optimises a join of empty tables. */
+    public static Object planJoin() {
+        StructType columns = new StructType().add("key", DataTypes.StringType);
+        LogicalPlan left = LocalRelation$.MODULE$.apply(columns);
+        LogicalPlan right = LocalRelation$.MODULE$.apply(columns);
+        Expression on = new EqualTo(left.output().head(), right.output().head());
+        LogicalPlan join = new Join(left, right, FullOuter$.MODULE$, Option.apply(on), JoinHint.NONE());
+        LogicalPlan query = SimpleAnalyzer$.MODULE$.execute(new Project(
+                CollectionConverters.asScala(List.<NamedExpression>of(new UnresolvedStar(Option.empty())))
+                        .toList(),
+                join));
+        SimpleAnalyzer$.MODULE$.checkAnalysis(query);
+        CatalogManager catalogs = SimpleAnalyzer$.MODULE$.catalogManager();
+        return new SparkOptimizer(catalogs, catalogs.v1SessionCatalog(), new ExperimentalMethods()).execute(query);
+    }
+
+    /** Writes and reads the JSON with which every RDD is labelled. */
+    public static Object labelRdd() {
+        return RDDOperationScope.fromJson(new RDDOperationScope("first", Option.empty(), "0").toJson());
+    }
+}
