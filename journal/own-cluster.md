@@ -23,11 +23,13 @@ defaults for Hadoop used to outrank the site's XML files, since they are Spark s
 ## Cluster mode
 
 YARN reports only success or failure, and a scheduler needs our exit code and line of JSON. YARN's diagnostics could carry them only after a failure, and its logs
-only once they are aggregated. So the driver writes a file into the user's staging folder. Three cases needed thought:
+only once they are aggregated. So the driver writes a file into the user's staging folder. Four cases needed thought:
 
 - **No file.** The driver may have died just after its commit, so the outcome is unknown: exit code 5.
 - **A second attempt that fails.** Exit code 4 promises that nothing was committed, which the second attempt cannot know of the first. So that is 5 too.
   Allowing only one attempt would have been simpler, but then the loss of one machine would fail a job.
+- **A first attempt that is only cut off.** It loses its executors, and says 4 while the second commits. Our first version would have passed that on. A later
+  attempt now fills the first one's file before it does anything else (`OutcomeFiles`).
 - **A first attempt that fails.** It must fail for YARN too, or the queue's page would show success. YARN then starts a second, which finds the file and ends at once.
 
 ## What the real daemons showed

@@ -3,6 +3,7 @@ package io.evenjoin.cli.yarn;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.session.SparkSettings;
+import io.evenjoin.cli.yarn.OutcomeFiles.Outcome;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
@@ -22,11 +23,11 @@ import org.apache.spark.launcher.SparkLauncher;
  * Runs a command in YARN's cluster mode, and ends as the command did.
  *
  * <pre>
- *   here        submit --> wait for the application to end --> read the file --> print it, and exit with its code
- *   container          \--> run the same arguments --> write the {@link CommandOutcome} --/
+ *   here        submit --> wait for the application to end --> read the outcome --> print it, and exit with its code
+ *   container          \--> run the same arguments --> write the {@link OutcomeFiles} --/
  * </pre>
  *
- * An application that ends without that file may have committed, so its outcome is unknown.
+ * An application that ends without an outcome may have committed, so its outcome is unknown.
  */
 public final class YarnSubmission {
     private static final Duration POLL = Duration.ofMillis(200);
@@ -43,7 +44,7 @@ public final class YarnSubmission {
     /** Returns the exit code of the command that {@code driver} runs with these arguments. */
     public int run(Class<?> driver, List<String> arguments) throws Exception {
         Configuration hadoop = settings.hadoop();
-        Path file = new Path(stagingFolder(hadoop), "evenjoin-" + UUID.randomUUID() + ".json");
+        OutcomeFiles files = new OutcomeFiles(hadoop, new Path(stagingFolder(hadoop), "evenjoin-" + UUID.randomUUID()));
         InProcessLauncher launcher = new InProcessLauncher()
                 // Or Spark would read spark-defaults.conf again, with the settings that we leave out.
                 .setPropertiesFile(emptyFile())
@@ -51,13 +52,14 @@ public final class YarnSubmission {
                 .setAppResource(SparkLauncher.NO_RESOURCE)
                 .addAppArgs(arguments.toArray(String[]::new));
         settings.values().forEach(launcher::setConf);
-        launcher.setConf(CommandOutcome.FILE, file.toString()).setConf("spark.yarn.submit.waitAppCompletion", "true");
+        launcher.setConf(OutcomeFiles.SETTING, files.first().toString())
+                .setConf("spark.yarn.submit.waitAppCompletion", "true");
 
         SparkAppHandle application = launcher.startApplication();
-        CommandOutcome outcome = Interruption.guard(
+        Outcome outcome = Interruption.guard(
                 () -> {
                     await(application);
-                    return outcome(application, hadoop, file);
+                    return outcome(application, files);
                 },
                 () -> stopping = true);
         console.err().print(outcome.err());
@@ -83,7 +85,7 @@ public final class YarnSubmission {
         }
     }
 
-    private CommandOutcome outcome(SparkAppHandle application, Configuration hadoop, Path file) {
+    private Outcome outcome(SparkAppHandle application, OutcomeFiles files) {
         if (application.getAppId() == null && application.getError().isPresent()) {
             EvenJoinException refusal = JobFailures.of(application.getError().get());
             // After any other failure, YARN may have the application although its answer was lost.
@@ -91,11 +93,13 @@ public final class YarnSubmission {
                 throw refusal;
             }
         }
-        Optional<CommandOutcome> outcome = Optional.empty();
+        Optional<Outcome> outcome = Optional.empty();
         Optional<Throwable> cause = application.getError();
         try {
-            outcome = CommandOutcome.read(hadoop, file);
-            file.getFileSystem(hadoop).delete(file, false);
+            outcome = files.read();
+            if (hasEnded(application)) {
+                files.delete();
+            }
         } catch (IOException failure) {
             cause = Optional.of(failure);
         }
@@ -105,6 +109,16 @@ public final class YarnSubmission {
                 ErrorCode.COMMIT_UNKNOWN,
                 "YARN's application did not say how the command ended (" + reason + ").",
                 "Run the same command again, which settles it. `yarn logs -applicationId` may say more."));
+    }
+
+    /** Spark also says FAILED if it has only lost contact with YARN. */
+    private static boolean hasEnded(SparkAppHandle application) {
+        return application.getState() == SparkAppHandle.State.FINISHED
+                || application
+                        .getError()
+                        .map(JobFailures::gist)
+                        .orElse("")
+                        .matches("Application .* (failed status|is killed)");
     }
 
     /** The folder in which Spark keeps the user's applications' files. */

@@ -83,6 +83,7 @@ class YarnIT {
         Run run = asAnalyst(joinInto("wrong"), CLUSTER_MODE, "--select=nope").finish();
 
         run.failed(2, "UNKNOWN_COLUMN", "nope", "is FAILED");
+        assertThat(site.shell("-ls", "/user/analyst/.sparkStaging")).doesNotContain("evenjoin-");
     }
 
     @Test
