@@ -29,7 +29,7 @@ adds rows twice, and a stranger that is taken for a rerun does not add its own; 
 
 - **A UDF** counts by its serialised code and state. A loader whose UDF holds the ids that the table has already is thus another statement, and adds just what is missing.
 - **A seed** counts only if it is small. Spark and PySpark draw 64 bits where the user gives none, and a loop over the seeds 1 to 10 makes ten statements.
-- **The current instant** does not count, but a date or text that is made of it does. So tomorrow's `WHERE day = current_date()` is another statement, and so is a rerun after midnight.
+- **The current time** does not count, unless the query rounds it to minutes or more, as to a date (`ClockUse`). So tomorrow's `WHERE day = current_date()` is another statement, and so is a rerun after midnight.
   No rule can tell a rerun from the next scheduled run if both filter by `now()` and no input has changed between them. We take it for a rerun, which is by far the likelier.
 
 - **A source without versions,** such as a database, an RDD or a cached table, cannot tell a rerun from the next load. Such a statement fails if an interrupted one has the same plan. It

@@ -63,6 +63,8 @@ In each of these Spark's success depends on the order of rows or of stages, and 
 
 - Adaptive execution drops one side once the other proves empty. An error in the dropped side's keys or filters counts only if it came
   first. We always read both. The fuzzer met this once in 1,600 queries. Asking first whether a side is empty would cost every join a job.
+- A merge join directly above stops reading ours once its other side has ended, and so never meets a failing pair among the last keys. The fuzzer met this twice in 2,400
+  queries. In both, Spark fails on the lower join alone.
 - An expression *above* the join, under a limit without an order, meets other rows first.
 - A semi or anti join's task raises its error after 100,000 failing pairs without a match between them. Without that bound, a condition
   that fails on a whole hot key would throw for hours where Spark fails at once.

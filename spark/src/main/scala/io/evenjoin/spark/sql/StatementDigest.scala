@@ -12,7 +12,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{JoinHint, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ScriptTransformation}
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
-import org.apache.spark.sql.types.{DataType, Decimal, Metadata, ObjectType, TimestampNTZType, TimestampType}
+import org.apache.spark.sql.types.{DataType, Decimal, Metadata, ObjectType}
 import org.apache.spark.unsafe.types.UTF8String
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
@@ -27,18 +27,16 @@ import scala.util.Try
  *   plain data                            itself
  *   a user's function                     its code, and the values that it holds
  *   a random value                        its seed, if the user chose one
- *   the current instant                   how the query computes it
- *   a date or text made of that instant   itself: on another day it is another statement
+ *   the time, to the second               how the query computes it
+ *   the current day or hour               itself: on another day it is another statement
  *   another source, or an unknown object  only that it is there
  * }}}
- *
- * @param readsClock whether the optimizer has put the current time into the plan
  */
-private final class StatementDigest(readsClock: Boolean) {
+private final class StatementDigest(clock: Option[ClockUse]) {
   import StatementDigest._
 
   private val digest = MessageDigest.getInstance("SHA-256")
-  private var reads = if (readsClock) Reads.CHANCE else Reads.FILES
+  private var reads = if (clock.nonEmpty) Reads.CHANCE else Reads.FILES
 
   /** Ids are numbered as they appear. Spark's canonical plan keeps some of them, and orders operands by hashes that differ between runs. */
   private val ids = mutable.Map.empty[ExprId, Int]
@@ -58,7 +56,7 @@ private final class StatementDigest(readsClock: Boolean) {
       case null | _: String | _: UTF8String | _: Number | _: Decimal | _: Boolean | _: Char | _: Enum[_] | _: Enumeration#Value => text(part)
       case kind: DataType => text(kind.json)
       case id: ExprId => text(ids.getOrElseUpdate(id, ids.size))
-      case constant: Literal if readsClock && isInstant(constant) => all("now", constant.dataType)
+      case constant: Literal if clock.exists(_.mayBeNow(constant)) => all("now", constant.dataType)
       case constant: Literal if !constant.dataType.isInstanceOf[ObjectType] => all(constant.dataType, constant.sql)
       case column: AttributeReference => all(column.exprId, column.dataType)
       case variable: NamedLambdaVariable => all(variable.exprId, variable.dataType)
@@ -109,23 +107,8 @@ private object StatementDigest {
   def of(spark: SparkSession, query: LogicalPlan, effect: Seq[Any], ignored: Path => Boolean): Digest = {
     val whole = ScannedFiles.withoutStages(query)
     val files = ScannedFiles.of(spark, whole).asScala.map(_.describe(ignored)).toSeq
-    val written = RunningStatement.analyzed(spark).toSeq.flatMap(_.collectWithSubqueries { case node => node.expressions }.flatten)
-    val readsClock = written.exists(_.exists(isClock))
-    new StatementDigest(readsClock).of(whole, effect, whole.schema, files, if (readsClock) written.flatMap(constants) else Nil)
-  }
-
-  private def isClock(part: Expression): Boolean = part.isInstanceOf[CurrentTimestampLike] || part.isInstanceOf[LocalTimestamp]
-
-  /** The query's words for all that the optimizer may have folded into an instant. */
-  private def constants(expression: Expression): Seq[String] = expression.collect {
-    case constant: Literal => constant.sql
-    case time if time.references.isEmpty && time.exists(isClock) => time.sql
-  }
-
-  /** A time of whole seconds was written or rounded by the user, who tells one run from the next by it. */
-  private def isInstant(constant: Literal): Boolean = constant match {
-    case Literal(micros: Long, TimestampType | TimestampNTZType) => micros % 1000000 != 0
-    case _ => false
+    val clock = ClockUse.in(RunningStatement.analyzed(spark))
+    new StatementDigest(clock).of(whole, effect, whole.schema, files, clock.map(_.words))
   }
 
   /** Spark and PySpark draw a seed of 64 bits where the user gives none, and users choose small ones. */

@@ -35,6 +35,7 @@ class InterruptedAppendTest {
     private Path folder;
 
     private long runs;
+    private String zone = "UTC";
 
     @BeforeAll
     static void start(@TempDir Path tables) {
@@ -110,6 +111,8 @@ class InterruptedAppendTest {
                 "rand() c, day FROM l JOIN r USING (k)",
                 "uuid() c, day FROM l JOIN r USING (k)",
                 "now() c, day FROM l JOIN r USING (k)",
+                "concat(now(), rand(), uuid()) c, day FROM l JOIN r USING (k)",
+                "named_struct('at', unix_timestamp(), 'on', to_date(now()), 'a', a) c, day FROM l JOIN r USING (k)",
                 "0 c, day FROM l JOIN r USING (k) WHERE timestamp_seconds(a) < now() - INTERVAL 1 DAY",
                 "is_wanted(a) c, day FROM l JOIN r USING (k)",
                 "c, day FROM l JOIN r USING (k) LEFT JOIN (VALUES (0, 'x'), (1, NULL)) t(day, c) USING (day)",
@@ -145,6 +148,21 @@ class InterruptedAppendTest {
         List<String> seen = interrupt(query.formatted(first));
 
         append(query.formatted(second));
+
+        assertThat(table().count())
+                .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
+    }
+
+    /** The zones are a day apart. */
+    @Test
+    void theSameStatementOnAnotherDayIsNoRerun() throws IOException {
+        String query =
+                "SELECT a, b, date_format(now(), 'yyyy-MM-dd') c, unix_timestamp() at, day FROM l JOIN r USING (k)";
+        zone = "-12:00";
+        List<String> seen = interrupt(query);
+        zone = "+12:00";
+
+        append(query);
 
         assertThat(table().count())
                 .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
@@ -206,6 +224,7 @@ class InterruptedAppendTest {
         spark.udf().register("is_wanted", isWanted, DataTypes.BooleanType);
         spark.createDataFrame(spark.range(2000).toDF().rdd(), spark.range(0).schema())
                 .createOrReplaceTempView("ids");
+        spark.conf().set("spark.sql.session.timeZone", zone);
         long run = ++runs;
         spark.udf().register("day_of_run", (UDF1<Long, Long>) a -> run, DataTypes.LongType);
         return spark;
