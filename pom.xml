@@ -46,6 +46,8 @@
     <commons-text.version>1.15.0</commons-text.version>
     <roaringbitmap.version>1.6.10</roaringbitmap.version>
 
+    <!-- The Spark whose golden files and queries every line runs. -->
+    <suites.version>4.3.0</suites.version>
     <iceberg.version>1.12.0</iceberg.version>
     <delta.version>4.5.0</delta.version>
     <delta.artifact>delta-spark_${spark.line}_2.13</delta.artifact>
@@ -172,6 +174,7 @@
             <systemPropertyVariables>
               <oneCaseIn>${oneCaseIn}</oneCaseIn>
               <build.folder>${build.folder}</build.folder>
+              <suites.version>${suites.version}</suites.version>
               <scala.binary.version>${scala.binary.version}</scala.binary.version>
               <spark.ui.enabled>false</spark.ui.enabled>
               <!-- Each fork takes the next port that it can bind. -->
@@ -403,7 +406,7 @@
       <properties>
         <build.folder>target/spark-4.0</build.folder>
         <spark.version>4.0.5</spark.version>
-        <shims.since41>spark-4.0</shims.since41>
+        <shims.since41>spark-before-4.1</shims.since41>
         <shims.since43>spark-before-4.3</shims.since43>
         <scala.version>2.13.16</scala.version>
         <hadoop.version>3.4.1</hadoop.version>
@@ -430,7 +433,7 @@
         <build.folder>target/spark-3.5</build.folder>
         <spark.version>3.5.10</spark.version>
         <shims.since40>spark-3.5</shims.since40>
-        <shims.since41>spark-3.5</shims.since41>
+        <shims.since41>spark-before-4.1</shims.since41>
         <shims.since43>spark-before-4.3</shims.since43>
         <scala.binary.version>2.12</scala.binary.version>
         <scala.version>2.12.18</scala.version>
@@ -446,6 +449,32 @@
         <iceberg.runtime>iceberg-spark-runtime-3.5_2.12</iceberg.runtime>
         <notOnThisSpark>none:none</notOnThisSpark>
       </properties>
+      <!-- Hadoop's jars would bring a logging API that is older than Spark's. -->
+      <dependencies>
+        <dependency>
+          <groupId>org.slf4j</groupId>
+          <artifactId>slf4j-api</artifactId>
+          <version>2.0.7</version>
+          <scope>provided</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <!-- The tests expect the defaults of Spark 4. The fuzzer, .ci/pyspark and the fault runs use others too. -->
+                <spark.sql.ansi.enabled>true</spark.sql.ansi.enabled>
+                <spark.sql.parquet.datetimeRebaseModeInRead>CORRECTED</spark.sql.parquet.datetimeRebaseModeInRead>
+                <spark.sql.parquet.datetimeRebaseModeInWrite>CORRECTED</spark.sql.parquet.datetimeRebaseModeInWrite>
+                <spark.sql.parquet.int96RebaseModeInRead>CORRECTED</spark.sql.parquet.int96RebaseModeInRead>
+                <spark.sql.parquet.int96RebaseModeInWrite>CORRECTED</spark.sql.parquet.int96RebaseModeInWrite>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
   </profiles>
 </project>

@@ -19,7 +19,7 @@ def run(statement, mode="always"):
 
 def content(table, hives_reader):
     spark.conf.set("spark.sql.hive.convertMetastoreParquet", not hives_reader)
-    rows = run(f"SELECT count(*), sum(decimal(xxhash64(*) >> 32)) FROM {table}", "never").first()
+    rows = run(f"SELECT count(*), sum(decimal(shiftright(xxhash64(*), 32))) FROM {table}", "never").first()
     spark.conf.unset("spark.sql.hive.convertMetastoreParquet")
     return rows, sorted(run(f"SHOW PARTITIONS {table}").collect())
 

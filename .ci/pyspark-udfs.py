@@ -38,7 +38,7 @@ def loaded(batches: Iterator[pd.Series]) -> Iterator[pd.Series]:
 def write(query, hint, how="full"):
     path = f"udf-{hint}"
     query(left.hint(hint).join(right, "k", how)).write.mode("overwrite").parquet(path)
-    rows = spark.read.parquet(path).selectExpr("count(*)", "sum(decimal(xxhash64(*) >> 32))").first()
+    rows = spark.read.parquet(path).selectExpr("count(*)", "sum(decimal(shiftright(xxhash64(*), 32)))").first()
     return rows, os.path.exists(f"{path}/_manifest.json")
 
 
@@ -51,7 +51,9 @@ def check(query, ours=True, how="full"):
 
 rows = check(lambda j: j.select("*", pickled("a").alias("x"), pickled(pickled("b")).alias("y")))
 assert calls.value < rows, "Spark makes three calls for each row of the result"
-check(lambda j: j.select("a", "b", arrow("text", end=col("a").cast("string")).alias("x"), seven().alias("y"), parts("b").alias("z")))
+end = col("a").cast("string")
+cut = arrow("text", end) if spark.version.startswith("3.") else arrow("text", end=end)  # Spark 3.5 has no named arguments.
+check(lambda j: j.select("a", "b", cut.alias("x"), seven().alias("y"), parts("b").alias("z")))
 check(lambda j: j.where(pickled("b") % 3 != 0).select("k", gap("a", "b").alias("x"), (col("a") > col("b")).alias("y")))
 rows = check(lambda j: j.select("b", pickled.asNondeterministic()("a").alias("x")), how="inner")
 assert calls.value == rows, calls.value

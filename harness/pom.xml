@@ -89,7 +89,7 @@
               <artifactItems>
                 <artifactItem>
                   <groupId>io.delta</groupId>
-                  <artifactId>delta-spark_4.3_2.13</artifactId>
+                  <artifactId>${delta.artifact}</artifactId>
                   <version>${delta.version}</version>
                 </artifactItem>
                 <artifactItem>

@@ -193,6 +193,22 @@
   </dependencies>
 
   <build>
+    <resources>
+      <!-- For the name of the line that the jar is built for. -->
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+        <includes>
+          <include>**/spark-line</include>
+        </includes>
+      </resource>
+      <resource>
+        <directory>src/main/resources</directory>
+        <excludes>
+          <exclude>**/spark-line</exclude>
+        </excludes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <groupId>org.codehaus.mojo</groupId>
@@ -331,6 +347,7 @@
                     <argument>${project.build.directory}/java-headers</argument>
                     <argument>src/main/java</argument>
                     <argument>src/main/spark-3.5</argument>
+                    <argument>src/main/spark-before-4.1</argument>
                     <argument>src/main/spark-before-4.3</argument>
                   </arguments>
                 </configuration>
@@ -420,13 +437,13 @@
                   <artifactItems>
                     <artifactItem>
                       <groupId>org.apache.spark</groupId>
-                      <artifactId>spark-sql_${scala.binary.version}</artifactId>
-                      <version>${spark.version}</version>
+                      <artifactId>spark-sql_2.13</artifactId>
+                      <version>${suites.version}</version>
                       <classifier>tests</classifier>
                       <includes>sql-tests/inputs/**,sql-tests/results/**,test-data/postgresql/**,tpcds/**</includes>
                     </artifactItem>
                   </artifactItems>
-                  <outputDirectory>${project.build.directory}/spark-suites/${spark.version}</outputDirectory>
+                  <outputDirectory>${project.build.directory}/spark-suites/${suites.version}</outputDirectory>
                 </configuration>
               </execution>
             </executions>

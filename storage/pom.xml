@@ -56,6 +56,13 @@
       <version>${hadoop.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- The name node of Hadoop 3.3 needs it. -->
+    <dependency>
+      <groupId>ch.qos.reload4j</groupId>
+      <artifactId>reload4j</artifactId>
+      <version>1.2.22</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Spark brings this codec; a forged footer asks for it. -->
     <dependency>
       <groupId>at.yawk.lz4</groupId>

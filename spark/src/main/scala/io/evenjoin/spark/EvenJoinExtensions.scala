@@ -2,18 +2,49 @@ package io.evenjoin.spark
 
 import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrategy}
 import io.evenjoin.spark.asof.{AsOfJoins, FindAsOfJoins, SparksAsOfJoin}
+import io.evenjoin.spark.compatibility.Compatibility
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs}
 import io.evenjoin.spark.operator.{ColumnarOutput, CopySubquery, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
-import io.evenjoin.spark.sql.{EvenJoinStrategy, JoinBeforeOverwrite, PinInputVersions, ReplaceTableStrategy, ResolveHints, RestoreOutput}
+import io.evenjoin.spark.settings.Setting
+import io.evenjoin.spark.shim.SinceSpark40
+import io.evenjoin.spark.sql.{EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, PinInputVersions, ReplaceTableStrategy, ResolveHints, RestoreOutput}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
-import org.apache.spark.SparkEnv
+import java.util.concurrent.ConcurrentHashMap
+import org.apache.spark.{SPARK_VERSION, SparkEnv}
 import org.apache.spark.sql.SparkSessionExtensions
+import org.slf4j.LoggerFactory
 
-/** The class to name in `spark.sql.extensions`. */
+/**
+ * The class to name in `spark.sql.extensions`. It must load on any Spark and any Java, so it touches none of our rules until it has
+ * checked that they can run there.
+ */
 class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
-  override def apply(extensions: SparkSessionExtensions): Unit = {
+  override def apply(extensions: SparkSessionExtensions): Unit = incompatibility match {
+    case None => EvenJoinRules.inject(extensions)
+    case Some(why) => Warnings.once(s"evenjoin is off, and Spark $SPARK_VERSION runs every query itself: $why.")
+  }
+
+  private def incompatibility: Option[String] =
+    try {
+      val allowsVendors = SparkEnv.get != null && SparkEnv.get.conf.getBoolean(Setting.ALLOW_VENDOR_SPARK.key, defaultValue = false)
+      val ofVersion = Compatibility.ofVersion(SPARK_VERSION, allowsVendors)
+      Option((if (ofVersion.isPresent) ofVersion else Compatibility.ofDropInJar).orElse(null))
+    } catch {
+      case _: UnsupportedClassVersionError => Some("it needs Java 17 or later")
+      case failure @ (_: LinkageError | _: RuntimeException) => Some(s"the check of its classes failed with $failure")
+    }
+}
+
+private object Warnings {
+  private val logged = ConcurrentHashMap.newKeySet[String]()
+
+  def once(warning: String): Unit = if (logged.add(warning)) LoggerFactory.getLogger(classOf[EvenJoinExtensions]).warn(warning)
+}
+
+private object EvenJoinRules {
+  def inject(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolveHints)
     extensions.injectPreCBORule(new RestoreOutput(_))
     extensions.injectPreCBORule(_ => TagRandomSplits)
@@ -24,11 +55,11 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => PinInputVersions)
     extensions.injectRuntimeOptimizerRule(_ => AggregateBeforeJoin.AfterShuffle)
     extensions.injectPreCBORule(_ => PinDataFileInputs)
-    if (canLoad("org.apache.spark.sql.delta.DeltaLog")) {
+    if (canUse("delta", "org.apache.spark.sql.delta.DeltaLog", "DeltaStrategy", "DeltaInputs")) {
       extensions.injectPlannerStrategy(new DeltaStrategy(_))
       extensions.injectColumnar(_ => new DeltaInputs)
     }
-    if (canLoad("org.apache.iceberg.spark.SparkCatalog")) {
+    if (canUse("iceberg", "org.apache.iceberg.spark.SparkCatalog", "IcebergStrategy", "IcebergInputs", "PinIcebergWriteInputs")) {
       extensions.injectPreCBORule(_ => new PinIcebergWriteInputs)
       extensions.injectPlannerStrategy(new IcebergStrategy(_))
       extensions.injectColumnar(_ => new IcebergInputs)
@@ -42,11 +73,17 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     extensions.injectColumnar(_ => OrderPartialResults)
     extensions.injectColumnar(_ => ColumnarOutput)
     extensions.injectColumnar(_ => JoinBeforeOverwrite)
+    SinceSpark40.addToExplain(extensions, new FallbackReasons)
     // Warm up while Spark spends seconds on one core before a session's first join. On a cluster,
     // the tasks run elsewhere.
     if (Option(SparkEnv.get).exists(_.conf.get("spark.master", "").matches("local\\[.*"))) WarmUp.begin()
   }
 
-  /** Whether a table format's jar is there, and visible from ours. */
-  private def canLoad(name: String): Boolean = getClass.getClassLoader.getResource(name.replace('.', '/') + ".class") != null
+  /** Whether a table format's jar is there, visible from ours, and has what our rules for it need. */
+  private def canUse(format: String, itsClass: String, rules: String*): Boolean =
+    getClass.getClassLoader.getResource(itsClass.replace('.', '/') + ".class") != null && {
+      val problem = Compatibility.ofClasses(rules.map(rule => s"io.evenjoin.spark.$format.$rule"): _*)
+      problem.ifPresent(why => Warnings.once(s"evenjoin leaves ${format.capitalize} tables to their own reader and writer: $why."))
+      problem.isEmpty
+    }
 }

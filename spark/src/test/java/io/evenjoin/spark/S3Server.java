@@ -10,6 +10,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.fs.FileSystem;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -81,8 +83,10 @@ public final class S3Server implements AutoCloseable {
                 "spark.hadoop.fs.s3a.input.stream.type", "classic");
     }
 
+    /** Hadoop would give its client of this server to the next test, whose server has another port. */
     @Override
     public void close() {
+        Failable.run(FileSystem::closeAll);
         server.toHandle().destroyForcibly();
         server.onExit().join();
     }

@@ -22,6 +22,11 @@ public final class SparkLine {
         assumeTrue(isAtLeast(line), feature + " came with Spark " + line);
     }
 
+    /** A string with a collation; on Spark 3.5, which has none, the string as it is. */
+    public static String collate(String text, String collation) {
+        return isAtLeast("4.0") ? "collate(%s, '%s')".formatted(text, collation) : text;
+    }
+
     /** A session of its own on the running context, or on a new one. Spark 4 has {@code Builder.create} for this. */
     public static SparkSession create(SparkSession.Builder builder) {
         synchronized (SparkLine.class) {
@@ -30,10 +35,14 @@ public final class SparkLine {
             SparkSession.clearActiveSession();
             SparkSession.clearDefaultSession();
             SparkSession created = builder.getOrCreate();
-            SparkSession.setActiveSession(active.isDefined() ? active.get() : created);
-            SparkSession.setDefaultSession(first.isDefined() ? first.get() : created);
+            SparkSession.setActiveSession(active.exists(SparkLine::isRunning) ? active.get() : created);
+            SparkSession.setDefaultSession(first.exists(SparkLine::isRunning) ? first.get() : created);
             return created;
         }
+    }
+
+    private static boolean isRunning(SparkSession session) {
+        return !session.sparkContext().isStopped();
     }
 
     /** A session with the same settings and views. The class that can make one has a different name in Spark 4. */

@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.shim.CatalystRules;
+import io.evenjoin.spark.shim.Schemas;
 import io.evenjoin.storage.definition.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ final class StoredColumns {
         for (Footer footer : footers) {
             requireDistinctNames(footer);
             try {
-                merged = CatalystRules.merge(merged, ParquetFileFormat.readSchemaFromFooter(footer, converter));
+                merged = Schemas.merge(merged, ParquetFileFormat.readSchemaFromFooter(footer, converter));
             } catch (Exception failure) {
                 throw unreadable(footer, failure);
             }

@@ -1,6 +1,7 @@
 package io.evenjoin.harness.faults;
 
 import io.evenjoin.harness.faults.client.Client;
+import io.evenjoin.harness.faults.client.SparkJars;
 import io.evenjoin.harness.faults.client.SqlClient;
 import io.evenjoin.harness.faults.client.SqlReference;
 import io.evenjoin.harness.faults.client.StockSpark;
@@ -59,6 +60,11 @@ final class SqlCommand implements Callable<Integer> {
     @Option(names = "--no-control", description = "Halves the time. No failure is then excused by the control's.")
     private boolean noControl;
 
+    @Option(
+            names = "--spark-home",
+            description = "A distribution of an older line of Spark, to be the stock Spark. See .ci/spark-line.")
+    private Path sparkHome;
+
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
         Setup setup =
@@ -74,6 +80,7 @@ final class SqlCommand implements Callable<Integer> {
             StockSpark stock = new StockSpark(
                     runner.folder().resolve("spark"),
                     evenjoin,
+                    sparkHome == null ? SparkJars.of(evenjoin) : SparkJars.ofDistribution(sparkHome),
                     stockMachines,
                     setup.coordinators().get(0) + ":" + Store.NAME_NODE_PORT,
                     testbed.proxiedNameNodes().get(0));

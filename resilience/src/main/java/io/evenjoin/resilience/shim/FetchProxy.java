@@ -12,8 +12,8 @@ import org.apache.spark.rpc.RpcCallContext;
 import org.apache.spark.rpc.RpcEndpoint;
 import org.apache.spark.rpc.RpcEndpointRef;
 import org.apache.spark.rpc.RpcEnv;
+import org.apache.spark.util.ThreadUtils;
 import scala.PartialFunction;
-import scala.jdk.javaapi.FutureConverters;
 import scala.reflect.ClassTag;
 import scala.runtime.AbstractPartialFunction;
 import scala.runtime.BoxedUnit;
@@ -60,9 +60,14 @@ final class FetchProxy implements RpcEndpoint {
 
     /** The blocks' bytes, in the order of their ids. */
     CompletableFuture<byte[][]> ask(Proxy other, RemoteBlocks blocks) {
-        return connect(other)
-                .thenCompose(peer -> FutureConverters.asJava(
-                        peer.<byte[][]>ask(blocks.toMessage(), ClassTag.apply(byte[][].class))));
+        return connect(other).thenCompose(peer -> {
+            CompletableFuture<byte[][]> reply = new CompletableFuture<>();
+            peer.<byte[][]>ask(blocks.toMessage(), ClassTag.apply(byte[][].class))
+                    .onComplete(
+                            outcome -> outcome.fold(reply::completeExceptionally, reply::complete),
+                            ThreadUtils.sameThread());
+            return reply;
+        });
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.evenjoin.resilience.shim;
 
-import static scala.jdk.javaapi.CollectionConverters.asJava;
+import static scala.collection.JavaConverters.seqAsJavaList;
 
 import io.evenjoin.resilience.fetch.DeadExecutorException;
 import java.io.InputStream;
@@ -20,15 +20,12 @@ import org.apache.spark.serializer.SerializerInstance;
 import org.apache.spark.shuffle.MetadataFetchFailedException;
 import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
 import org.apache.spark.shuffle.ShuffleReader;
-import org.apache.spark.shuffle.checksum.RowBasedChecksum;
 import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.storage.ShuffleBlockFetcherIterator;
 import org.apache.spark.storage.ShuffleBlockId;
 import org.apache.spark.unsafe.Platform;
 import org.apache.spark.util.SystemClock;
-import org.apache.spark.util.collection.ExternalSorter;
-import scala.Option;
 import scala.Product2;
 import scala.Tuple2;
 import scala.Tuple3;
@@ -95,8 +92,8 @@ record HedgedShuffleReader<K, C>(
 
     private Set<Long> bulkyMaps() {
         Map<Long, Long> bytesByMap = new HashMap<>();
-        asJava(blocksByHolder)
-                .forEach(holder -> asJava(holder._2())
+        seqAsJavaList(blocksByHolder)
+                .forEach(holder -> seqAsJavaList(holder._2())
                         .forEach(block ->
                                 bytesByMap.merge(((ShuffleBlockId) block._1()).mapId(), (Long) block._2(), Long::sum)));
         bytesByMap.values().removeIf(bytes -> bytes <= MAX_PROXIED_BYTES_OF_A_MAP);
@@ -120,14 +117,7 @@ record HedgedShuffleReader<K, C>(
         if (shuffle.keyOrdering().isEmpty()) {
             return records;
         }
-        return new ExternalSorter<K, C, C>(
-                        task,
-                        Option.empty(),
-                        Option.empty(),
-                        shuffle.keyOrdering(),
-                        shuffle.serializer(),
-                        new RowBasedChecksum[0])
-                .insertAllAndUpdateMetrics(records);
+        return KeySorter.of(task, shuffle).insertAllAndUpdateMetrics(records);
     }
 
     /** The records of all blocks, as the blocks arrive. */

@@ -2,7 +2,8 @@ package io.evenjoin.resilience.shim;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
-import static scala.jdk.javaapi.CollectionConverters.asJava;
+import static scala.collection.JavaConverters.mapAsJavaMap;
+import static scala.collection.JavaConverters.seqAsJavaList;
 
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -42,7 +43,7 @@ public final class SchedulerControl {
     }
 
     public Set<String> registeredExecutors() {
-        return Set.copyOf(asJava(backend.getExecutorIds()));
+        return Set.copyOf(seqAsJavaList(backend.getExecutorIds()));
     }
 
     /** Excludes these executors and readmits all others. Returns those that are really excluded. */
@@ -85,7 +86,7 @@ public final class SchedulerControl {
     /** Reports each attempt as killed on its executor's behalf. Spark ignores whatever the attempt reports later. */
     private void abandonTasks(Set<String> excluded) {
         synchronized (scheduler) {
-            Map.copyOf(asJava(scheduler.taskIdToExecutorId())).forEach((task, executor) -> {
+            Map.copyOf(mapAsJavaMap(scheduler.taskIdToExecutorId())).forEach((task, executor) -> {
                 if (excluded.contains(executor)) {
                     String reason = "executor " + executor + " is excluded by the failure detector";
                     scheduler.killTaskAttempt((Long) task, true, reason);

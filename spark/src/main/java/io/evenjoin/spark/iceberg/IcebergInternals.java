@@ -49,7 +49,7 @@ final class IcebergInternals {
     static PlannedScan planned(Scan scan) {
         return new PlannedScan(
                 call(scan, "SparkScan", "table"),
-                call(scan, "SparkScan", "projection"),
+                call(scan, "SparkScan", "projection", "expectedSchema"),
                 call(scan, "SparkPartitioningAwareScan", "tasks"));
     }
 
@@ -69,8 +69,13 @@ final class IcebergInternals {
                 .get();
     }
 
+    /** @param names those that the method has in the connectors for different lines of Spark */
     @SuppressWarnings("TypeParameterUnusedInFormals")
-    private static <T> T call(Scan scan, String owner, String name) {
-        return DynMethods.builder(name).hiddenImpl(SOURCE + owner).build(scan).invoke();
+    private static <T> T call(Scan scan, String owner, String... names) {
+        DynMethods.Builder method = DynMethods.builder(names[0]);
+        for (String name : names) {
+            method.hiddenImpl(SOURCE + owner, name);
+        }
+        return method.build(scan).invoke();
     }
 }

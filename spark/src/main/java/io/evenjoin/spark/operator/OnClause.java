@@ -13,7 +13,7 @@ import io.evenjoin.spark.rows.NullOnError;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.CatalystRules;
-import io.evenjoin.spark.shim.SinceSpark41;
+import io.evenjoin.spark.shim.SinceSpark40;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -233,7 +233,7 @@ public final class OnClause {
      * that their collation calls equal.
      */
     private static Expression comparableByBits(Expression key) {
-        return SinceSpark41.collationKey(CatalystRules.normalizeFloats(key));
+        return SinceSpark40.collationKey(CatalystRules.normalizeFloats(key));
     }
 
     private static boolean hasUdf(Expression expression) {

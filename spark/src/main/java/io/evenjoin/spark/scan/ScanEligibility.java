@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.spark.sql.catalyst.expressions.PlanExpression;
+import org.apache.spark.sql.catalyst.util.RebaseDateTime;
 import org.apache.spark.sql.catalyst.util.RebaseDateTime.RebaseSpec;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.datasources.DataSourceUtils;
@@ -104,16 +106,31 @@ record ScanEligibility(
     private boolean needsRebase(ScanColumn column, Footer footer) {
         Function1<String, String> properties = key -> footer.property(key).orElse(null);
         return switch (column.kind()) {
-            case DATE -> rebases(DataSourceUtils.datetimeRebaseSpec(properties, datetimeRebaseMode));
+            case DATE -> rebases(DataSourceUtils.datetimeRebaseSpec(properties, datetimeRebaseMode), column, footer);
             case TIMESTAMP ->
-                rebases(DataSourceUtils.datetimeRebaseSpec(properties, datetimeRebaseMode))
-                        || rebases(DataSourceUtils.int96RebaseSpec(properties, int96RebaseMode));
+                rebases(DataSourceUtils.datetimeRebaseSpec(properties, datetimeRebaseMode), column, footer)
+                        || rebases(DataSourceUtils.int96RebaseSpec(properties, int96RebaseMode), column, footer);
             default -> false;
         };
     }
 
-    private static boolean rebases(RebaseSpec spec) {
-        return !spec.mode().toString().equals("CORRECTED");
+    /** EXCEPTION is Spark 3.5's default for the files of other writers. It refuses ancient values, and reads all others as they are. */
+    private static boolean rebases(RebaseSpec spec, ScanColumn column, Footer footer) {
+        String mode = spec.mode().toString();
+        return !mode.equals("CORRECTED") && !(mode.equals("EXCEPTION") && hasNoAncientValue(column, footer));
+    }
+
+    /** The least day that needs no rebase is a safe bound for milliseconds and microseconds too. INT96 has no statistics. */
+    private static boolean hasNoAncientValue(ScanColumn column, Footer footer) {
+        return footer.withStatistics()
+                .filter(file -> file.getBlocks().stream()
+                        .flatMap(group -> group.getColumns().stream())
+                        .filter(chunk -> chunk.getPath().equals(ColumnPath.get(column.name())))
+                        .allMatch(chunk -> chunk.getStatistics().hasNonNullValue()
+                                ? chunk.getStatistics().genericGetMin() instanceof Number least
+                                        && least.longValue() >= RebaseDateTime.lastSwitchJulianDay()
+                                : chunk.getStatistics().getNumNulls() == chunk.getValueCount()))
+                .isPresent();
     }
 
     static Optional<ScanColumn> column(StructField field) {

@@ -31,6 +31,10 @@ public enum Setting {
             "deltaEncodings",
             "true",
             "Whether a result may have Parquet's delta encodings; false keeps to plain values and dictionaries, for pyarrow's read_dictionary and for old readers."),
+    ALLOW_VENDOR_SPARK(
+            "allowVendorSpark",
+            "false",
+            "Whether the extension runs on a vendor's build of Spark, if that has all that we link against. Read when Spark starts."),
     BATCH_ROWS("batchRows", "4096", "The most rows in a scanned batch, a frame of the shuffle or a list of pairs."),
     MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
     MAX_FAN_OUT("maxFanOut", "64", "The most sub-partitions that one side of a hot key is routed to in one round."),

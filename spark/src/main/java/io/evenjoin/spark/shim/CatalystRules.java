@@ -25,11 +25,6 @@ public final class CatalystRules {
         return schema.asNullable();
     }
 
-    /** Merges the schemas of two files as the option {@code mergeSchema} does, ignoring case. Throws if they conflict. */
-    public static StructType merge(StructType one, StructType other) {
-        return one.merge(other, false);
-    }
-
     /** The decimal type that Spark widens an exact number to. Nothing for any other type. */
     public static Optional<DecimalType> asDecimal(DataType type) {
         if (type instanceof DecimalType decimal) {

@@ -73,9 +73,10 @@ private final class DeltaFiles(
 
   /** Delta's own expressions for its constraints. Each throws Delta's error, or gives null. */
   private def checked(table: LogicalPlan): LogicalPlan =
-    DeltaInvariantCheckerExec.buildInvariantChecks(table.output, constraints, spark).map(IsNull).reduceOption[Expression](And).fold(table) { checks =>
-      ComputeCurrentTime(Filter(checks, LocalRelation(table.output))).withNewChildren(Seq(table))
-    }
+    DeltaInvariantCheckerExec.buildInvariantChecks(table.output, constraints, spark)
+      .map(check => IsNull(DeltaRelease.asExpression(check))).reduceOption[Expression](And).fold(table) { checks =>
+        ComputeCurrentTime(Filter(checks, LocalRelation(table.output))).withNewChildren(Seq(table))
+      }
 
   private def nullIfEmpty(column: Attribute): NamedExpression =
     if (column.dataType != StringType) column

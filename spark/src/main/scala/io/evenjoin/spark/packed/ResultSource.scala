@@ -11,11 +11,18 @@ import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SQLContext
 import org.apache.spark.sql.sources.{BaseRelation, DataSourceRegister, RelationProvider}
 
-/** `spark.read.format("evenjoin")`: the rows of a committed result, packed or not, from the files that it lists. */
+/**
+ * `spark.read.format("evenjoin")`: the rows of a committed result, packed or not, from the files that it lists. Spark loads this class
+ * whenever it looks up any format, even on a Java that is too old for ours. So the work is done in the object.
+ */
 class ResultSource extends RelationProvider with DataSourceRegister {
   override def shortName(): String = "evenjoin"
 
-  override def createRelation(context: SQLContext, options: Map[String, String]): BaseRelation = {
+  override def createRelation(context: SQLContext, options: Map[String, String]): BaseRelation = ResultSource.relation(context, options)
+}
+
+private object ResultSource {
+  private def relation(context: SQLContext, options: Map[String, String]): BaseRelation = {
     val spark = context.sparkSession
     val hadoop = spark.sessionState.newHadoopConfWithOptions(options)
     val folder = new Path(options.getOrElse("path", throw noPath))

@@ -3,8 +3,8 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.asof.AsOfJoins
 import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
-import io.evenjoin.spark.shim.{PythonFunctions, SinceSpark40, SinceSpark41}
-import org.apache.spark.sql.catalyst.expressions.NamedExpression
+import io.evenjoin.spark.shim.{PythonFunctions, SinceSpark40}
+import org.apache.spark.sql.catalyst.expressions.{Expression, NamedExpression}
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.ExistenceJoin
@@ -13,6 +13,7 @@ import org.apache.spark.sql.execution.python.{ArrowEvalPythonExec, BatchEvalPyth
 import org.apache.spark.sql.execution.{FilterExec, PlanLater, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage}
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
+import org.apache.spark.sql.types.StringType
 
 /**
  * A query that our write can run: one of our joins, under any projections, filters, Python UDFs and lookups in broadcast tables.
@@ -51,14 +52,19 @@ object WrittenJoin {
   }
 
   private def lookup(join: Join): Option[WrittenJoin] = join match {
-    case ExtractEquiJoinKeys(joinType, leftKeys, rightKeys, condition, _, left, right, _) if !joinType.isInstanceOf[ExistenceJoin] && !condition.exists(AsOf.isIn) =>
-      for ((byLeft, byRight) <- SinceSpark41.hashKeys(leftKeys, rightKeys); side <- broadcastSide(join); streamed <- of(if (side == BuildRight) left else right).toOption)
+    case ExtractEquiJoinKeys(joinType, leftKeys, rightKeys, condition, _, left, right, _)
+        if !joinType.isInstanceOf[ExistenceJoin] && !condition.exists(AsOf.isIn) && (leftKeys ++ rightKeys).forall(isHashedAsBySpark) =>
+      val (byLeft, byRight) = (leftKeys.map(SinceSpark40.collationKey), rightKeys.map(SinceSpark40.collationKey))
+      for (side <- broadcastSide(join); streamed <- of(if (side == BuildRight) left else right).toOption)
         yield streamed.under(join) { rows =>
           val (leftPlan, rightPlan) = if (side == BuildRight) (rows, PlanLater(right)) else (PlanLater(left), rows)
           BroadcastHashJoinExec(byLeft, byRight, joinType, side, condition, leftPlan, rightPlan)
         }
     case _ => None
   }
+
+  /** Spark may have broadcast the table already, by its own form of the key. Of a collation inside a struct or an array, ours differs. */
+  private def isHashedAsBySpark(key: Expression): Boolean = key.dataType.isInstanceOf[StringType] || SinceSpark40.isBinaryStable(key.dataType)
 
   /** Adaptive execution plans the write again once a side has been broadcast. */
   private def broadcastSide(join: Join): Option[BuildSide] = join.children match {

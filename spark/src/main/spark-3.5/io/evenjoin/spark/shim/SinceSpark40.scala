@@ -1,7 +1,7 @@
 package io.evenjoin.spark.shim
 
 import org.apache.spark.{SparkException, SparkThrowable}
-import org.apache.spark.sql.{Dataset, SparkSession}
+import org.apache.spark.sql.{Dataset, SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, Expression, StructsToJson}
 import org.apache.spark.sql.catalyst.optimizer.{BuildSide, JoinSelectionHelper}
@@ -16,7 +16,7 @@ object SinceSpark40 {
   type ClassicSession = SparkSession
   type ArrowMap = PythonMapInArrow
 
-  /** Spark 3.5 calls no such class. */
+  /** Spark 3.5 has no such interface; see [[ExtendedExplain]]. */
   trait ExplainGenerator {
     def title: String
     def generateExtendedInfo(plan: SparkPlan): String
@@ -35,11 +35,16 @@ object SinceSpark40 {
     }
   }
 
+  def addToExplain(extensions: SparkSessionExtensions, generator: ExplainGenerator): Unit =
+    extensions.injectPlannerStrategy(_ => new ExtendedExplain.Strategy(generator))
+
   def withPlan[T](like: Dataset[T], plan: LogicalPlan): Dataset[T] = new Dataset(like.sparkSession, plan, like.encoder)
 
   def inlined(expression: Expression): Expression = expression
 
   def isBinaryStable(dataType: DataType): Boolean = true
+
+  def collationKey(key: Expression): Expression = key
 
   def broadcastSide(join: Join, hintOnly: Boolean): Option[BuildSide] =
     Joins.getBroadcastBuildSide(join.left, join.right, join.joinType, join.hint, hintOnly, SQLConf.get)

@@ -1,9 +1,10 @@
 package io.evenjoin.spark.delta
 
+import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.{DataFrame, SparkSession}
 import org.apache.spark.sql.delta.DeltaLog
 import org.apache.spark.sql.delta.actions.Metadata
-import org.apache.spark.sql.delta.constraints.{Constraint, Constraints}
+import org.apache.spark.sql.delta.constraints.{CheckDeltaInvariant, Constraint, Constraints}
 import org.apache.spark.sql.delta.stats.StatsCollectionUtils
 
 /** What differs between Delta for Spark 4 and Delta for Spark 3.5. */
@@ -21,4 +22,7 @@ private object DeltaRelease {
   /** What Delta checks of the constraints themselves before it writes. */
   def validate(spark: SparkSession, constraints: Seq[Constraint], log: DeltaLog, metadata: Metadata): Unit =
     Constraints.validateCheckConstraints(spark, constraints, log, metadata.schema)
+
+  /** The check as an expression whose children are all that it reads. */
+  def asExpression(check: CheckDeltaInvariant): Expression = check
 }

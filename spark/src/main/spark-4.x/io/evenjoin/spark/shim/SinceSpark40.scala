@@ -2,9 +2,9 @@ package io.evenjoin.spark.shim
 
 import org.apache.spark.SparkThrowable
 import org.apache.spark.sql.execution.python.EvalPythonExec.ArgumentMetadata
-import org.apache.spark.sql.{classic, Dataset, ExtendedExplainGenerator, SparkSession}
+import org.apache.spark.sql.{classic, Dataset, ExtendedExplainGenerator, SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, CommonExpressionRef, Expression, NamedArgumentExpression, With}
+import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.json.StructsToJsonEvaluator
 import org.apache.spark.sql.catalyst.optimizer.{BuildSide, JoinSelectionHelper}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, MapInArrow}
@@ -13,7 +13,7 @@ import org.apache.spark.sql.execution.FileSourceScanExec
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, PartitionDirectory}
 import org.apache.spark.sql.execution.datasources.v2.FileDataSourceV2
 import org.apache.spark.sql.internal.SQLConf
-import org.apache.spark.sql.types.{DataType, StructType}
+import org.apache.spark.sql.types.{ArrayType, DataType, StringType, StructType}
 import scala.language.implicitConversions
 
 /** What Spark 4.0 added or changed. `src/main/spark-3.5` has the same for Spark 3.5. */
@@ -27,6 +27,9 @@ object SinceSpark40 {
   /** Import this to call `withActive`, or to give a session to Spark's internals. */
   implicit def classicSession(spark: SparkSession): ClassicSession = spark.asInstanceOf[ClassicSession]
 
+  /** Nothing is needed: Spark calls the generators that a setting names, wherever it describes a plan. */
+  def addToExplain(extensions: SparkSessionExtensions, generator: ExplainGenerator): Unit = ()
+
   def withPlan[T](like: Dataset[T], plan: LogicalPlan): Dataset[T] = new classic.Dataset(like.queryExecution.sparkSession, plan, like.encoder)
 
   /** Inlines the common expressions of `BETWEEN` and others, which have no SQL form. */
@@ -36,6 +39,19 @@ object SinceSpark40 {
 
   /** Whether equal values have equal bytes. Those of a string with a collation need not. */
   def isBinaryStable(dataType: DataType): Boolean = UnsafeRowUtils.isBinaryStable(dataType)
+
+  /** Replaces each string that has a collation, at any depth, by bytes that are equal if the strings are. Spark 4.1.0 has no such method. */
+  def collationKey(key: Expression): Expression = key.dataType match {
+    case plain if isBinaryStable(plain) => key
+    case _: StringType => CollationKey(key)
+    case struct: StructType =>
+      val fields = CreateNamedStruct(struct.indices.flatMap(index => Seq(Literal(s"_$index"), collationKey(GetStructField(key, index)))))
+      If(IsNull(key), Literal(null, fields.dataType), fields)
+    case array: ArrayType =>
+      val element = NamedLambdaVariable("element", array.elementType, array.containsNull)
+      ArrayTransform(key, LambdaFunction(collationKey(element), Seq(element)))
+    case other => throw new IllegalArgumentException(s"Spark cannot join on a key of the type ${other.sql}")
+  }
 
   def broadcastSide(join: Join, hintOnly: Boolean): Option[BuildSide] = Joins.getBroadcastBuildSide(join, hintOnly, SQLConf.get)
 

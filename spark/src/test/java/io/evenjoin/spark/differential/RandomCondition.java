@@ -1,5 +1,6 @@
 package io.evenjoin.spark.differential;
 
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.property.Dice;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,7 +81,8 @@ final class RandomCondition {
                                 "coalesce(@.k, 1)|#.k",
                                 "upper(@.s)|upper(#.s)",
                                 "@.st.a|#.n",
-                                "collate(@.s, 'UNICODE_CI_RTRIM')|collate(#.s, 'UNICODE_CI_RTRIM')",
+                                SparkLine.collate("@.s", "UNICODE_CI_RTRIM") + "|"
+                                        + SparkLine.collate("#.s", "UNICODE_CI_RTRIM"),
                                 "struct(@.c, @.f)|struct(#.c, #.f)",
                                 "array(@.c)|array(#.c)",
                                 "IF(@.kind = 'n', " + PARSED + ", NULL)|#.n",

@@ -64,8 +64,9 @@ final class RandomProjection {
                 table,
                 table,
                 "(SELECT * FROM " + table + " WHERE id >= 5 AND kind = 'n')",
-                "(SELECT * EXCEPT (k), k::BIGINT AS k FROM " + table + " WHERE id < 40 OR s LIKE 'a%')",
-                "(SELECT * EXCEPT (n), 12 div n AS n FROM " + table + " WHERE n <> 0)");
+                "(SELECT " + RandomTable.columnsBut("k") + ", bigint(k) AS k FROM " + table
+                        + " WHERE id < 40 OR s LIKE 'a%')",
+                "(SELECT " + RandomTable.columnsBut("n") + ", 12 div n AS n FROM " + table + " WHERE n <> 0)");
     }
 
     private String lookup(String table) {
@@ -100,7 +101,7 @@ final class RandomProjection {
                 test(2),
                 column(name),
                 "coalesce(%s, %s)".formatted(column(name), column(name)),
-                tables.contains("r") ? "coalesce(l.k, r.k)::STRING" : "l.k::STRING",
+                tables.contains("r") ? "string(coalesce(l.k, r.k))" : "string(l.k)",
                 "named_struct('a', %s, 'b', array(%s, %s))".formatted(column(name), text(0), text(1)),
                 "IF(%s, %s, NULL)".formatted(test(0), column(name)),
                 "%s * 1.1".formatted(column(dice.pick("m", "d", "f", "w"))),
@@ -109,7 +110,7 @@ final class RandomProjection {
                         "7",
                         "'eu'",
                         "DATE'2027-01-05'",
-                        "NULL::INT",
+                        "int(NULL)",
                         "(SELECT max(id) FROM t2)",
                         "repeat('wide', 300)"));
     }
@@ -123,7 +124,7 @@ final class RandomProjection {
                 ? dice.pick(
                         "(%s div %s)".formatted(first, column("n")),
                         "(%s + %s)".formatted(first, column("t")),
-                        "%s::INT".formatted(column("v")),
+                        "int(%s)".formatted(column("v")),
                         "parse_int(trim(coalesce(%s, '0')))".formatted(column("v")))
                 : dice.pick(
                         first,
@@ -141,7 +142,7 @@ final class RandomProjection {
                         "upper(%s)".formatted(text(depth - 1)),
                         "concat_ws('-', %s, %s)".formatted(text(depth - 1), text(0)),
                         "nvl(%s, 'none')".formatted(text(depth - 1)),
-                        "%s::STRING".formatted(number(depth - 1)));
+                        "string(%s)".formatted(number(depth - 1)));
     }
 
     private String test(int depth) {

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.differential;
 
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.property.Dice;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -22,6 +23,10 @@ final class RandomTable {
     /** @param ownKey a value of {@code k} that no other table has */
     static String query(Dice dice, int ownKey) {
         return new RandomTable(dice).query(ownKey);
+    }
+
+    static String columnsBut(String column) {
+        return COLUMNS.stream().filter(other -> !other.equals(column)).collect(Collectors.joining(", "));
     }
 
     private String query(int ownKey) {
@@ -49,10 +54,10 @@ final class RandomTable {
                         oneOf("0, 1, -1, 9223372036854775807, -9223372036854775808, NULL") + " AS e",
                         oneOf("0D, -0D, 1.5D, -2D, double('NaN'), double('Inf'), double('-Inf'), NULL") + " AS d",
                         oneOf("0F, -0F, 1.5F, -2F, 3F, float('NaN'), NULL") + " AS f",
-                        oneOf("0, 1, 1.5, -2, 99999999.99, NULL") + "::DECIMAL(10, 2) AS m",
-                        oneOf("0, 1, 1.5, -2, 1e25BD, -1e25BD, NULL") + "::DECIMAL(30, 4) AS w",
+                        "CAST(" + oneOf("0, 1, 1.5, -2, 99999999.99, NULL") + " AS DECIMAL(10, 2)) AS m",
+                        "CAST(" + oneOf("0, 1, 1.5, -2, 1e25BD, -1e25BD, NULL") + " AS DECIMAL(30, 4)) AS w",
                         oneOf("'', 'a', 'A', 'a ', 'é', '1', repeat('long', 40), NULL") + " AS s",
-                        "collate(" + oneOf("'', 'a', 'A', 'b', 'É', 'é', NULL") + ", 'UTF8_LCASE') AS c",
+                        SparkLine.collate(oneOf("'', 'a', 'A', 'b', 'É', 'é', NULL"), "UTF8_LCASE") + " AS c",
                         oneOf("DATE'1970-01-01', DATE'1970-01-02', DATE'2024-02-29', DATE'9999-12-31', NULL")
                                 + " AS dt",
                         oneOf("true, false, NULL") + " AS b",

@@ -50,6 +50,9 @@ final class Sessions {
 
     Sessions(Path folder) {
         this.folder = folder;
+        // A thread of a pool may have inherited an earlier test's session, which Spark 3.5 would use though it has
+        // stopped.
+        SparkSession.clearActiveSession();
         stock = stockParent.newSession();
         ours = ourParent.newSession();
         set(Setting.MODE.key(), "always");

@@ -264,7 +264,7 @@ class EvidenceTest {
     @Test
     void aSampleIsRememberedUntilItsTableChanges() throws IOException {
         Path table = folder.resolve("changing");
-        String query = "FROM parquet.`%1$s` a JOIN parquet.`%1$s` b USING (hot)".formatted(table);
+        String query = "SELECT * FROM parquet.`%1$s` a JOIN parquet.`%1$s` b USING (hot)".formatted(table);
         spark.table("t").select("id", "hot").coalesce(1).write().parquet(table.toString());
         Dataset<Row> later = spark.sql(query);
         assertThat(plan(spark, query)).contains("EvenJoin ");
@@ -308,13 +308,17 @@ class EvidenceTest {
     void theDefaultParallelismIsNotTakenForTheCores() {
         spark.conf().set(Setting.MODE.key(), "always");
 
-        assertThat(spark.sql("FROM t a JOIN t b USING (id)").rdd().getNumPartitions())
+        assertThat(spark.sql("SELECT * FROM t a JOIN t b USING (id)").rdd().getNumPartitions())
                 .isLessThan(40);
     }
 
     /** The operators, without the numbers that differ between two plans of one query. */
     private static String plan(SparkSession session, String query) {
-        return session.sql(query).queryExecution().executedPlan().toString().replaceAll("(#|plan_id=)\\d+", "");
+        return session.sql(query.replaceFirst("^FROM", "SELECT * FROM"))
+                .queryExecution()
+                .executedPlan()
+                .toString()
+                .replaceAll("(#|plan_id=)\\d+", "");
     }
 
     private static SparkSession withTables(SparkSession session) {

@@ -1,17 +1,20 @@
 package io.evenjoin.spark.property;
 
+import io.evenjoin.spark.SparkLine;
+
 /** A column that the join only carries, as Spark SQL of a random 64-bit {@code n}. */
 enum Payload {
     BOOLEAN("n > 0"),
-    BYTE("tinyint(n >> 56)"),
-    SHORT("smallint(n >> 48)"),
-    INT("int(n >> 32)"),
+    BYTE("tinyint(shiftright(n, 56))"),
+    SHORT("smallint(shiftright(n, 48))"),
+    INT("int(shiftright(n, 32))"),
     LONG("element_at(array(n, n, 9223372036854775807, -9223372036854775807 - 1), int(pmod(n, 4)) + 1)"),
     FLOAT("float(elt(int(pmod(n, 5)) + 1, 'NaN', '-0.0', '0.0', '-Infinity', string(n / 7)))"),
     DOUBLE("double(elt(int(pmod(n, 5)) + 1, 'NaN', '-0.0', '4.9e-324', 'Infinity', string(n / 7)))"),
     SMALL_DECIMAL("CAST((n % 10000000) * 0.01 AS DECIMAL(9, 2))"),
     DECIMAL("CAST(CAST(n % 1000000000000000000 AS DECIMAL(18, 0)) * 0.000001 AS DECIMAL(18, 6))"),
-    WIDE_DECIMAL("CAST(CAST(n >> int(pmod(n, 64)) AS DECIMAL(19, 0)) * 123456789.0000000001 AS DECIMAL(38, 10))"),
+    WIDE_DECIMAL(
+            "CAST(CAST(shiftright(n, int(pmod(n, 64))) AS DECIMAL(19, 0)) * 123456789.0000000001 AS DECIMAL(38, 10))"),
     DATE("date_from_unix_date(int(n % 700000))"),
     TIMESTAMP("timestamp_micros(n % 60000000000000000)"),
     LOCAL_TIMESTAMP("CAST(timestamp_micros(n % 60000000000000000) AS TIMESTAMP_NTZ)"),
@@ -43,7 +46,10 @@ enum Payload {
         return this != FLOAT && this != DOUBLE && ordinal() < ARRAY.ordinal();
     }
 
+    /** A Spark that lacks the type carries text instead. */
     String sql() {
-        return sql;
+        boolean isLacking =
+                (this == TIME && !SparkLine.isAtLeast("4.1")) || (this == VARIANT && !SparkLine.isAtLeast("4.0"));
+        return isLacking ? TEXT.sql : sql;
     }
 }

@@ -104,8 +104,8 @@ record Tables(Path folder, List<KeyType> key, Both<Recipe> recipes) {
                 .selectExpr(
                         "*",
                         "pmod(n, 9973) / 9973 AS u",
-                        "3 + pmod(n >> 16, 250) AS cold",
-                        "pmod(n >> 32, 600) AS time")
+                        "3 + pmod(shiftright(n, 16), 250) AS cold",
+                        "pmod(shiftright(n, 32), 600) AS time")
                 .selectExpr("*", "bigint(" + recipe.skew() + ") AS k")
                 .sortWithinPartitions(recipe.order())
                 .selectExpr(columns.toArray(String[]::new));

@@ -11,6 +11,7 @@ import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.ValueEncoding;
@@ -264,9 +265,27 @@ class ParquetScanTest {
         }
     }
 
+    /** These are Spark 3.5's defaults, under which it refuses an ancient value in a file that is not its own. */
+    @Test
+    void readsAnotherWritersDatesItselfUnlessSparkWouldRefuseOne() throws SQLException {
+        spark.conf().set("spark.sql.parquet.datetimeRebaseModeInRead", "EXCEPTION");
+        spark.conf().set("spark.sql.parquet.int96RebaseModeInRead", "EXCEPTION");
+        writeInDuckDb("""
+                SELECT DATE '1582-10-15' + id::INT AS day, to_timestamp(id) AS instant, NULL::DATE AS never,
+                  IF(id = 4000, DATE '1582-10-14', day) AS old_day, IF(id = 4000, '1899-01-01'::TIMESTAMPTZ, instant) AS old_instant
+                FROM range(5000) t(id)""", "ROW_GROUP_SIZE 2048");
+        Dataset<Row> table = spark.read().parquet(table());
+
+        assertThat(table.columns())
+                .filteredOn(scanOf(table).orElseThrow()::readsItself)
+                .containsExactly("day", "instant", "never");
+        assertSameRows(table.select("day", "instant", "never"));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsSparksColumnsInStepInsideRowGroups(boolean vectorised) throws SQLException {
+        SparkLine.assumeAtLeast("4.0", "Reading a float as a double");
         writeInDuckDb(
                 "SELECT if(id % 7 = 0, NULL, range(id % 5)) AS list, id, id % 2 AS part, id::FLOAT AS widened, {a: repeat('x', if(id % 400 = 0, 700000, 3)), b: id} AS fat FROM range(9000) t(id)",
                 "PARTITION_BY part, ROW_GROUP_SIZE 2048");

@@ -126,7 +126,7 @@ class DictionaryIdsTest {
 
     private static long shuffledBytes(int batchRows, Path result) throws IOException {
         session(batchRows)
-                .sql(withPaths("SELECT * FROM clicks FULL JOIN views ON a = b").replace("*", "a, site, site2"))
+                .sql(withPaths("SELECT a, site, site2 FROM clicks FULL JOIN views ON a = b"))
                 .write()
                 .parquet(result.toString());
         return new ObjectMapper()
@@ -143,7 +143,7 @@ class DictionaryIdsTest {
     }
 
     private static String withPaths(String query) {
-        return "WITH clicks AS (FROM parquet.`%s`), views AS (FROM parquet.`%s`) %s"
+        return "WITH clicks AS (SELECT * FROM parquet.`%s`), views AS (SELECT * FROM parquet.`%s`) %s"
                 .formatted(folder.resolve("clicks"), folder.resolve("views"), query);
     }
 

@@ -4,6 +4,7 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
@@ -48,7 +49,10 @@ class FilteredSideTest {
                         "named_struct('inner', id) AS nested",
                         "id div 1000 AS half")
                 .write()
-                .option("parquet.block.row.count.limit", 100)
+                // A row group ends at the first check of its size.
+                .option("parquet.block.size", 1)
+                .option("parquet.page.size.row.check.min", 100)
+                .option("parquet.page.size.row.check.max", 100)
                 .partitionBy("half")
                 .parquet(table);
     }
@@ -77,6 +81,9 @@ class FilteredSideTest {
             half + id < 3                              | 2000
             """)
     void readsOnlyTheRowGroupsThatMayPass(String filter, long rowsRead) throws TimeoutException {
+        if (filter.contains("SELECT")) {
+            SparkLine.assumeAtLeast("4.0", "Giving a scan the value of a subquery");
+        }
         String query = "SELECT /*+ EVENJOIN */ * FROM (SELECT * FROM parquet.`%s` WHERE %s) FULL JOIN r USING (k)"
                 .formatted(table, filter);
         spark.sql(query).write().parquet(folder.resolve("out").toString());

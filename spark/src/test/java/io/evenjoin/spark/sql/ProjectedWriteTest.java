@@ -127,7 +127,7 @@ class ProjectedWriteTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT nvl(text, 'none') AS t, b IS NULL AS alone, 7 AS seven, NULL::INT AS nothing" + JOIN,
+                "SELECT nvl(text, 'none') AS t, b IS NULL AS alone, 7 AS seven, CAST(NULL AS INT) AS nothing" + JOIN,
                 "SELECT a - b AS gap, a > b AS later, upper(text) > 'A' OR b > 5 AS flag, decimal(a) / 7D + b AS mixed"
                         + JOIN,
                 "SELECT a - b AS gap, concat(text, b) AS pair, array(a, b) AS two" + JOIN

@@ -23,6 +23,7 @@ import org.apache.spark.sql.catalyst.plans.logical.HintInfo;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
 import org.apache.spark.sql.catalyst.plans.logical.NO_BROADCAST_AND_REPLICATION$;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.ui.SQLExecutionUIData;
 import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.AfterAll;
@@ -59,7 +60,7 @@ class StrategyTest {
             2 | SELECT * FROM (l JOIN r USING (k)) JOIN (SELECT b AS c FROM r) ON a = c ORDER BY a, b LIMIT 7
             1 | SELECT day, count(*) FROM l JOIN r USING (k) GROUP BY day
             1 | SELECT * FROM l JOIN (SELECT b % 1500 AS k, max(b) FROM r GROUP BY 1) USING (k)
-            1 | SELECT * FROM (FROM l DISTRIBUTE BY a) JOIN (FROM r DISTRIBUTE BY k) USING (k)
+            1 | SELECT * FROM (SELECT * FROM l DISTRIBUTE BY a) JOIN (SELECT * FROM r DISTRIBUTE BY k) USING (k)
             1 | SELECT * FROM l WHERE k IN (SELECT k FROM r)
             1 | SELECT * FROM l WHERE NOT EXISTS (SELECT 1 FROM r WHERE r.k = l.k AND b > a)
             1 | SELECT * FROM l JOIN r ON l.k = r.k AND a + b > (SELECT max(b) FROM r)
@@ -99,13 +100,13 @@ class StrategyTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            Right(it feeds evenjoin's write | FROM l JOIN r ON a = b
-            Right(a sample shows            | FROM l JOIN bucketed USING (k)
-            Right(it feeds evenjoin's write | FROM l LEFT JOIN range(3) ON k = id
-            Left(its right side is small    | FROM l JOIN r USING (k) LEFT JOIN range(3) ON day = id
-            Left(its right side is small    | FROM l JOIN range(3) ON k = id
+            Right(it feeds evenjoin's write | SELECT * FROM l JOIN r ON a = b
+            Right(a sample shows            | SELECT * FROM l JOIN bucketed USING (k)
+            Right(it feeds evenjoin's write | SELECT * FROM l LEFT JOIN range(3) ON k = id
+            Left(its right side is small    | SELECT * FROM l JOIN r USING (k) LEFT JOIN range(3) ON day = id
+            Left(its right side is small    | SELECT * FROM l JOIN range(3) ON k = id
             Left(its sides have under 500   | FROM range(3) FULL JOIN range(5) USING (id)
-            Left(a side is already bucketed | FROM l JOIN bucketed ON a = bucketed.k
+            Left(a side is already bucketed | SELECT * FROM l JOIN bucketed ON a = bucketed.k
             """)
     void aJoinThatFeedsOurWriteIsOursIfItIsLargeOrSkewed(String decision, String query) {
         assertThat(underOurWrite(query)).startsWith(decision);
@@ -115,7 +116,8 @@ class StrategyTest {
     void aTableWithoutStatisticsCountsWithItsFiles() {
         spark.conf().set(Setting.MIN_JOIN_BYTES.key(), 1 << 20);
 
-        assertThat(underOurWrite("FROM unanalysed FULL JOIN r ON a = b")).startsWith("Left(its sides have under");
+        assertThat(underOurWrite("SELECT * FROM unanalysed FULL JOIN r ON a = b"))
+                .startsWith("Left(its sides have under");
     }
 
     @Test
@@ -149,8 +151,9 @@ class StrategyTest {
 
     @Test
     void theJoinOfAMergeFallsBack() {
-        Join join =
-                (Join) spark.sql("FROM l FULL JOIN r ON a = b").queryExecution().optimizedPlan();
+        Join join = (Join) spark.sql("SELECT * FROM l FULL JOIN r ON a = b")
+                .queryExecution()
+                .optimizedPlan();
         JoinHint ofMerge = new JoinHint(
                 Option.apply(new HintInfo(Option.apply(NO_BROADCAST_AND_REPLICATION$.MODULE$))), Option.empty());
         Join merge = new Join(join.left(), join.right(), join.joinType(), join.condition(), ofMerge);
@@ -165,7 +168,7 @@ class StrategyTest {
         spark.conf().set(Setting.MODE.key(), "always");
         spark.sql("CREATE TABLE nothing (k INT) USING parquet");
 
-        assertThat(sorted(spark.sql("FROM nothing a LEFT JOIN nothing b USING (k) JOIN nothing c USING (k)")))
+        assertThat(sorted(spark.sql("SELECT * FROM nothing a LEFT JOIN nothing b USING (k) JOIN nothing c USING (k)")))
                 .isEmpty();
     }
 
@@ -197,7 +200,7 @@ class StrategyTest {
         stream.stop();
 
         assertThat(lastExecution().physicalPlanDescription()).contains("Join").doesNotContain("EvenJoin");
-        assertThat(sorted(spark.table("streamed"))).isEqualTo(sessions.sparksRows("FROM l JOIN r USING (k)"));
+        assertThat(sorted(spark.table("streamed"))).isEqualTo(sessions.sparksRows("SELECT * FROM l JOIN r USING (k)"));
     }
 
     @Test
@@ -243,9 +246,10 @@ class StrategyTest {
         Dataset<Row> joined = spark.sql("SELECT * FROM l JOIN r USING (k)");
         Dataset<Row> half = joined.randomSplit(new double[] {1, 1})[0];
 
-        assertThat(half.select("a").queryExecution().simpleString())
-                .contains("randomSplit")
-                .doesNotContain("EvenJoin ");
+        QueryExecution split = half.select("a").queryExecution();
+        assertThat(split.simpleString()).doesNotContain("EvenJoin ");
+        assertThat(new FallbackReasons().generateExtendedInfo(split.executedPlan()))
+                .contains("randomSplit");
         assertThat(half.join(spark.table("r"), "b").queryExecution().simpleString())
                 .containsOnlyOnce("EvenJoin ");
         assertThat(joined.queryExecution().simpleString()).contains("EvenJoin ");

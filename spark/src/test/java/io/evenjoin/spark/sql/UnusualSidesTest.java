@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.error.ErrorKind;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.settings.Setting;
 import java.io.Serializable;
@@ -108,9 +109,10 @@ class UnusualSidesTest {
     }
 
     private static List<String> types(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .map(cause -> cause.getClass().getName())
-                .toList();
+        Stream<String> types = Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .map(cause -> cause.getClass().getName());
+        // The writer of Spark 3.5 wraps a task's error in one more SparkException.
+        return (SparkLine.isAtLeast("4.0") ? types : types.distinct()).toList();
     }
 
     private Dataset<Row> written(String query, String name) {

@@ -3,6 +3,7 @@ package io.evenjoin.spark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.spark.SparkLine;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -106,7 +107,8 @@ class WritePlanTest {
         write("overwrite").parquet(out);
 
         assertThat(spark.read().parquet(out).inputFiles()).doesNotContainAnyElementsOf(before);
-        assertThatThrownBy(listed::collect).hasMessageContaining("FILE_NOT_EXIST");
+        assertThatThrownBy(listed::collect)
+                .hasMessageContaining(SparkLine.isAtLeast("4.0") ? "FILE_NOT_EXIST" : "does not exist");
     }
 
     /** Spark describes the plan again while it writes, when it has made the folder. */
@@ -123,6 +125,7 @@ class WritePlanTest {
 
     @Test
     void aReasonStaysAsItWasWhenTheWriteWasPlanned() throws TimeoutException {
+        SparkLine.assumeAtLeast("4.0", "Adding text to the SQL tab");
         spark.sql(JOIN)
                 .withMetadata("a", Metadata.fromJson("{\"parquet.field.id\": 1}"))
                 .write()
@@ -134,6 +137,7 @@ class WritePlanTest {
     @ParameterizedTest
     @ValueSource(strings = {"append", "overwrite"})
     void aWriteToAV2TableSaysWhy(String mode) throws TimeoutException {
+        SparkLine.assumeAtLeast("4.0", "Adding text to the SQL tab");
         write(mode).format("noop").save();
 
         assertThat(lastPlan())
@@ -143,6 +147,7 @@ class WritePlanTest {
 
     @Test
     void aWriteThatPlansItsOwnQuerySaysWhy() throws TimeoutException {
+        SparkLine.assumeAtLeast("4.0", "Adding text to the SQL tab");
         write("append").format(OwnWriter.class.getName()).save();
 
         assertThat(lastPlan()).contains("The write falls back to Spark: OwnWriter has its own writer and commit");
@@ -150,6 +155,7 @@ class WritePlanTest {
 
     @Test
     void aWriteOverACachedJoinSaysWhy() throws TimeoutException {
+        SparkLine.assumeAtLeast("4.0", "Adding text to the SQL tab");
         Dataset<Row> cached = spark.sql(JOIN).cache();
         cached.write().parquet(out);
         String plan = lastPlan();

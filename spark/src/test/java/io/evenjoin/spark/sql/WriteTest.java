@@ -83,10 +83,11 @@ class WriteTest {
     void anyOtherWriteFallsBackAndSaysWhy(String reason, String clause) throws Exception {
         spark.sql("INSERT OVERWRITE DIRECTORY '" + out + "' " + clause);
 
+        assertThat(isOurs()).isFalse();
+        SparkLine.assumeAtLeast("4.0", "Adding text to the SQL tab");
         spark.sparkContext().listenerBus().waitUntilEmpty();
         assertThat(spark.sharedState().statusStore().executionsList().last().physicalPlanDescription())
                 .contains("EvenJoin", "not atomic", reason);
-        assertThat(isOurs()).isFalse();
     }
 
     /** Spark's writer then misses the keys, where ours would write in the clear. */

@@ -39,8 +39,8 @@ class ProgressTest {
                 .config("spark.log.level", "OFF")
                 .getOrCreate()) {
             String side = "(SELECT id div 3000 k, id t FROM range(3000))";
-            JoinOutcome<Boolean> outcome = PlannedJoin.of(
-                            spark.sql("FROM %1$s l JOIN %1$s r ON l.k = r.k AND %2$s".formatted(side, condition)))
+            JoinOutcome<Boolean> outcome = PlannedJoin.of(spark.sql(
+                            "SELECT * FROM %1$s l JOIN %1$s r ON l.k = r.k AND %2$s".formatted(side, condition)))
                     .run((attempt, memoryBytes) -> new PausingSink(), (stage, fraction) -> {
                         shown.add(fraction);
                         double advance = fraction - stageStarts.computeIfAbsent(stage, first -> fraction);

@@ -28,11 +28,14 @@ class GoldenFilesSuite {
             twothousand int, fivethous int, tenthous int, odd int, even int,
             stringu1 string, stringu2 string, string4 string""";
 
+    private static final String EXPRESSION_ID = "#\\d+";
+
     private final AtomicInteger statements = new AtomicInteger();
     private final AtomicInteger onOurOperator = new AtomicInteger();
     private final AtomicInteger withHotKeys = new AtomicInteger();
     private final AtomicInteger plansSkipped = new AtomicInteger();
     private final AtomicInteger onlyCounted = new AtomicInteger();
+    private final AtomicInteger differOnThisSpark = new AtomicInteger();
 
     @Test
     void everyStatementGivesTheRecordedOutput(@TempDir Path warehouse) throws IOException {
@@ -46,8 +49,16 @@ class GoldenFilesSuite {
 
             System.out.printf(
                     "Spark %s: %d golden files, %s statements, %s ran on our operator, %s of them with hot keys;"
-                            + " %s plans were not compared, and %s unordered limits only by their number of rows%n",
-                    spark.version(), files.size(), statements, onOurOperator, withHotKeys, plansSkipped, onlyCounted);
+                            + " %s plans were not compared, and %s unordered limits only by their number of rows;"
+                            + " %s were compared with this Spark, which differs from the record%n",
+                    spark.version(),
+                    files.size(),
+                    statements,
+                    onOurOperator,
+                    withHotKeys,
+                    plansSkipped,
+                    onlyCounted,
+                    differOnThisSpark);
             assertThat(mismatches)
                     .withFailMessage(() -> String.join("\n\n", mismatches))
                     .isEmpty();
@@ -99,7 +110,7 @@ class GoldenFilesSuite {
         List<String> mismatches = new ArrayList<>();
         for (Statement statement : file.statements()) {
             String found = outcome(statement, spark);
-            if (!agrees(statement, found)) {
+            if (!agrees(statement, found) && !agreesWithOlderSpark(statement, found, spark)) {
                 mismatches.add("%s: %s%n-- expected%n%.600s%n-- found%n%.600s"
                         .formatted(file, statement.sql(), statement.output(), found));
             }
@@ -123,6 +134,18 @@ class GoldenFilesSuite {
                             == sorted(statement.output()).lines().count();
         }
         return found.equals(sorted(statement.output()));
+    }
+
+    /** An older Spark lacks some of the syntax and of the rewrites of subqueries. There its own outcome, without us, is the right one. */
+    private boolean agreesWithOlderSpark(Statement statement, String found, SparkSession spark) {
+        if (spark.version().equals(Suites.RECORDED_ON)) {
+            return false;
+        }
+        spark.conf().set(Setting.MODE.key(), "never");
+        String sparks = outcome(statement, spark);
+        spark.conf().set(Setting.MODE.key(), "always");
+        differOnThisSpark.incrementAndGet();
+        return found.replaceAll(EXPRESSION_ID, "").equals(sparks.replaceAll(EXPRESSION_ID, ""));
     }
 
     private String outcome(Statement statement, SparkSession spark) {

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.spark.package$;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
@@ -18,7 +17,10 @@ import org.apache.spark.sql.execution.adaptive.QueryStageExec;
 
 /** What the suites made of Spark's own tests share. The profile spark-suites unpacks their files. */
 public final class Suites {
-    static final Path FILES = SparkLine.BUILD_FOLDER.resolve("spark-suites").resolve(package$.MODULE$.SPARK_VERSION());
+    /** The Spark whose files these are, whichever Spark runs them. */
+    static final String RECORDED_ON = System.getProperty("suites.version");
+
+    static final Path FILES = SparkLine.BUILD_FOLDER.resolve("spark-suites").resolve(RECORDED_ON);
     static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
     private Suites() {}

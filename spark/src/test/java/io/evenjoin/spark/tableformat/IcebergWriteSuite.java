@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Iceberg needs an older Spark than the build's, so .ci/iceberg runs its suites. */
+/** Iceberg needs an older Spark than the build's, so .ci/spark-line runs its suites. */
 class IcebergWriteSuite extends WriteContract {
     @Override
     Format format() {
@@ -50,8 +50,9 @@ class IcebergWriteSuite extends WriteContract {
         Lake.Table table = lake.table("figures");
         SparkSession oneTask = lake.newSession();
         oneTask.conf().set(Setting.MIN_TASK_ROWS.key(), "1000000");
-        String rows = "SELECT * EXCEPT (odd, single, score) FROM (%s)"
-                .formatted(EVERY_TYPE.replace("l.k = r.k", "l.a = r.b"));
+        String rows =
+                "SELECT a, b, flag, number, small, medium, large, words, bytes, born, instant, wall, list, pairs, nested FROM (%s)"
+                        .formatted(EVERY_TYPE.replace("l.k = r.k", "l.a = r.b"));
         table.prepare(
                 "CREATE TABLE $t $using TBLPROPERTIES (write.metadata.metrics.column.b = 'counts', write.metadata.metrics.column.born = 'none') AS "
                         + rows + " LIMIT 0");

@@ -3,6 +3,7 @@ package io.evenjoin.spark.tableformat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.scan.ParquetScan;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TimeZone;
 import java.util.function.BiConsumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -44,7 +46,7 @@ final class Lake implements AutoCloseable {
                 .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
                 .config("spark.sql.shuffle.partitions", "2")
                 .config("spark.sql.autoBroadcastJoinThreshold", "1000")
-                .config("spark.sql.session.timeZone", "America/Los_Angeles")
+                .config("spark.sql.session.timeZone", timeZone(format))
                 .config(Setting.MIN_JOIN_BYTES.key(), "500")
                 .config(Setting.MIN_TASK_ROWS.key(), "16")
                 .config(format.settings(warehouse))
@@ -53,6 +55,13 @@ final class Lake implements AutoCloseable {
         stock = newSession();
         stock.conf().set(Setting.MODE.key(), "never");
         addViews(ours);
+    }
+
+    /** Delta 3's own writer shifts a timestamp partition unless the session's zone is the JVM's. Ours does not. */
+    private static String timeZone(Format format) {
+        return format == Format.DELTA && !SparkLine.isAtLeast("4.0")
+                ? TimeZone.getDefault().getID()
+                : "America/Los_Angeles";
     }
 
     SparkSession newSession() {

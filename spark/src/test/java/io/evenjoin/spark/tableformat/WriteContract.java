@@ -175,7 +175,8 @@ abstract class WriteContract extends CommitContract {
                 lake.table("required").prepare("CREATE TABLE $t (k BIGINT NOT NULL, b BIGINT NOT NULL) $using");
 
         assertThatThrownBy(() -> lake.ours.sql(table.text("INSERT INTO $t SELECT coalesce(l.k, 0), b " + JOIN)))
-                .hasStackTraceContaining("NOT_NULL");
+                .hasStackTraceContaining(
+                        SparkLine.isAtLeast("4.0") || format() == Format.DELTA ? "NOT_NULL" : "non-nullable field");
         assertThat(table.files()).isEmpty();
         table.write("INSERT INTO $t SELECT l.k, b FROM l JOIN r ON l.k = r.k");
         table.keepForOtherReaders();

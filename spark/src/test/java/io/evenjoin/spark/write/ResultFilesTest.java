@@ -59,13 +59,13 @@ class ResultFilesTest {
             "CAST(timestamp_micros(h % 60000000000000000) AS TIMESTAMP_NTZ)",
             "make_ym_interval(int(h % 100), 3)",
             "make_dt_interval(int(h % 100), 1, 2, 3.4)",
-            "make_time(int(id % 24), 1, 2.000003)",
-            "collate(hex(h), 'UTF8_LCASE')",
+            SparkLine.isAtLeast("4.1") ? "make_time(int(id % 24), 1, 2.000003)" : "h",
+            SparkLine.collate("hex(h)", "UTF8_LCASE"),
             "CAST(hex(h) AS VARCHAR(20))",
-            "parse_json(concat('{\"a\": ', h, '}'))",
+            SparkLine.isAtLeast("4.0") ? "parse_json(concat('{\"a\": ', h, '}'))" : "h",
             "map(id, array(date_from_unix_date(int(h % 700000))), -1, NULL)",
             "array(named_struct('t', timestamp_micros(h % 60000000000000000), 'd', CAST(h AS DECIMAL(38, 2))))",
-            "NULL");
+            SparkLine.isAtLeast("4.1") ? "NULL" : "h");
 
     private static SparkSession spark;
 
@@ -132,7 +132,7 @@ class ResultFilesTest {
             Dataset<Row> joined = join(table("l", dates, 10), table("r", dates, 10));
             assertThat(fingerprint(writeOurs(joined, folder), "true")).isEqualTo(fingerprint(joined, "true"));
         } finally {
-            spark.conf().unset("spark.sql.parquet.datetimeRebaseModeInWrite");
+            spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", "CORRECTED");
         }
     }
 

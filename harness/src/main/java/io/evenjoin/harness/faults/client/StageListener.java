@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerExecutorExcluded;
@@ -22,7 +23,6 @@ import org.apache.spark.scheduler.StageInfo;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLAdaptiveExecutionUpdate;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionStart;
 import org.apache.spark.storage.RDDInfo;
-import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Prints, in the driver, what Spark SQL does not: the stage, for faults to be aimed by; the plans; and what Spark does about
@@ -108,7 +108,9 @@ public final class StageListener extends SparkListener {
     }
 
     private List<String> namesOf(StageInfo stage) {
-        List<RDDInfo> rdds = CollectionConverters.asJava(stage.rddInfos());
+        List<RDDInfo> rdds = IntStream.range(0, stage.rddInfos().size())
+                .mapToObj(stage.rddInfos()::apply)
+                .toList();
         boolean endsInOurs = isOurs(Collections.max(rdds, Comparator.comparingInt(RDDInfo::id)));
         if (rdds.stream().anyMatch(rdd -> isOurs(rdd) && rdd.name().equals("profile"))) {
             return List.of("profile");

@@ -14,17 +14,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * A standalone cluster of Spark's own daemons, with Spark's default settings and none of our classes. Its machines hold no
  * data, as spot machines do not: the tables are in the HDFS of evenjoin's cluster.
  *
  * @param home a new folder, to be Spark's
- * @param evenjoin the folder of the evenjoin under test, which has Spark's jars
+ * @param evenjoin the folder of the evenjoin under test
  * @param nameNodeProxy another address of the name node, at which the harness sees each rename
  */
-public record StockSpark(Path home, Path evenjoin, List<String> workers, String nameNode, String nameNodeProxy) {
+public record StockSpark(
+        Path home, Path evenjoin, SparkJars build, List<String> workers, String nameNode, String nameNodeProxy) {
     public static final String MASTER = "stock-master";
 
     /** The tables are small. These make each engine choose the join that it would for large ones, and do nothing else. */
@@ -36,7 +36,7 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
 
     public void install() throws IOException {
         Path jars = Files.createDirectories(home.resolve("jars"));
-        for (Path jar : jarsNamed("(?!evenjoin|duckdb|picocli).*")) {
+        for (Path jar : build.spark()) {
             Files.createSymbolicLink(jars.resolve(jar.getFileName()), jar);
         }
     }
@@ -70,7 +70,7 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
     List<String> submit(SqlRequest request, Map<String, String> given) throws IOException {
         List<String> command =
                 java(home.resolve("driver"), "-Xmx1g", "org.apache.spark.deploy.SparkSubmit", "--master", URL);
-        command.set(command.indexOf("-cp") + 1, home.resolve("jars/*") + ":" + harnessJar());
+        command.set(command.indexOf("-cp") + 1, home.resolve("jars/*") + ":" + build.harness());
         Map<String, String> settings = new TreeMap<>(given);
         settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + (request.sink().hasOldRows() ? nameNodeProxy : nameNode));
         settings.put("spark.extraListeners", StageListener.NAME);
@@ -78,12 +78,12 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
         List<String> jars = new ArrayList<>();
         List<String> extensions = new ArrayList<>();
         if (request.sink() == Sink.DELTA_TABLE) {
-            jars.add(Path.of(harnessJar()).resolveSibling("delta") + "/*.jar");
+            jars.add(build.harness().resolveSibling("delta") + "/*.jar");
             extensions.add("io.delta.sql.DeltaSparkSessionExtension");
             settings.put("spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog");
         }
         if (request.frontend() == Frontend.SPARK_WITH_JAR) {
-            jars.add(jarsNamed("evenjoin-spark.*").get(0).toString());
+            jars.add(build.dropIn().toString());
             extensions.add("io.evenjoin.spark.EvenJoinExtensions");
         }
         if (!jars.isEmpty()) {
@@ -131,7 +131,7 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
         List<String> command = new ArrayList<>(List.of(
                 "env",
                 "SPARK_HOME=" + home,
-                "SPARK_SCALA_VERSION=2.13",
+                "SPARK_SCALA_VERSION=" + build.scalaVersion(),
                 "SPARK_LOCAL_DIRS=" + scratch,
                 "JAVA_HOME=" + System.getProperty("java.home"),
                 "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=2 -XX:+UseSerialGC",
@@ -141,12 +141,5 @@ public record StockSpark(Path home, Path evenjoin, List<String> workers, String 
                 home.resolve("jars/*").toString()));
         command.addAll(List.of(words));
         return command;
-    }
-
-    private List<Path> jarsNamed(String pattern) throws IOException {
-        try (Stream<Path> jars = Files.list(evenjoin.resolve("jars"))) {
-            return jars.filter(jar -> jar.getFileName().toString().matches(pattern))
-                    .toList();
-        }
     }
 }
