@@ -57,6 +57,7 @@ public final class BatchCommand implements Callable<Integer> {
             "spark.locality.wait.legacyResetOnTaskLaunch", "true");
 
     private final Clock clock = Clock.system(ZoneId.systemDefault());
+    private final ZonedDateTime start = ZonedDateTime.now(clock);
     private final Map<Integer, BatchJob> jobsByLine = new TreeMap<>();
 
     @Spec
@@ -87,6 +88,12 @@ public final class BatchCommand implements Callable<Integer> {
             description = "Shows which jobs would share a join, and the expected saving. Runs nothing.")
     private boolean explain;
 
+    @Option(
+            names = "--report",
+            paramLabel = "FILE",
+            description = "Writes an HTML page of the batch, and keeps it up to date.")
+    private Optional<Path> report = Optional.empty();
+
     @Mixin
     private SparkOptions sparkOptions;
 
@@ -96,12 +103,13 @@ public final class BatchCommand implements Callable<Integer> {
             throw new EvenJoinException(ErrorCode.BAD_OPTION, "--jobs is " + jobsAtOnce + ".", "Give 1 or more.");
         }
         Console console = Console.of(command);
-        Optional<Deadline> deadline = deadlineTime.map(time -> Deadline.next(time, ZonedDateTime.now(clock)));
+        Optional<Deadline> deadline = deadlineTime.map(time -> Deadline.next(time, start));
         List<Line> lines = BatchFile.read(file).lines();
         if (explain) {
             return explain(lines, console);
         }
         runAll(lines, console, deadline);
+        writeReport(console, deadline);
 
         jobsByLine.values().stream()
                 .filter(job -> job.error().isPresent())
@@ -132,6 +140,23 @@ public final class BatchCommand implements Callable<Integer> {
                     .with("groups", groups.stream().map(BatchPlan.Group::json).toList()));
             return 0;
         }
+    }
+
+    /** The batch goes on without its page. */
+    private void writeReport(Console console, Optional<Deadline> deadline) {
+        report.ifPresent(page -> {
+            try {
+                new NightPage(
+                                file.getFileName().toString(),
+                                List.copyOf(jobsByLine.values()),
+                                start,
+                                ZonedDateTime.now(clock),
+                                deadline)
+                        .writeTo(page);
+            } catch (IOException failure) {
+                console.tell("warning: Cannot write " + page + ": " + failure);
+            }
+        });
     }
 
     private Session newSession() throws IOException {
@@ -170,7 +195,8 @@ public final class BatchCommand implements Callable<Integer> {
                         List<BatchJob> jobs = session.prepare(() -> BatchValidator.validate(lines, session, !apart));
                         session.awaitWorkers(console::tell);
                         jobs.forEach(job -> jobsByLine.put(job.line(), job));
-                        new BatchRunner(session, jobs, console, clock, deadline).run(jobsAtOnce, () -> {});
+                        new BatchRunner(session, jobs, console, clock, deadline)
+                                .run(jobsAtOnce, () -> writeReport(console, deadline));
                         return session.isLost() && jobs.stream().anyMatch(BatchJob::needsResubmitting);
                     },
                     session::stop);

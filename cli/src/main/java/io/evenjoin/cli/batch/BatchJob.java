@@ -12,6 +12,7 @@ import io.evenjoin.spark.sharing.SharedWrite;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.commit.Manifest;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.Optional;
@@ -40,13 +41,12 @@ final class BatchJob {
     private String whyAlone = "no other job joins the same files on the same key";
     private volatile Attempt attempt;
 
-    /**
-     * The latest attempt at a job.
-     *
-     * @param group the first line of the jobs that ran together
-     * @param share its part of their work, as a multiple of its work by itself
-     */
-    record Attempt(Instant start, Optional<Instant> end, int group, int groupSize, double share) {}
+    /** The latest attempt at a job, and the jobs that were in it. */
+    record Attempt(BatchPlan.Group group, Instant start, Optional<Instant> end) {
+        int others() {
+            return group.jobs().size() - 1;
+        }
+    }
 
     /** A job that is already committed is only confirmed, even if its line says {@code --overwrite}. */
     BatchJob(int line, JoinJob job) {
@@ -116,8 +116,7 @@ final class BatchJob {
     }
 
     void start(BatchPlan.Group group, Instant now) {
-        int size = group.jobs().size();
-        attempt = new Attempt(now, Optional.empty(), group.jobs().get(0).line(), size, group.cost() / size);
+        attempt = new Attempt(group, now, Optional.empty());
         state = new Running("start");
     }
 
@@ -141,8 +140,7 @@ final class BatchJob {
 
     private synchronized void end(State outcome, Clock clock) {
         fractionDone = outcome instanceof Done ? 1 : fractionDone;
-        attempt = new Attempt(
-                attempt.start(), Optional.of(clock.instant()), attempt.group(), attempt.groupSize(), attempt.share());
+        attempt = new Attempt(attempt.group(), attempt.start(), Optional.of(clock.instant()));
         state = outcome;
     }
 
@@ -152,6 +150,12 @@ final class BatchJob {
             state = new Running(stage);
             fractionDone = fraction;
         }
+    }
+
+    Optional<Manifest> result() {
+        return state instanceof Done done
+                ? Optional.of(done.summary().committed().manifest())
+                : Optional.empty();
     }
 
     Optional<EvenJoinException> error() {
@@ -169,7 +173,10 @@ final class BatchJob {
         WorkEstimate work = wasCommitted
                 ? WorkEstimate.NONE
                 : WorkEstimate.ofJob(inputBytes(), cores, fractionDone)
-                        .times(attempt().map(Attempt::share).orElse(1.0));
+                        .times(attempt()
+                                .map(last -> last.group().cost()
+                                        / last.group().jobs().size())
+                                .orElse(1.0));
         return state instanceof Failed ? new WorkEstimate(work.doneBytes(), 0) : work;
     }
 
@@ -190,7 +197,7 @@ final class BatchJob {
                                         (int) (100 * fractionDone),
                                         running.stage(),
                                         request().out(),
-                                        attempt.groupSize() > 1 ? " and " + (attempt.groupSize() - 1) + " more" : "")
+                                        attempt.others() > 0 ? " and " + attempt.others() + " more" : "")
                         : "waiting");
     }
 
@@ -200,6 +207,6 @@ final class BatchJob {
                 : error().map(JsonSummary::of).orElseGet(() -> JsonSummary.withStatus("not started"));
         return summary.with("out", request().out())
                 .with("line", line)
-                .with("shared_with", attempt().map(last -> last.groupSize() - 1).orElse(0));
+                .with("shared_with", attempt().map(Attempt::others).orElse(0));
     }
 }

@@ -53,7 +53,7 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
         threads.shutdown();
         while (!threads.awaitTermination(STATUS_SECONDS, TimeUnit.SECONDS)) {
             console.tell(status.get());
-            Set<Integer> shown = new HashSet<>();
+            Set<Group> shown = new HashSet<>();
             jobs.stream()
                     .filter(job -> job.state() instanceof BatchJob.Running
                             && shown.add(job.attempt().orElseThrow().group()))

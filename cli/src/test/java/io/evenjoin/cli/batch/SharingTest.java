@@ -66,7 +66,7 @@ class SharingTest {
                 DIR/left DIR/right --on k --how left --max-output-rows 10000 --select v --out DIR/7
                 # The row whose cast fails has no partner, so by itself this job never evaluates it.
                 DIR/left DIR/right --on k --how left --where "CAST(t AS INT) > 0" --out DIR/8
-                """);
+                """, "--report", work.path("night.html").toString(), "--deadline", "06:00");
         JsonNode jobs = run.json().get("jobs");
         assertThat(jobs.findValuesAsText("status"))
                 .containsExactly(
@@ -75,11 +75,18 @@ class SharingTest {
                 .containsExactly(
                         "BAD_CONDITION", "BAD_CONDITION", "RESULT_TOO_LARGE", "DUPLICATE_KEY", "BAD_CONDITION");
         assertThat(sharedWith(run.json())).matches("7 0 0 0 7 0 7 0");
+        assertThat(work.path("night.html"))
+                .content()
+                .contains(
+                        "<b>3 of 8</b>",
+                        "Line 4, RESULT_TOO_LARGE",
+                        "Lines 1, 2, 3, 4, 5, 6, 7, 8 share one join",
+                        "the deadline of");
         verify(1, 7);
         assertThat(jobs.get(7).get("rows")).isEqualTo(jobs.get(6).get("rows"));
         try (Stream<Path> entries = Files.list(work.folder())) {
             assertThat(entries.map(entry -> entry.getFileName().toString()))
-                    .containsExactlyInAnyOrder("left", "right", "jobs.txt", "1", "7", "8");
+                    .containsExactlyInAnyOrder("left", "right", "jobs.txt", "night.html", "1", "7", "8");
         }
     }
 

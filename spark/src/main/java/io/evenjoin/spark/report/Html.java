@@ -7,13 +7,13 @@ import java.util.stream.Stream;
 import org.apache.commons.text.StringEscapeUtils;
 
 /** A fragment of HTML. Values are escaped as they go in, except for numbers and other fragments. */
-record Html(String markup) {
-    static Html of(String template, Object... values) {
+public record Html(String markup) {
+    public static Html of(String template, Object... values) {
         return new Html(String.format(
                 Locale.ROOT, template, Arrays.stream(values).map(Html::safe).toArray()));
     }
 
-    static Html join(Stream<Html> parts) {
+    public static Html join(Stream<Html> parts) {
         return new Html(parts.map(Html::markup).collect(Collectors.joining("\n")));
     }
 

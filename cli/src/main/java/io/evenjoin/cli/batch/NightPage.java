@@ -1,0 +1,152 @@
+package io.evenjoin.cli.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenjoin.cli.batch.BatchPlan.Group;
+import io.evenjoin.core.report.Units;
+import io.evenjoin.spark.report.Html;
+import io.evenjoin.storage.commit.Manifest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.commons.text.StringSubstitutor;
+
+/** Fills night.html with a batch as it is now: each job's bar against the deadline, what was shared, and what failed. */
+record NightPage(
+        String name, List<BatchJob> jobs, ZonedDateTime start, ZonedDateTime now, Optional<Deadline> deadline) {
+    /** A deadline further off than this many times the batch's length is named, and not drawn: the bars would vanish. */
+    private static final int MAX_SCALE = 20;
+
+    private static final int COLOURS = 5;
+
+    /** Replaces the file in one step, since it is written again and again while someone may be reading it. */
+    void writeTo(Path page) throws IOException {
+        Path draft = Files.writeString(page.resolveSibling("." + page.getFileName() + ".tmp"), html());
+        Files.move(draft, page, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private String html() throws IOException {
+        Map<String, Html> parts = Map.of(
+                "name", Html.of("%s", name),
+                "when",
+                        Html.of(
+                                "From %s to %s%s.",
+                                start.toLocalDateTime()
+                                        .truncatedTo(ChronoUnit.SECONDS)
+                                        .toString()
+                                        .replace('T', ' '),
+                                now.toLocalTime().truncatedTo(ChronoUnit.SECONDS),
+                                deadline.map(time -> ", " + time.against(now)).orElse("")),
+                "figures", figures(),
+                "failures", failures(),
+                "groups", groups(),
+                "bars", Html.join(jobs.stream().map(this::row)));
+        try (InputStream template = NightPage.class.getResourceAsStream("night.html")) {
+            return new StringSubstitutor(part -> parts.get(part).markup())
+                    .setDisableSubstitutionInValues(true)
+                    .replace(new String(template.readAllBytes(), UTF_8));
+        }
+    }
+
+    private Html figures() {
+        List<Manifest> results =
+                jobs.stream().flatMap(job -> job.result().stream()).toList();
+        long failed = jobs.stream().filter(job -> job.error().isPresent()).count();
+        return Html.join(Stream.of(
+                figure(results.size() + " of " + jobs.size(), "jobs committed"),
+                figure(failed, "failed"),
+                figure(jobs.stream().filter(job -> groupOf(job).isPresent()).count(), "shared a join"),
+                figure(Units.bytes(results.stream().mapToDouble(Manifest::bytes).sum()), "of results"),
+                figure(Units.time(Duration.between(start, now)), "in all")));
+    }
+
+    private static Html figure(Object value, String label) {
+        return Html.of("<div><b>%s</b>%s</div>", value, label);
+    }
+
+    private Html failures() {
+        return Html.join(jobs.stream()
+                .flatMap(job -> job.error().stream()
+                        .map(error -> Html.of(
+                                "<p class=\"failure\"><b>Line %d, %s:</b> %s %s</p>",
+                                job.line(), error.code(), error.problem(), error.remedy()))));
+    }
+
+    private Html groups() {
+        List<Group> groups = sharedGroups();
+        return groups.isEmpty()
+                ? Html.of("<p>No jobs shared a join.</p>")
+                : Html.join(groups.stream()
+                        .map(group ->
+                                Html.of("<p><i class=\"swatch %s\"></i> %s</p>", colour(group), group.describe())));
+    }
+
+    private Html row(BatchJob job) {
+        String outcome = job.result()
+                .map(result -> job.wasCommitted()
+                        ? "already committed"
+                        : Units.count(result.rows()) + " rows, " + Units.bytes((double) result.bytes()))
+                .or(() -> job.error().map(error -> error.code().toString()))
+                .orElse(job.state() instanceof BatchJob.Running running ? running.stage() : "waiting");
+        Html line = deadline.filter(this::isDrawn)
+                .map(time -> Html.of(
+                        "<s style=\"left: %.2f%%\"></s>", percent(time.moment().toInstant())))
+                .orElse(Html.of(""));
+        return Html.of(
+                "<span>%d</span><span class=\"out\" title=\"%s\">%2$s</span><div>%s%s</div><span>%s</span>",
+                job.line(),
+                job.request().out(),
+                job.attempt().map(attempt -> bar(job, attempt)).orElse(Html.of("")),
+                line,
+                outcome);
+    }
+
+    private Html bar(BatchJob job, BatchJob.Attempt attempt) {
+        double from = percent(attempt.start());
+        return Html.of(
+                "<i class=\"%s\" style=\"margin-left: %.2f%%; width: %.2f%%\"></i>",
+                job.error().isPresent()
+                        ? "failed"
+                        : groupOf(job).map(this::colour).orElse("alone"),
+                from,
+                percent(attempt.end().orElse(now.toInstant())) - from);
+    }
+
+    private double percent(Instant moment) {
+        ZonedDateTime end = deadline.filter(this::isDrawn)
+                .map(Deadline::moment)
+                .filter(now::isBefore)
+                .orElse(now);
+        return 100.0
+                * (double) Duration.between(start.toInstant(), moment).toMillis()
+                / (double) Math.max(1, Duration.between(start, end).toMillis());
+    }
+
+    private boolean isDrawn(Deadline time) {
+        return Duration.between(start, time.moment())
+                        .compareTo(Duration.between(start, now).multipliedBy(MAX_SCALE))
+                <= 0;
+    }
+
+    private List<Group> sharedGroups() {
+        return jobs.stream().flatMap(job -> groupOf(job).stream()).distinct().toList();
+    }
+
+    private String colour(Group group) {
+        return "group" + sharedGroups().indexOf(group) % COLOURS;
+    }
+
+    private static Optional<Group> groupOf(BatchJob job) {
+        return job.attempt().map(BatchJob.Attempt::group).filter(Group::shares);
+    }
+}
