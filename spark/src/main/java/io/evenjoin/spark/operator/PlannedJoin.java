@@ -7,6 +7,7 @@ import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.Packing;
+import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.execution.JoinRun;
 import io.evenjoin.spark.execution.SinkFactory;
@@ -72,10 +73,10 @@ public final class PlannedJoin {
         return join;
     }
 
-    /** The memory that each task would leave to its sink, on the cluster as it is now. */
-    public long sinkMemoryBytes() {
+    /** The sizes that it would work in, on the cluster as it is now. */
+    public Tuning tuning() {
         try (JoinRun run = newRun(JoinProgress.NONE)) {
-            return run.spec().tuning().sinkMemoryBytes();
+            return run.spec().tuning();
         }
     }
 

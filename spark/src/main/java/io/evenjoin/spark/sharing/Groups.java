@@ -55,7 +55,7 @@ public final class Groups {
 
     /** Keeps jobs with the same rows together, since they gain most. */
     private static List<List<Job>> withinLimits(List<Job> jobs) {
-        long maxWriters = Math.min(MAX_WRITERS, jobs.get(0).join().sinkMemoryBytes() / WRITER_BYTES);
+        long maxWriters = Math.min(MAX_WRITERS, jobs.get(0).join().tuning().sinkMemoryBytes() / WRITER_BYTES);
         List<List<Job>> groups = new ArrayList<>(List.of(new ArrayList<>()));
         for (Job job : byRows(jobs).stream().flatMap(List::stream).toList()) {
             List<Job> last = groups.get(groups.size() - 1);

@@ -17,6 +17,7 @@ import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.size.BoundedJoin;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.StagedJoin;
+import io.evenjoin.spark.write.StagingSinks;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -98,8 +99,9 @@ public final class SharedWrite {
     private Map<Job, StagedJoin> join(List<Job> jobs, JoinProgress progress) {
         WidestJoin widest = new WidestJoin(jobs.stream().map(Job::shape).toList());
         List<NarrowerJoin.Spec> narrowerJoins = widest.narrowerJoins();
+        long openFiles = (long) jobs.size() * jobs.get(0).join().tuning().cores();
         List<JobOutput> outputs = IntStream.range(0, jobs.size())
-                .mapToObj(index -> output(index, jobs.get(index), widest))
+                .mapToObj(index -> output(index, jobs.get(index), widest, openFiles))
                 .toList();
         JoinOutcome<SharedSink.Result> outcome = bounded(widest.planned(), jobs)
                 .run(
@@ -119,7 +121,8 @@ public final class SharedWrite {
         return staged;
     }
 
-    private JobOutput output(int index, Job job, WidestJoin widest) {
+    private JobOutput output(int index, Job job, WidestJoin widest, long openFiles) {
+        StagingSinks sinks = begun.get(job).sinks();
         Both<SideLayout> own = job.join().projected().operator().operands().layouts();
         return new JobOutput(
                 index,
@@ -129,7 +132,7 @@ public final class SharedWrite {
                 widest.columnsOf(job.shape()),
                 own.map(layout -> ValueEncoding.columnTypes(layout.computed())),
                 job.join().projection(),
-                begun.get(job).sinks());
+                new StagingSinks(sinks.staging().among(openFiles), sinks.format()));
     }
 
     /** The widest join is refused only by the laxest of the jobs' limits. A job that is over its own is refused when it runs again. */

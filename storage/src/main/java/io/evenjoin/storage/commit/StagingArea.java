@@ -10,6 +10,11 @@ public interface StagingArea extends Serializable {
     /** @param attemptName unique within the job. A task attempt's name ends in a number that is unique too. */
     FileSource filesOf(FileKind kind, String attemptName);
 
+    /** Returns the same area for a job that is written together with others, so that the cluster has this many files open. */
+    default StagingArea among(long openFiles) {
+        return this;
+    }
+
     /** The bytes that all task attempts have written so far, failed ones included. */
     long writtenBytes();
 

@@ -43,6 +43,13 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
     }
 
     @Override
+    public StagingFolder among(long openFiles) {
+        Map<String, String> settings = new HashMap<>(hadoopSettings);
+        settings.put(Store.OPEN_FILES, String.valueOf(openFiles));
+        return new StagingFolder(root, folder, jobId, settings);
+    }
+
+    @Override
     public long writtenBytes() {
         try {
             return Store.at(root, this::hadoop).list(folder).orElse(List.of()).stream()

@@ -15,6 +15,10 @@ import org.apache.hadoop.hdfs.client.HdfsDataOutputStream;
  */
 final class ForcedBlockStream extends OutputStream {
     private static final long MIN_BLOCKS_IN_FREE_SPACE = 512;
+
+    /** Three replicas each, in a quarter of the free space. */
+    private static final long BLOCKS_PER_OPEN_FILE = 12;
+
     private static final long MIN_BLOCK_BYTES = 8 << 20;
 
     private final Path file;
@@ -30,8 +34,9 @@ final class ForcedBlockStream extends OutputStream {
         this.requiredReplicas = requiredReplicas;
     }
 
-    static OutputStream create(DistributedFileSystem hdfs, Path file, int requiredReplicas) throws IOException {
-        long blockBytes = blockBytes(hdfs, file);
+    static OutputStream create(DistributedFileSystem hdfs, Path file, int requiredReplicas, long openFiles)
+            throws IOException {
+        long blockBytes = blockBytes(hdfs, file, openFiles);
         HdfsDataOutputStream out = (HdfsDataOutputStream) hdfs.createFile(file)
                 .overwrite(false)
                 .replicate() // An erasure-coded file cannot be synced.
@@ -85,8 +90,9 @@ final class ForcedBlockStream extends OutputStream {
      * The HDFS block size for a new file. A data node reserves a whole block for each open file, including those of
      * killed tasks until they time out. On small disks, a dozen full-size blocks would leave no room for the reruns.
      */
-    private static long blockBytes(DistributedFileSystem hdfs, Path file) throws IOException {
-        long share = Long.highestOneBit(hdfs.getStatus().getRemaining() / MIN_BLOCKS_IN_FREE_SPACE);
+    private static long blockBytes(DistributedFileSystem hdfs, Path file, long openFiles) throws IOException {
+        long blocks = Math.max(MIN_BLOCKS_IN_FREE_SPACE, BLOCKS_PER_OPEN_FILE * openFiles);
+        long share = Long.highestOneBit(hdfs.getStatus().getRemaining() / blocks);
         return Math.min(hdfs.getDefaultBlockSize(file), Math.max(share, MIN_BLOCK_BYTES));
     }
 

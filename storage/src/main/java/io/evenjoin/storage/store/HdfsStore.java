@@ -26,8 +26,10 @@ final class HdfsStore implements Store {
     private final DistributedFileSystem hdfs;
     private final Path root;
     private final ReplicaCheck replicas;
+    private final long openFiles;
 
-    private HdfsStore(DistributedFileSystem hdfs, Path root, ReplicaCheck replicas) {
+    private HdfsStore(DistributedFileSystem hdfs, Path root, ReplicaCheck replicas, long openFiles) {
+        this.openFiles = openFiles;
         this.hdfs = hdfs;
         this.root = root;
         this.replicas = replicas;
@@ -36,7 +38,7 @@ final class HdfsStore implements Store {
     static Store at(URI root, Configuration hadoop) throws IOException {
         Path path = new Path(root);
         DistributedFileSystem hdfs = (DistributedFileSystem) path.getFileSystem(hadoop);
-        return new HdfsStore(hdfs, path, new ReplicaCheck(hdfs, hadoop));
+        return new HdfsStore(hdfs, path, new ReplicaCheck(hdfs, hadoop), hadoop.getLong(OPEN_FILES, 0));
     }
 
     @Override
@@ -94,7 +96,7 @@ final class HdfsStore implements Store {
 
     @Override
     public OutputStream create(String file) throws IOException {
-        return ForcedBlockStream.create(hdfs, resolve(file), replicas.required());
+        return ForcedBlockStream.create(hdfs, resolve(file), replicas.required(), openFiles);
     }
 
     /**

@@ -170,7 +170,7 @@ public final class ReplicaCheck {
         Path copy = file.suffix(".copy");
         try {
             try (InputStream in = hdfs.open(file);
-                    OutputStream out = ForcedBlockStream.create(hdfs, copy, required)) {
+                    OutputStream out = ForcedBlockStream.create(hdfs, copy, required, /* openFiles= */ 0)) {
                 in.transferTo(out);
             }
             hdfs.rename(copy, file, Options.Rename.OVERWRITE);

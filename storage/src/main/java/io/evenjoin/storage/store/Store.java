@@ -16,6 +16,9 @@ import org.apache.hadoop.conf.Configuration;
  * relative to that root.
  */
 public interface Store {
+    /** A Hadoop setting: how many files the whole cluster will have open at once, if that is unusually many. */
+    String OPEN_FILES = "evenjoin.open-files";
+
     record Entry(String name, boolean folder, long bytes) {
         public Entry in(String parent) {
             return new Entry(parent + "/" + name, folder, bytes);
